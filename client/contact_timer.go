@@ -25,16 +25,16 @@ type timerHistory struct {
 type endedTimer struct {
 	Seconds  uint32
 	EndRound uint64
+	// FirstRound is 0 in a record of an earlier release.
+	FirstRound uint64 `cbor:",omitzero"`
 }
 
 func (h *timerHistory) recordOwnChange(previousSeconds uint32, round, firstLiveRound uint64) {
-	h.OwnTimerRound = max(round, h.PeerTimerRound+1) // A change that follows the contact's is the newer one.
-	h.EndedTimers = slices.DeleteFunc(h.EndedTimers, func(ended endedTimer) bool {
-		return ended.Seconds == previousSeconds || ended.EndRound < firstLiveRound
-	})
+	h.EndedTimers = slices.DeleteFunc(h.EndedTimers, func(ended endedTimer) bool { return ended.EndRound < firstLiveRound })
 	if previousSeconds != 0 {
-		h.EndedTimers = append(h.EndedTimers, endedTimer{previousSeconds, round})
+		h.EndedTimers = append(h.EndedTimers, endedTimer{Seconds: previousSeconds, FirstRound: h.OwnTimerRound, EndRound: round})
 	}
+	h.OwnTimerRound = max(round, h.PeerTimerRound+1) // A change that follows the contact's is the newer one.
 }
 
 // getSequenceRound returns the round in which a payload with sequence was made, by its author's clock.
@@ -77,21 +77,30 @@ func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds u
 }
 
 // cancelTimers removes the timer from this member's texts that the contact keeps, because it changed its timer in round.
+// It returns a cancelled timer to the texts that carry the new one.
 func (s *contactSync) cancelTimers(conversation *conversationRecord, round uint64) {
 	if contact := conversation.Contact; contact.OwnTimerSeconds == 0 && contact.OwnTimerRound == 0 {
 		return // This member has never had a timer.
 	}
-	var kept []*messageRecord
+	var kept, restored []*messageRecord
 	for message := range s.messages.scanTextsBackward(conversation) {
 		isOwn := message.Author == s.profile.MemberKey
 		if isOwn && message.State == MessageDelivered && message.Round < round {
 			break
 		}
 		if isOwn && message.TimerSeconds != 0 {
-			kept = append(kept, message)
+			kept, message.CancelledTimerSeconds = append(kept, message), message.TimerSeconds
+		} else if seconds := message.CancelledTimerSeconds; seconds != 0 && seconds == conversation.Contact.PeerTimerSeconds {
+			restored = append(restored, message)
 		}
 	}
 	s.removeTimers(kept)
+	for _, message := range restored {
+		if message.TimerSeconds, message.CancelledTimerSeconds = message.CancelledTimerSeconds, 0; message.State == MessageDelivered {
+			s.messages.startTimer(message)
+		}
+		s.messages.putMessage(message)
+	}
 	for _, entry := range s.outbox.listEntries(conversation) {
 		entry.message = nil
 	}
@@ -181,10 +190,18 @@ func (r *contactRecord) selectTimer(message *messageRecord) uint32 {
 		message.IsTimerAssumed, r.AssumedTimerSequence = true, max(r.AssumedTimerSequence, message.Sequence)
 		return r.getAgreedTimer()
 	}
-	seconds := *message.senderTimerSeconds
-	wasAgreed := func(ended endedTimer) bool { return ended.Seconds == seconds && message.Round < ended.EndRound }
-	if seconds == r.OwnTimerSeconds || slices.ContainsFunc(r.EndedTimers, wasAgreed) {
+	if seconds := *message.senderTimerSeconds; r.wasTimerAgreed(seconds, message.Round) {
 		return seconds
 	}
 	return 0
+}
+
+// wasTimerAgreed reports whether this member's timer was seconds in round. A text that carries the timer follows the
+// first agreement, whatever the clocks say, so a start counts only if that timer had ended before round.
+func (r *contactRecord) wasTimerAgreed(seconds uint32, round uint64) bool {
+	hadEnded := slices.ContainsFunc(r.EndedTimers, func(ended endedTimer) bool { return ended.Seconds == seconds && ended.EndRound <= round })
+	containsRound := func(timer endedTimer) bool {
+		return timer.Seconds == seconds && round < timer.EndRound && (!hadEnded || timer.FirstRound <= round)
+	}
+	return containsRound(endedTimer{Seconds: r.OwnTimerSeconds, FirstRound: r.OwnTimerRound, EndRound: openEndRound}) || slices.ContainsFunc(r.EndedTimers, containsRound)
 }

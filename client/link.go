@@ -116,10 +116,8 @@ func (t *linkTable) requestRevocation(linkID string) error {
 	if link == nil || link.IsRevoked {
 		return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)
 	}
-	round := t.clock.getCurrentRound()
-	if !link.IsPaused { // The client may have been offline since requests were stored.
-		round = max(round, t.network.RoundAt(t.clock.getNetworkTime())-1)
-	}
+	// The client may have been offline since requests were stored.
+	round := max(t.clock.getCurrentRound(), t.network.RoundAt(t.clock.getNetworkTime())-1)
 	if len(t.readers.findLinkReader(link).cursors) == 0 && t.clock.IndexRound >= round || link.Offer != nil {
 		t.revokeLink(link)
 		return nil

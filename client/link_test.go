@@ -31,3 +31,23 @@ func TestRevokingAFloodedLinkLosesNoRequest(t *testing.T) {
 	expectEqual(t, "requester", s.getOnlyRequest(owner).Name, "Early")
 	expectEqual(t, "count of links whose keys remain", len(owner.links.byID), 0)
 }
+
+func TestRevocationBeforeAReplayKeepsEarlierRequests(t *testing.T) {
+	for _, isRevokedTwice := range []bool{false, true} {
+		s := newSimulation(t)
+		owner := s.addMember("Owner")
+		link, backup := testutil.RequireValue(owner.CreateLink(LinkOptions{})), owner.takeBackup()
+		testutil.RequireValue(s.addMember("Requester").AddContact(link.Code, "", "threat"))
+		if s.runUntilIdle(); isRevokedTwice {
+			testutil.PanicOnError(owner.RevokeLink(link.ID))
+			s.runRounds(10)
+			testutil.RequireValue(s.addMember("Late").AddContact(link.Code, "", ""))
+		}
+		s.runRounds(10)
+		owner.isOffline = true
+		owner = s.restoreItems(backup)
+		testutil.PanicOnError(owner.RevokeLink(link.ID))
+		s.runUntilIdle()
+		expectEqual(t, "request count", owner.countRequests(), 1)
+	}
+}

@@ -40,6 +40,8 @@ type messageRecord struct {
 	IsCancelling bool   `cbor:",omitzero"`
 	TimerSeconds uint32 `cbor:",omitzero"`
 	ExpiryMs     int64  `cbor:",omitzero"`
+	// CancelledTimerSeconds is the timer that an own text carries, while the contact is known to have ended it.
+	CancelledTimerSeconds uint32 `cbor:",omitzero"`
 	// IsTimerAssumed is set on a text of release 1, which carries no timer, while it has the agreed one.
 	IsTimerAssumed bool `cbor:",omitzero"`
 	// IsProvisional is set on a post and its name from showNewPosts until confirmPost.

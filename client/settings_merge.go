@@ -57,10 +57,16 @@ func (t *settingTable) mergeSetting(other setting, round uint64) {
 
 // mergeEarlierSetting keeps the parts of other that own, a later change, did not replace.
 func (t *settingTable) mergeEarlierSetting(own *settingRecord, other setting, endedTimers []endedTimer) {
-	if kind := settingKind(other.Key[0]); kind == settingBlock {
+	switch kind, id := settingKind(other.Key[0]), other.Key[1:]; {
+	case kind == settingBlock:
 		t.mergeEarlierBlocks(own, other)
-	} else if kind == settingContact && !own.IsUnapplied {
+	case kind == settingContact && !own.IsUnapplied:
 		t.mergeContactFields(other, endedTimers)
+	case kind == settingLink && other.IsDeleted && len(id) == len(identifier{}):
+		if link := t.links.byID[identifier([]byte(id))]; link != nil && link.IsRevoked { // The first revocation counts.
+			link.RevokedRound = min(link.RevokedRound, t.network.RoundAt(time.UnixMilli(other.ChangedMs)))
+			t.db.SaveRecord(link)
+		}
 	}
 }
 
@@ -70,7 +76,7 @@ func appendEndedTimer(timers []endedTimer, previous, next setting) []endedTimer 
 	if store.Decode(previous.Value, &before) != nil || store.Decode(next.Value, &after) != nil || before.OwnTimerSeconds == 0 || before.OwnTimerSeconds == after.OwnTimerSeconds {
 		return timers
 	}
-	return append(timers, endedTimer{Seconds: before.OwnTimerSeconds, EndRound: after.OwnTimerRound})
+	return append(timers, endedTimer{Seconds: before.OwnTimerSeconds, FirstRound: before.OwnTimerRound, EndRound: after.OwnTimerRound})
 }
 
 // mergeEarlierBlocks adds the intervals of other to own, which this copy changed before it had read other.

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
 )
 
 // sendRelease1Text queues a text without the fields that release 1 lacks, and returns its ID.
@@ -68,5 +70,34 @@ func TestExpiredWithdrawalEndsTheAgreement(t *testing.T) {
 		s.runUntilIdle()
 		s.expectTimer(bob.sendText(id, "from the returning member"), timer)
 		s.expectTimer(alice.sendText(id, "to the returning member"), timer)
+	}
+}
+
+func TestTimerFollowsTheRecipientsChoiceInTheRoundThatStoredTheText(t *testing.T) {
+	timers := []time.Duration{agreedTimer, 0, agreedTimer, 2 * agreedTimer, agreedTimer, 0}
+	for changeCount := 1; changeCount <= len(timers); changeCount++ {
+		for textIndex := range changeCount {
+			s, alice, bob, id := newTimedPair(t)
+			// Each member stores its envelopes without reading the other's.
+			s.alterSlot = func(_ *member, slot *session.Slot) {
+				if slot.Operation.Kind == onion.OperationRead {
+					*slot = session.Slot{}
+				}
+			}
+			var text Message
+			for index, timer := range timers[:changeCount] {
+				testutil.PanicOnError(bob.SetTimer(id, timer))
+				if s.runRounds(6); index == textIndex {
+					text = alice.sendText(id, "text")
+					s.runRounds(6)
+				}
+			}
+			s.alterSlot = nil
+			expected := time.Duration(0)
+			if timers[textIndex] == agreedTimer {
+				expected = agreedTimer
+			}
+			s.expectTimer(text, expected)
+		}
 	}
 }
