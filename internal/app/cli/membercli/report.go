@@ -57,6 +57,11 @@ func reportMessage(i *invocation) error {
 		return i.writeEvidence(i.getString("proof"), encoded, err)
 	}
 	preview, err := i.PreviewReport(messageID)
+	if errors.Is(err, client.ErrNotFound) && !i.getBool("preview") { // A report outlives its message, and can be repeated.
+		if earlier, reportErr := i.GetReport(messageID); reportErr == nil && earlier.ID == earlier.MessageID {
+			preview, err = earlier.Preview, nil
+		}
+	}
 	if err != nil {
 		return err
 	}
