@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -76,6 +77,9 @@ type profileLog struct {
 	needsEntry bool
 	// firstRound is the round of this run's first entry, once that has been read back.
 	firstRound uint64
+	// openRound is the first round that this run filled. hasReadEarlierRuns holds once the entries before it have been read.
+	openRound          uint64
+	hasReadEarlierRuns bool
 	// write is the entry that is being written, or nil. After a crash, a new entry repeats its settings.
 	write       *logWrite
 	servedRound uint64
@@ -114,6 +118,9 @@ func (l *profileLog) repeatRunEntry() { l.needsEntry, l.storedRound = true, 0 }
 func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedule.Flow {
 	if l.readers.logReader == nil {
 		return flows
+	}
+	if l.openRound = cmp.Or(l.openRound, round); !l.hasReadEarlierRuns {
+		l.hasReadEarlierRuns = l.firstRound != 0 || l.clock.IndexRound+1 >= l.openRound && !l.readers.logReader.hasPendingRecord(l.openRound-1)
 	}
 	if day := l.clock.findDay(l.clock.IndexRound); day > l.profile.LogKey.Day+1 && len(l.readers.logReader.cursors) == 0 && l.write == nil {
 		l.profile.LogKey = l.profile.LogKey.advanceTo(day - 1)

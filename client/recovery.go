@@ -94,8 +94,9 @@ func (p *profileRecovery) finishReplay(round uint64) {
 		return r.kind == channelContact && p.profile.isBlocked(p.conversations.byID[r.ownerID].Contact.MemberKey)
 	})
 	p.profile.RestoredRound = round
-	previousName := p.profile.Name
+	previousName, previousNicknames := p.profile.Name, p.listOutboxNicknames()
 	p.settingImport.applySettings(firstRound)
+	p.holdRenamedTexts(previousNicknames)
 	for _, conversation := range scanByID(p.conversations.byID) {
 		// This copy may have sent its earlier name before it read the log. markRestored saves the conversation.
 		if conversation.Contact != nil && p.profile.Name != previousName && getSequenceRound(conversation.Sequence) >= firstRound {

@@ -132,3 +132,29 @@ func TestCopiedFilesCorrectTheNameOfAnEarlyRequest(t *testing.T) {
 	id := s.connectContacts(alice, s.openFileCopy(files))
 	expectEqual(t, "display name", alice.findConversation(id).DisplayName, "Pseudonym")
 }
+
+func TestCopiedFilesSendNoTextToANicknamesFormerHolder(t *testing.T) {
+	for _, isGroup := range []bool{false, true} {
+		s, alice, bob, id := newContactPair(t)
+		unchangedID := s.connectContacts(s.addMember("Carol"), bob)
+		if isGroup {
+			id = s.createGroup(alice, bob)
+		}
+		testutil.PanicOnError(bob.SetLocalName(id, "steward"))
+		testutil.PanicOnError(bob.SetLocalName(unchangedID, "treasurer"))
+		bob.takeBackup()
+		s.runUntilIdle()
+		files := bob.copyItems()
+		testutil.PanicOnError(bob.SetLocalName(id, "former"))
+		s.runUntilIdle()
+		bob.isOffline = true
+		bob = s.openFileCopy(files)
+		held, sent := bob.sendText(bob.findConversation("steward").ID, "confidential"), bob.sendText(unchangedID, "text")
+		s.runUntilIdle()
+		s.expectTexts(alice, id)
+		expectEqual(t, "states", [2]MessageState{bob.getState(held), bob.getState(sent)}, [2]MessageState{MessageHeld, MessageDelivered})
+		testutil.RequireValue(bob.RetryMessage(held.ID))
+		s.runUntilIdle()
+		s.expectTexts(alice, id, "confidential")
+	}
+}

@@ -90,3 +90,31 @@ func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 	}
 	return firstRound
 }
+
+// mayMoveNickname reports whether the unread log may show that the nickname of conversation no longer names it.
+func (l *profileLog) mayMoveNickname(conversation *conversationRecord) bool {
+	return conversation.Name != "" && l.profile.HasLog && (!l.hasReadEarlierRuns || l.profile.Replay != nil)
+}
+
+// isUnattemptedText is false for a held text that the member has sent again.
+func (e *outboxEntry) isUnattemptedText() bool {
+	return !e.MessageID.isZero() && !e.WasHeld && e.AbandonedState == "" && !slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return !fragment.isAbsent() })
+}
+
+// listOutboxNicknames returns the nickname of each conversation that has an entry in the outbox.
+func (p *profileRecovery) listOutboxNicknames() map[identifier]string {
+	nicknames := map[identifier]string{}
+	for _, entry := range p.outbox.entries {
+		nicknames[entry.ConversationID] = p.conversations.byID[entry.ConversationID].Name
+	}
+	return nicknames
+}
+
+// holdRenamedTexts holds the unsent texts of the conversations that a replay has deprived of their previousNicknames.
+func (p *profileRecovery) holdRenamedTexts(previousNicknames map[identifier]string) {
+	for _, entry := range slices.Clone(p.outbox.entries) {
+		if previous := previousNicknames[entry.ConversationID]; previous != "" && previous != p.conversations.byID[entry.ConversationID].Name && entry.isUnattemptedText() {
+			p.outbox.holdEntry(entry)
+		}
+	}
+}

@@ -9,21 +9,6 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-func TestCopiedFilesSendNoTextToANicknamesFormerHolder(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	testutil.PanicOnError(bob.SetLocalName(id, "steward"))
-	bob.takeBackup()
-	s.runUntilIdle()
-	files := bob.copyItems()
-	testutil.PanicOnError(bob.SetLocalName(id, "former"))
-	s.runUntilIdle()
-	bob.isOffline = true
-	bob = s.openFileCopy(files)
-	bob.sendText(bob.findConversation("steward").ID, "confidential")
-	s.runUntilIdle()
-	testutil.ExpectFailure(t, "copied files use their own nicknames until they have read the log", alice.compareTexts(id))
-}
-
 func TestRestoreRecoversAnUnreadTextThatHasDisappearedForItsSender(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	backup := bob.takeBackup()
@@ -36,4 +21,20 @@ func TestRestoreRecoversAnUnreadTextThatHasDisappearedForItsSender(t *testing.T)
 		err = fmt.Errorf("the history %q lacks the unread text", texts)
 	}
 	testutil.ExpectFailure(t, "a restore needs the sender's copy of a text that the backup cannot decrypt", err)
+}
+
+func TestCopiedFilesSendNoReplacedDisplayName(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Legal")
+	files := requester.takeBackup()
+	testutil.PanicOnError(requester.SetDisplayName("Pseudonym"))
+	s.runUntilIdle()
+	requester.isOffline = true
+	testutil.RequireValue(s.openFileCopy(files).AddContact(owner.createContactLink().Code, "", ""))
+	s.runUntilIdle()
+	var err error
+	if name := testutil.RequireValue(owner.PreviewReport(s.getOnlyRequest(owner).ID)).Name; name != "Pseudonym" {
+		err = fmt.Errorf("the request has the name %q, expected %q", name, "Pseudonym")
+	}
+	testutil.ExpectFailure(t, "copied files use their own display name until they have read the log", err)
 }

@@ -150,7 +150,8 @@ const (
 	// MessageCancelled is MessageFailed after [Client.CancelMessage], or after blocking the recipient.
 	MessageCancelled MessageState = "cancelled"
 	// MessageHeld means that the client has stopped sending a message that the recipient may have: it was unsent in a
-	// restored backup, or it was cancelled and no answer can prove that it was never stored.
+	// restored backup, or it was cancelled and no answer can prove that it was never stored. An unsent message is also
+	// held if another copy of the profile has changed its conversation's local name.
 	// [Client.RetryMessage] sends it without duplicating it, and [Client.DeleteMessage] discards it.
 	MessageHeld MessageState = "held"
 )

@@ -298,7 +298,7 @@ func (l *slotLayer) wireComponents(env *environment, s *session.Session, tables 
 	l.writes = writeScheduler{
 		environment: env, conversations: &tables.conversations, connection: &channels.connection, verifier: &channels.verifier,
 		groupOrder: &channels.groupOrder, readPolicy: &channels.readPolicy, outbox: &channels.outbox, outcomes: &groups.outcomes,
-		settings: &account.settings,
+		settings: &account.settings, log: &account.log,
 	}
 	l.tokens = priorityTokens{environment: env, session: s, reports: &tables.reports}
 	l.reportSender = reportSender{environment: env, reports: &tables.reports, connection: &channels.connection, tokens: &l.tokens}

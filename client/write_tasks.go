@@ -34,6 +34,7 @@ type writeScheduler struct {
 	outbox        *outbox
 	outcomes      *groupOutcomes
 	settings      *settingTable
+	log           *profileLog
 }
 
 func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow {
@@ -105,6 +106,9 @@ func (e *outboxEntry) hasExhaustedWrites(fragment *outboxFragment) bool {
 func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *outboxEntry, round uint64) (channel.Mailbox, bool) {
 	destination := entry.Route
 	if s.settings.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !s.groupOrder.isVersionRecent(conversation, round) {
+		return channel.Mailbox{}, false
+	}
+	if s.log.mayMoveNickname(conversation) && entry.isUnattemptedText() {
 		return channel.Mailbox{}, false
 	}
 	// The log may hold a membership, whose author key the approval of this request would replace.

@@ -10,4 +10,6 @@
 
 **Cost.** 3 bytes in each text, so one record carries 412 bytes of direct text. A text of an earlier release, or from a wrong clock, is still judged only by the round that stored it.
 
+**Why no fix exists for a wrong clock.** Suppose that an offline sender's clock is set back an hour, and the sender then writes a text during the block. Its client observes the same as one that wrote the text an hour earlier, before the block, and whose clock was set back afterwards. The second text must be shown. An earlier release's text has only that clock's date, with no check against a receipt.
+
 **Test.** `TestSlowClockDoesNotShortenABlock`, `TestSlowSessionClockDoesNotShortenABlock`, `TestTextQueuedDuringABlockIsNotShown`, `TestTextFromABlockIsNotShownAfterARollback` and `TestSendersSlowClockHidesNoTextAfterABlock`. In a browser, `TestTextsQueuedDuringABlockDoNotAppearAfterIt`.

@@ -10,6 +10,9 @@
 
 **Cost.** Each such command takes one more round trip, and up to 10 s more behind a backlog or while the network is unreachable. An ID needs no wait. The wait takes at most a quarter of `--timeout`: at first it could take all of a short one, and nothing was sent.
 
-**What stays.** A text that is queued offline, or during a longer catch-up, still uses the files' nickname, and so do other commands. Waiting without a limit would end offline sending for every profile. Holding each direct text until the log is read would delay it by the catch-up of the indexes, and was not built.
+**Second fix.** A text that was queued offline, or during a longer catch-up, still used the files' nickname. Now the first write of a text to a chat with a nickname waits until the run has read the log's earlier entries. If a replay changes that nickname, the text becomes `held`.
+After each start, such a text waits for the missed indexes, as a post already did: 40 to 60 MB for a week offline.
 
-**Tests.** `cmd/hush/testdata/restore_names.txtar`, `membercli.TestReadBeforeASendIsLimitedByTheTimeout`, `client.TestCopiedFilesCorrectTheNameOfAnEarlyRequest`. `client.TestCopiedFilesSendNoTextToANicknamesFormerHolder` is expected to fail.
+**What stays.** Other commands resolve the files' nickname without a connection. A request or an acceptance that is queued before the log is read has the files' display name. It is encrypted when it is queued, so delaying it would not help, and a request has no `held` state.
+
+**Tests.** `cmd/hush/testdata/restore_names.txtar`, `membercli.TestReadBeforeASendIsLimitedByTheTimeout`, `client.TestCopiedFilesCorrectTheNameOfAnEarlyRequest`, `client.TestCopiedFilesSendNoTextToANicknamesFormerHolder`. `client.TestCopiedFilesSendNoReplacedDisplayName` is expected to fail.
