@@ -48,6 +48,9 @@ func (c *Client) DeleteConversation(conversationID string) error {
 		switch g := conversation.Group; {
 		case g == nil || g.state == nil:
 			c.contacts.eraseConversation(conversation)
+		case g.isReadingBacklog():
+			c.versions.closeGroup(conversation, ConversationLeft)
+			c.contacts.eraseConversation(conversation)
 		case conversation.State == ConversationLeft || g.hasIntent(intentLeave):
 			c.versions.hideGroup(conversation)
 		default:

@@ -10,6 +10,8 @@ import (
 type deferredName struct {
 	Message  messageRecord
 	Evidence []byte
+	// Order is set for a group's name.
+	Order groupNameOrder `cbor:",omitzero"`
 }
 
 func buildDeferredNameKey(groupID identifier, fingerprint string) []byte {
@@ -31,7 +33,7 @@ func (p *groupPosts) deferBlockedName(conversation *conversationRecord, post rec
 	fingerprint := franking.FormatFingerprint(name.Author)
 	key := buildDeferredNameKey(conversation.ID, fingerprint)
 	if previous := database.FindTransient[deferredName](&p.db, key); previous == nil || previous.Message.Sequence < name.Sequence {
-		database.PutTransient(&p.db, key, name.Round, deferredName{*name, name.evidence})
+		database.PutTransient(&p.db, key, name.Round, deferredName{Message: *name, Evidence: name.evidence})
 	}
 	if !p.profile.isBlocked(name.Author) {
 		p.messages.applyDeferredName(conversation, fingerprint)

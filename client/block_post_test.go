@@ -69,3 +69,21 @@ func TestDeletingAChatErasesItsDeferredPosts(t *testing.T) {
 		expectEqual(t, "count of deferred values", len(bob.db.ListKeys(buildDeferredPrefix(parseIdentifier(post.ConversationID)))), 0)
 	})
 }
+
+func TestBlockedAdminsRenameAppliesAfterTheBlock(t *testing.T) {
+	for _, variant := range []string{"before", "during", "superseded"} {
+		s, id := newGroupWithAdmins(t, 2, "Blocked", "Other", "Reader")
+		blocked, other, reader := s.members[0], s.members[1], s.members[2]
+		testutil.PanicOnError(blocked.RenameGroup(id, "before"))
+		s.runOnly(blocked)
+		reader.setMemberBlocked(blocked, true)
+		if s.runOnly(s.members...); variant != "before" {
+			testutil.PanicOnError(map[string]*member{"during": blocked, "superseded": other}[variant].RenameGroup(id, variant))
+			s.runUntilIdle()
+		}
+		expectEqual(t, "the name is unchanged", reader.findConversation(id).DisplayName == "Tenants", variant != "superseded")
+		reader.setMemberBlocked(blocked, false)
+		expectEqual(t, "name", reader.findConversation(id).DisplayName, variant)
+		s.expectReportable(reader, id)
+	}
+}

@@ -181,8 +181,10 @@ func TestFloodDelaysNoOtherConversation(t *testing.T) {
 	f.front = nil
 	f.runFor(5 * time.Second)
 	floodedCount := countRounds()
-	testutil.PanicOnError(f.reader.LeaveGroup(f.groupID))
-	testutil.PanicOnError(f.author.LeaveGroup(f.groupID))
+	for _, m := range []*member{f.reader, f.author} { // Without the deletion, each would still read the backlog.
+		testutil.PanicOnError(m.LeaveGroup(f.groupID))
+		testutil.PanicOnError(m.DeleteConversation(f.groupID))
+	}
 	f.runFor(5 * time.Second)
 	expectEqual(t, "round count without live reads", floodedCount, countRounds())
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -155,4 +156,19 @@ func TestApprovalOfAnOlderRequestKeepsTheNewerOne(t *testing.T) {
 		s.acceptRequests(admin)
 		expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
 	}
+}
+
+func TestSuspensionFailsTheUnwrittenChanges(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
+	admin, other := s.members[0], s.members[1]
+	testutil.PanicOnError(admin.RenameGroup(id, "Other"))
+	testutil.PanicOnError(admin.RemoveGroupMember(id, other.GetProfile().Member))
+	admin.setSessionState(session.StateSuspended)
+	admin.setSessionState(session.StateOnline)
+	s.runOnly(admin, other)
+	for _, kind := range []GroupChangeKind{ChangeRename, ChangeRemove} {
+		expectEqual(t, "outcome", admin.describeOutcome(id, kind), "failed suspended")
+	}
+	s.expectRoster(id, "Admin* Member", admin, other)
+	expectEqual(t, "name", other.findConversation(id).DisplayName, "Tenants")
 }

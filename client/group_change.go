@@ -37,7 +37,7 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 	}
 	c.forks.retainRepetition(c.forks.newRepetition(conversation, post.forkKey, round, post.data), post.completionRound, g.LostRounds.containsRound(post.completionRound))
 	if err != nil {
-		g.Removal = &removalRecord{post.author, deadline}
+		g.Removal = &removalRecord{Admin: post.author, Deadline: deadline}
 		c.db.SaveRecord(conversation)
 		if c.outcomes.setPostDeadline(conversation, deadline); isRepeated {
 			c.resender.resendPostsAfter(conversation, round)
@@ -106,18 +106,19 @@ func (c *groupChanges) enforceRole(conversation *conversationRecord, deadline po
 type removalRecord struct {
 	Admin    group.Member
 	Deadline postDeadline
+	// IsDeparture means that this member has left, and only reads the posts up to Deadline.
+	IsDeparture bool `cbor:",omitzero"`
 }
+
+func (g *groupRecord) isReadingBacklog() bool { return g.Removal != nil && g.Removal.IsDeparture }
 
 // finishRemoval waits for the posts that were delivered while this member was in the group.
 func (c *groupChanges) finishRemoval(conversation *conversationRecord) {
-	g := conversation.Group
-	if g.state.IsGuarded() && conversation.State != ConversationLeft && !c.groupOrder.hasReadChannel(conversation, g.state.Key, g.Removal.Deadline.Round) {
-		return
-	}
-	if conversation.State == ConversationLeft || !slices.ContainsFunc(g.Retired, func(retired retiredChannel) bool {
-		return !c.groupOrder.hasReadChannel(conversation, retired.Key, min(retired.LastRound, g.Removal.Deadline.Round))
-	}) {
-		c.applyRemoval(conversation, g.Removal.Admin, g.Removal.Deadline)
+	switch removal := conversation.Group.Removal; {
+	case removal.IsDeparture:
+		c.versions.closeAfterBacklog(conversation, removal.Deadline.Round)
+	case conversation.State == ConversationLeft || c.groupOrder.hasReadPosts(conversation, removal.Deadline.Round):
+		c.applyRemoval(conversation, removal.Admin, removal.Deadline)
 	}
 }
 
@@ -127,7 +128,7 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 	c.intents.announceMembershipEnd(conversation, deadline.Round)
 	conversation.Group.VersionRound = deadline.Round
 	if conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
-		c.versions.closeGroup(conversation, ConversationLeft)
+		c.versions.closeAfterBacklog(conversation, deadline.Round)
 		return
 	}
 	c.timeline.insertEvent(conversation, deadline.Round, historyEventRecord{
@@ -145,7 +146,7 @@ func (c *groupChanges) applyDeparture(conversation *conversationRecord, post rec
 	isOtherAdmin := func(member group.Member) bool { return member.IsAdmin && member.MemberKey != author.MemberKey }
 	mayLeave := !author.IsAdmin || post.payload.GetHasLeft() && slices.ContainsFunc(g.listMembers(), isOtherAdmin)
 	isValid := (post.precedesChange && mayLeave || c.profile.precedesProofs(post.receivedEnvelope)) && g.state.FindRole(author) != group.RoleNone
-	if !isValid || slices.Contains(g.Departed, author.MemberKey) {
+	if !isValid || slices.Contains(g.Departed, author.MemberKey) || author.MemberKey == c.profile.MemberKey && g.isReadingBacklog() {
 		return isValid
 	}
 	c.timeline.insertEvent(conversation, post.getOriginalRound(), historyEventRecord{Kind: HistoryLeft, Actor: c.authors.describeEntry(conversation, author)})

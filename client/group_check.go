@@ -188,7 +188,7 @@ func (c *groupChecks) maintainGroups() {
 		c.changes.repeatCopies(conversation)
 		c.announcer.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
-		if len(conversation.Group.Intents) > 0 || !conversation.Group.state.IsGuarded() && c.profile.isAdmin(conversation) {
+		if g := conversation.Group; len(g.Intents) > 0 || (len(g.Departed) > 0 && g.ProposalID.isZero() || !g.state.IsGuarded()) && c.profile.isAdmin(conversation) {
 			c.intents.reconcileGroup(conversation)
 		}
 	}

@@ -21,11 +21,11 @@ type departureRecord struct {
 func (gi *groupIntents) reconcileDeparture(conversation *conversationRecord) {
 	g := conversation.Group
 	switch isAdmin := gi.profile.isAdmin(conversation); {
-	case g.state == nil || !g.hasIntent(intentLeave) && conversation.State != ConversationLeft:
+	case g.state == nil || g.isReadingBacklog() || !g.hasIntent(intentLeave) && conversation.State != ConversationLeft:
 	case isAdmin && (len(g.listMembers()) > 1 || gi.outbox.hasEntry(conversation, routePost)):
 	case isAdmin && (gi.profile.Replay != nil || !gi.groupOrder.hasReadChanges(conversation, gi.profile.RestoredRound)): // Another copy may have added members.
 	case isAdmin || len(g.listMembers()) == 1:
-		gi.versions.closeGroup(conversation, ConversationLeft)
+		gi.versions.closeAfterBacklog(conversation, max(g.VersionRound, g.HeardRound))
 	case g.DepartureRound != 0 && gi.groupOrder.hasReadChanges(conversation, g.DepartureRound-1):
 		gi.timeline.insertEvent(conversation, g.DepartureRound, historyEventRecord{Kind: HistoryLeft, Actor: gi.authors.describeMember(conversation, gi.profile.MemberKey)})
 		gi.finishDeparture(conversation, g.DepartureRound)
@@ -60,7 +60,7 @@ func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round 
 			repetitions = append(repetitions, repetition)
 		}
 	}
-	gi.versions.closeGroup(conversation, ConversationLeft)
+	gi.versions.closeAfterBacklog(conversation, round)
 	for _, repetition := range repetitions {
 		gi.forks.retainRepetition(repetition, round, false)
 	}

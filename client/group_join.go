@@ -112,7 +112,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 	g := conversation.Group
 	switch {
 	case conversation.State == ConversationLeft && g.state != nil:
-		return nil, fmt.Errorf("%w: you are still leaving this group; stay online until that is sent", ErrNotAllowed)
+		return nil, fmt.Errorf("%w: you are still leaving this group; stay online until that is sent and its earlier posts are read", ErrNotAllowed)
 	case conversation.State == ConversationActive && !g.isPossiblyStale() && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
 		return nil, fmt.Errorf("your membership of this group %w", ErrExists)
 	case conversation.State != ConversationActive && conversation.State != ConversationPending:

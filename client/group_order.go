@@ -110,6 +110,15 @@ func (o *groupOrder) hasReadChannel(conversation *conversationRecord, key channe
 	return round < o.findUnreadRound(conversation, key)
 }
 
+// hasReadPosts reports whether every channel of posts has been read through round, that of a processed change or departure.
+func (o *groupOrder) hasReadPosts(conversation *conversationRecord, round uint64) bool {
+	g := conversation.Group
+	return (!g.state.IsGuarded() || o.hasReadChannel(conversation, g.state.Key, round)) &&
+		!slices.ContainsFunc(g.Retired, func(retired retiredChannel) bool {
+			return !o.hasReadChannel(conversation, retired.Key, min(retired.LastRound, round))
+		})
+}
+
 // isVersionRecent reports whether the group's key is recent enough to write under in round.
 func (o *groupOrder) isVersionRecent(conversation *conversationRecord, round uint64) bool {
 	state := conversation.Group.state

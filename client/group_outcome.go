@@ -90,7 +90,34 @@ func (o *groupOutcomes) recordOutcome(conversation *conversationRecord, i intent
 			o.welcomer.sendRefusal(conversation, i.Member.MemberKey, i.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 		}
 	}
+	if cause == "" && i.Kind == intentRemove { // The member may have left first.
+		o.authors.updateAuthor(conversation, i.Member.MemberKey, func(author *authorRecord) { author.WasRemoved = true })
+	}
 	o.db.PutValue(i.buildOutcomeKey(conversation), change)
+}
+
+// failUnwrittenIntents follows a suspension. An action that a mailbox may hold stays pending, and so does a departure.
+func (o *groupOutcomes) failUnwrittenIntents(conversation *conversationRecord) {
+	g := conversation.Group
+	isAction := func(i intent) bool { return i.Kind != intentLeave && i.Kind != intentWelcome }
+	if g == nil || !slices.ContainsFunc(g.Intents, isAction) {
+		return
+	}
+	for _, entry := range o.outbox.listEntries(conversation, routeChange, routePost) {
+		id := deriveIdentifier(newSentEnvelope(entry).joinFragments())
+		switch index := slices.IndexFunc(g.Intents, func(i intent) bool { return i.PostID == id }); {
+		case entry.isAttempted():
+		case id == g.ProposalID:
+			g.ProposalID = identifier{}
+			o.outbox.removeEntries(append(o.outbox.listEntries(conversation, routeNotice), entry)...)
+		case index >= 0:
+			g.Intents[index].PostID = identifier{}
+			o.outbox.removeEntries(entry)
+		}
+	}
+	o.finishIntents(conversation, CauseSuspended, func(i intent) bool {
+		return isAction(i) && i.PostID.isZero() && (!i.IsProposed || g.ProposalID.isZero())
+	})
 }
 
 // settlePosts finishes the stored texts for which the channel has shown whether a change preceded them.

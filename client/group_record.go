@@ -29,7 +29,7 @@ type groupRecord struct {
 	VersionRound uint64
 	// Retired holds the channels of earlier versions that may still have unread posts.
 	Retired []retiredChannel
-	// Removal is set from the change that removes this member until the retired channels are read up to it.
+	// Removal is set from the change that removes this member, or from its departure, until the retired channels are read up to it.
 	Removal *removalRecord `cbor:",omitempty"`
 	// Rewrites holds this member's unfinished texts that a new member may be unable to read.
 	Rewrites []*rewriteRecord `cbor:",omitempty"`

@@ -106,10 +106,30 @@ func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord)
 func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
 	v.forks.sendFinalForkClaims(conversation)
 	intents, isDeleted := conversation.Group.Intents, conversation.Group.IsDeleted
-	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents, Rewrites: conversation.Group.Rewrites}
+	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents, Rewrites: conversation.Group.Rewrites, NameRound: conversation.Group.NameRound}
 	v.db.DeletePrefix(tableGroupStates.buildKey(conversation.ID[:]))
 	v.db.DeletePrefix(tableGroupVersions.buildKey(conversation.ID[:]))
 	v.forks.clearSuccessions(conversation)
+	if v.stopWriting(conversation); isDeleted {
+		v.hideGroup(conversation)
+	}
+}
+
+// closeAfterBacklog completes this member's departure of round. The keys stay until the earlier posts are read, or the chat is deleted.
+func (v *groupVersions) closeAfterBacklog(conversation *conversationRecord, round uint64) {
+	switch g := conversation.Group; {
+	case g.IsDeleted || v.groupOrder.hasReadPosts(conversation, round):
+		v.closeGroup(conversation, ConversationLeft)
+	case !g.isReadingBacklog():
+		v.forks.sendFinalForkClaims(conversation)
+		conversation.State, g.Removal, g.ForkWatches = ConversationLeft, &removalRecord{Deadline: postDeadline{g.state.Key, round}, IsDeparture: true}, nil
+		g.setJoinings(nil)
+		v.stopWriting(conversation)
+	}
+}
+
+// stopWriting ends the intents and the writes of a membership that has ended.
+func (v *groupVersions) stopWriting(conversation *conversationRecord) {
 	v.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.Kind == intentLeave })
 	v.conversations.saveConversation(conversation)
 	v.readers.updateReaders(conversation)
@@ -120,9 +140,6 @@ func (v *groupVersions) closeGroup(conversation *conversationRecord, state Conve
 		}
 	}
 	v.outcomes.settlePosts(conversation)
-	if isDeleted {
-		v.hideGroup(conversation)
-	}
 }
 
 // hideGroup erases the content of a group that this member is leaving. It keeps what the departure needs, and

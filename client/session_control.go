@@ -75,6 +75,9 @@ func (c *sessionControl) applySuspension(state session.State) {
 	c.db.SaveRecord(&c.profile)
 	if isSuspended {
 		c.outbox.abandonTexts(slices.Clone(c.outbox.entries), MessageFailed)
+		for _, conversation := range scanByID(c.conversations.byID) {
+			c.consumer.outcomes.failUnwrittenIntents(conversation)
+		}
 	}
 	for _, conversation := range c.conversations.byID { // Conversation.CanSend has changed.
 		c.conversations.emitConversation(conversation)

@@ -31,13 +31,15 @@ const (
 // FailureCause explains ChangeFailed.
 type FailureCause string
 
-// The causes. Each results from another member's change that came first.
+// The causes. Each but CauseSuspended results from another member's change that came first.
 const (
 	CauseNotAdmin  FailureCause = "not_admin"
 	CauseOnlyAdmin FailureCause = "only_admin"
 	// CauseNotMember means that GroupChange.Member is no longer in the group.
 	CauseNotMember FailureCause = "not_member"
 	CauseGroupFull FailureCause = "group_full"
+	// CauseSuspended means that this member was suspended before the change was written.
+	CauseSuspended FailureCause = "suspended"
 )
 
 // GroupChange is a change that this member asked for.

@@ -10,4 +10,4 @@
 
 **Cost.** On the page, the admin accepts twice. Another admin cannot know that round, and still returns the request.
 
-**Test.** `TestApprovalOfAnOlderRequestKeepsTheNewerOne` in `client`, which fails without the fix.
+**Test.** `cmd/hush/testdata/groups.txtar`, and `TestApprovalOfAnOlderRequestKeepsTheNewerOne` in `client`, which fails without the fix.

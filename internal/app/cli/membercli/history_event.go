@@ -45,6 +45,7 @@ var causeTexts = map[client.FailureCause]string{
 	client.CauseOnlyAdmin: "you are now the only admin; make another member an admin first",
 	client.CauseNotMember: "that member is no longer in the group",
 	client.CauseGroupFull: "the group is full",
+	client.CauseSuspended: "your account was suspended",
 }
 
 // formatParticipant puts the fingerprint first, where no display name can imitate it.

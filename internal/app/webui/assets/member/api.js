@@ -46,7 +46,7 @@ import { postJSON } from '../shared/rpc.js';
 /**
  * @typedef {{
  *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'rename' | 'leave', is_enabled?: boolean,
- *   state: 'pending' | 'applied' | 'failed', cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full',
+ *   state: 'pending' | 'applied' | 'failed', cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended',
  * }} GroupChange
  */
 /** @typedef {{member: string, name: string, is_self?: boolean, is_unauthenticated?: boolean}} Participant */

@@ -195,6 +195,7 @@ export const english = {
     only_admin: 'You are now the only admin. First make another member an admin.',
     not_member: 'They are no longer in the group.',
     group_full: 'The group is full.',
+    suspended: 'Your account was suspended.',
   },
   anAdmin: 'An admin',
   unconfirmedMember: 'Unconfirmed member',

@@ -190,6 +190,7 @@ export const spanish = {
     only_admin: 'Ahora eres el único administrador. Primero nombra a otro.',
     not_member: 'Ya no está en el grupo.',
     group_full: 'El grupo está lleno.',
+    suspended: 'Tu cuenta fue suspendida.',
   },
   anAdmin: 'Un administrador',
   unconfirmedMember: 'Miembro sin confirmar',
