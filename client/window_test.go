@@ -183,3 +183,16 @@ func TestRepeatedNameKeepsTheNewerEvidence(t *testing.T) {
 	expectEqual(t, "shown name", shown.Text, content.Text)
 	expectEqual(t, "the shown name has the newer evidence", shown.Round > newerRound, true)
 }
+
+// Live reads need no hint in the index, so the lack of one does not prove that the lost profile lacked a text.
+func TestRestoreRecoversATextThatOnlyLiveReadsShowed(t *testing.T) {
+	s, victim, sender, id := newContactPair(t)
+	backup := victim.takeBackup()
+	s.skipTime(time.Hour)
+	s.startLiveReads()
+	s.omitHints(sender, func() { sender.sendText(id, "threat") })
+	s.runRounds(10)
+	s.expectTexts(victim, id, "threat")
+	s.skipTime(20 * 24 * time.Hour)
+	s.expectTexts(s.replaceProfile(victim, backup), id, "threat")
+}

@@ -24,4 +24,6 @@ The floor of 2 days holds because no client shows a text that is over 30 days ol
 
 Each change would lose honest, delivered texts, to lengthen a window that still leaves two days after the text appears.
 
+**What was tried.** A contact's state or history answer caused no probe of rounds whose hints the profile had matched. That closed the first and the third trigger, and passed the model. It was undone, because live reads show a text without a hint in the index. A sender could then show a threat that the victim's restore erases, which `TestRestoreRecoversATextThatOnlyLiveReadsShowed` demonstrated. It also hid the delivered text that `TestWithheldStateCannotRevealOlderTexts` expects.
+
 **Tests.** `client/window_known_issues_test.go`. `TestHistoryAnswerCannotRevealATextFromBeforeTheBackup` passes, and the other three are expected to fail.
