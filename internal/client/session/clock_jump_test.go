@@ -28,3 +28,24 @@ func TestJumpOfTheEntryClockFillsNoRound(t *testing.T) {
 		}
 	}
 }
+
+func TestJumpOfTheEntryClockIsNotTheSessionsTime(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	session, _ := entry.startMember(0, fillRead)
+	receiveRealSubmission(t, entry)
+	if _, isKnown := session.Now(); !isKnown {
+		t.Fatal("the time is unknown before the jump")
+	}
+	entry.clockOffset.Store(int64(time.Hour))
+	for {
+		next := testutil.ReceiveValue(t, entry.submissions)
+		next.link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Round: next.message.Round, Reason: hushpb.Refusal_REASON_ROUND_CLOSED}})
+		if time.Until(entry.network.CloseTime(next.message.Round)) > time.Minute {
+			break
+		}
+	}
+	if now, isKnown := session.Now(); isKnown && time.Until(now) > time.Minute {
+		t.Errorf("Now is %v ahead, which no signed round confirms", time.Until(now))
+	}
+}

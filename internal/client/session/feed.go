@@ -58,7 +58,12 @@ func (f *roundFeed) findMaxPlausibleRound() uint64 {
 	if f.decidedOffset == 0 {
 		return maxRound
 	}
-	return min(maxRound, network.RoundAt(time.Unix(0, int64(f.decidedOffset+readMonotonic()+network.RoundTimeout+outcomeTimeout))))
+	return min(maxRound, network.RoundAt(f.findMaxPlausibleTime()))
+}
+
+// findMaxPlausibleTime projects the decided rounds to the present. Before the first decision it precedes every round.
+func (f *roundFeed) findMaxPlausibleTime() time.Time {
+	return time.Unix(0, int64(f.decidedOffset+readMonotonic()+f.member.network.RoundTimeout+outcomeTimeout))
 }
 
 // handleIndex gives the Handler the rounds of an index that it has not yet seen.

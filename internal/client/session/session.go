@@ -152,8 +152,15 @@ func (s *Session) Status() Status {
 	return s.status.current
 }
 
-// Now returns the entry's time, and false if the session has never connected.
-func (s *Session) Now() (time.Time, bool) { return clockReader{&s.mutex, &s.clock}.readTime() }
+// Now returns the entry's time, and false if the session has never connected or that time is ahead of the signed rounds.
+func (s *Session) Now() (time.Time, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := s.clock.estimateTime(readMonotonic()); s.clock.isKnown && !now.After(s.feed.findMaxPlausibleTime()) {
+		return now, true
+	}
+	return time.Time{}, false
+}
 
 // SetBackground selects the background or the foreground schedule, from the next round on.
 func (s *Session) SetBackground(isBackground bool) {
