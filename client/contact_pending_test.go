@@ -111,3 +111,35 @@ func TestDeclinedRequestersTextIsShownOrFailsAfterALaterRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestDeclinedRequestersTextIsShownOrFailsAfterAnyHandshake(t *testing.T) {
+	for _, variant := range []string{"revoked link", "repeated request"} {
+		for _, hoursUntilRequest := range []time.Duration{0, 50} {
+			t.Run(fmt.Sprintf("%s/%d", variant, hoursUntilRequest), func(t *testing.T) {
+				s := newSimulation(t)
+				owner, requester := s.addMember("Owner"), s.addMember("Requester")
+				id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
+				message, link := requester.sendText(id, "text"), requester.createContactLink()
+				if variant == "revoked link" {
+					testutil.PanicOnError(requester.RevokeLink(link.ID))
+				}
+				s.runUntilIdle()
+				testutil.PanicOnError(owner.DeclineRequest(s.getOnlyRequest(owner).ID))
+				s.skipTime(hoursUntilRequest * time.Hour)
+				s.runRounds(10)
+				testutil.RequireValue(owner.AddContact(link.Code, "", ""))
+				reply := owner.sendText(id, "reply")
+				for _, offline := range []*member{requester, owner} {
+					offline.isOffline = true
+					s.runUntilIdle()
+					offline.isOffline = false
+				}
+				if variant == "repeated request" {
+					testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
+				}
+				s.expectStateMatchesHistory(requester, owner, message)
+				s.expectStateMatchesHistory(owner, requester, reply)
+			})
+		}
+	}
+}

@@ -35,6 +35,8 @@ type contactRecord struct {
 	AwaitsProof, OwesProof bool
 	// FirstRound is the round before which this member wrote nothing while pending, and PeerFirstRound the same for the contact.
 	FirstRound, PeerFirstRound uint64 `cbor:",omitzero"`
+	// EarlierHandshakes holds FirstRound and ActivatedRound as they were before each repeated request of the last 30 days.
+	EarlierHandshakes []roundRange `cbor:",omitempty"`
 	// FirstShownRound is the oldest round whose texts could be shown when this member began to read the channel.
 	// ProbedRound is the newest FirstRound of the contact from which this member has probed.
 	FirstShownRound, ProbedRound uint64 `cbor:",omitzero"`

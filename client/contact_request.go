@@ -57,6 +57,10 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 	if contact.AwaitsProof {
 		contact.BucketValue = header.BucketValue
 	}
+	if conversation.State == ConversationActive && contact.FirstRound != 0 { // The contact may not have judged those texts yet.
+		contact.EarlierHandshakes = slices.DeleteFunc(append(slices.Clone(contact.EarlierHandshakes), roundRange{contact.FirstRound, contact.ActivatedRound}),
+			func(handshake roundRange) bool { return h.clock.isExpired(handshake.LastRound) })
+	}
 	if conversation.State != ConversationPending {
 		contact.FirstRound = h.clock.getCurrentRound()
 	}

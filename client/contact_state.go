@@ -65,7 +65,12 @@ func (s *contactSync) applyContactState(conversation *conversationRecord, state 
 	s.applyPeerTimer(conversation, state.TimerSeconds, state.TimerRound, sequence)
 	// A contact who asks again after the activation has lost a conversation that may have shown the texts.
 	if conversation.State != ConversationActive || state.FirstRound <= conversation.Contact.ActivatedRound {
-		s.failUnshownTexts(conversation, state.FirstShownRound)
+		s.failUnshownTexts(conversation, conversation.Contact.FirstRound, state.FirstShownRound)
+	}
+	for _, handshake := range conversation.Contact.EarlierHandshakes {
+		if state.FirstRound != 0 && state.FirstRound <= handshake.LastRound {
+			s.failUnshownTexts(conversation, handshake.FirstRound, min(state.FirstShownRound, handshake.LastRound+1))
+		}
 	}
 	if !conversation.isListed() {
 		return
@@ -81,8 +86,7 @@ func (s *contactSync) applyContactState(conversation *conversationRecord, state 
 }
 
 // failUnshownTexts fails the texts that this member wrote while pending, and that were too old to be shown on acceptance.
-func (s *contactSync) failUnshownTexts(conversation *conversationRecord, firstShownRound uint64) {
-	firstRound := conversation.Contact.FirstRound
+func (s *contactSync) failUnshownTexts(conversation *conversationRecord, firstRound, firstShownRound uint64) {
 	if firstRound == 0 || firstShownRound <= firstRound {
 		return
 	}
@@ -169,7 +173,8 @@ func (s *contactSync) applyContactPayload(conversation *conversationRecord, payl
 	case message.Content.Kind == franking.KindDisplayName && conversation.State != conversationDismissed:
 		s.messages.insertName(conversation, message, message.Content.Text)
 	}
-	if message != nil && conversation.State == ConversationPending {
+	isActivating := message != nil && conversation.State == ConversationPending
+	if isActivating {
 		s.activateContact(conversation, math.MaxUint64)
 	}
 	switch {
@@ -178,6 +183,10 @@ func (s *contactSync) applyContactPayload(conversation *conversationRecord, payl
 		s.applyContactState(conversation, state, payload.Sequence, s.clock.getCurrentRound())
 	case message.Content.Kind == franking.KindDisplayName: // A text can be sent again, which would delay its state twice.
 		s.applyContactState(conversation, state, payload.Sequence, message.announcementRound)
+	}
+	// Unless this is an acceptance, the contact may lack the request, and so the round of this member's earlier texts.
+	if isActivating && (state == nil || state.FirstRound != 0) && s.messages.authors.loadAuthor(conversation.ID, s.profile.MemberKey).TextSequence != 0 {
+		s.answerContact(conversation)
 	}
 }
 
