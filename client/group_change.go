@@ -144,7 +144,9 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 func (c *groupChanges) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
 	isOtherAdmin := func(member group.Member) bool { return member.IsAdmin && member.MemberKey != author.MemberKey }
-	mayLeave := !author.IsAdmin || post.payload.GetHasLeft() && slices.ContainsFunc(g.listMembers(), isOtherAdmin)
+	// Release 1, which proves no author key, does not demote an admin before it leaves.
+	isFromRelease1 := !g.state.IsGuarded() && author.MemberKey != c.profile.MemberKey && !c.authors.hasProvenKey(conversation, author)
+	mayLeave := !author.IsAdmin || (post.payload.GetHasLeft() || isFromRelease1) && slices.ContainsFunc(g.listMembers(), isOtherAdmin)
 	isValid := (post.precedesChange && mayLeave || c.profile.precedesProofs(post.receivedEnvelope)) && g.state.FindRole(author) != group.RoleNone
 	if !isValid || slices.Contains(g.Departed, author.MemberKey) || author.MemberKey == c.profile.MemberKey && g.isReadingBacklog() {
 		return isValid

@@ -98,15 +98,7 @@ func TestDepartureOfAnAdminOnRelease1IsApplied(t *testing.T) {
 		// An admin on release 1 does not demote itself first.
 		s.storeRelease1Post(leaver, id, leaver.getGroup(id).state.Key, &hushpb.Payload{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}})
 		s.runUntilIdle()
-		var err error
-		if roster := admin.describeRoster(id); roster != "Admin*" {
-			err = fmt.Errorf("the roster is %q, expected %q", roster, "Admin*")
-		}
-		if adminCount == 1 {
-			expectEqual(t, "error for a leaver who is no admin", err, nil)
-			continue
-		}
-		testutil.ExpectFailure(t, "the departure of an admin on the first release is ignored", err)
+		expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
 	}
 }
 
