@@ -2,6 +2,7 @@ package entry
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +62,7 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 		})
 	})
 	// A shard's copy outlives an outage of moderation, during which a restart must not lift a suspension.
-	for d.loadSuspensions(ctx) != nil {
+	for attemptCount := 0; d.loadSuspensions(ctx, attemptCount) != nil; attemptCount++ {
 		if notify.Sleep(ctx, resubscribeDelay) != nil {
 			return nil
 		}
@@ -71,8 +72,11 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 	return nil
 }
 
-func (d *DedicatedFront) loadSuspensions(ctx context.Context) error {
-	signed, list, err := fetchHeldSuspensions(ctx, d.env, d.env.Topology().AssignShard([]byte(d.env.NodeName)).Replicas)
+// loadSuspensions asks the shards in turn, starting with the one that this node's name is assigned to.
+func (d *DedicatedFront) loadSuspensions(ctx context.Context, attemptCount int) error {
+	topology := d.env.Topology()
+	firstIndex := slices.Index(topology.Shards, topology.AssignShard([]byte(d.env.NodeName)))
+	signed, list, err := fetchHeldSuspensions(ctx, d.env, topology.Shards[(firstIndex+attemptCount)%len(topology.Shards)].Replicas)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,12 @@
 package front_test
 
 import (
+	"slices"
 	"testing"
 
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
@@ -36,4 +38,22 @@ func TestDedicatedNodesCarryAllLiveReadsAndNoRound(t *testing.T) {
 	}
 	r.waitForRows(4)
 	r.requireNoGap()
+}
+
+func TestDedicatedFrontStartsWhileItsShardIsDown(t *testing.T) {
+	n := startNetworkWithOptions(t, nodetest.Options{ShardCount: 2, FrontCount: 5, IsUnreplicated: true}, nil)
+	entry := n.Store.Topology(directory.Entry)
+	// The first shard shares its node with the control group, without which no front serves.
+	frontIndex := slices.IndexFunc(entry.Fronts, func(name string) bool { return entry.AssignShard([]byte(name)).Number == entry.Shards[1].Number })
+	frontName, member := entry.Fronts[frontIndex], n.newMember()
+	for _, nodeName := range entry.Shards[1].Replicas {
+		n.StopNode(nodeName)
+	}
+	n.StopNode(frontName)
+	n.StartNode(frontName)
+	nodetest.WaitUntil(t, "the front serves", func() bool {
+		link, hello, err := member.dialNode(t.Context(), frontName, true)
+		first := new(hushpb.LiveServerFrame)
+		return err == nil && link.WriteFrame(&hushpb.LiveClientFrame{Hello: hello}) == nil && link.ReadFrame(first) == nil && first.Refusal == nil
+	})
 }
