@@ -18,7 +18,7 @@ import (
 
 const (
 	labelForkChannel = "hush/v1/group/fork-channel\x00"
-	// A claim is type || ID of the fork channel's key || ID of the successor's key, which only forkClaimSuccessor and forkClaimWithdrawn have.
+	// A claim is type || ID of the fork channel's key || ID of the successor's key, which forkClaimAbandoned and forkClaimPosted lack.
 	forkClaimSuccessor = 1
 	// forkClaimAbandoned is from an admin who has replaced the version with another admin's snapshot.
 	forkClaimAbandoned = 2
@@ -26,6 +26,8 @@ const (
 	forkClaimPosted = 3
 	// forkClaimWithdrawn is from a member who has abandoned the successor.
 	forkClaimWithdrawn = 4
+	// forkClaimPostedOnSuccessor is forkClaimPosted from a member who has applied the lost change. 5 is forkRepetition.
+	forkClaimPostedOnSuccessor = 6
 	// maxForkWatchCount bounds forkRecord.ForkWatches.
 	maxForkWatchCount = 16
 )
@@ -83,8 +85,13 @@ type forkWatch struct {
 	ClaimedIDs []identifier
 	// WithdrawnID is the newest successor of a forkClaimWithdrawn.
 	WithdrawnID identifier `cbor:",omitzero"`
+	// PostedID and PostedRound are those of the newest forkClaimPostedOnSuccessor.
+	PostedID    identifier `cbor:",omitzero"`
+	PostedRound uint64     `cbor:",omitzero"`
 	// FirstRound follows the first interruption that affects the version.
 	FirstRound uint64 `cbor:",omitzero"`
+	// FirstLostRound starts the earliest interruption since the watch began.
+	FirstLostRound uint64 `cbor:",omitzero"`
 	// InterruptionRound ends the newest interruption or long absence that affects the version.
 	InterruptionRound uint64
 	// IsLost means that an interruption covers the change to SuccessorID.
@@ -156,6 +163,14 @@ func (f *groupForks) recordSuccession(conversation *conversationRecord, successo
 		isLost := g.LostRounds.containsRound(applied.Round) || g.Interruption.containsRound(applied.Round) || post.originalRound != 0
 		w.SuccessorID, w.IsLost = applied.SuccessorID, isLost && !f.clock.isExpired(applied.Round)
 		f.removeDivergedNotice(conversation)
+		f.markRivalPosts(conversation, w)
+	}
+}
+
+// markRivalPosts adds a gap if a former member has posted on another successor than this member's.
+func (f *groupForks) markRivalPosts(conversation *conversationRecord, w *forkWatch) {
+	if !w.PostedID.isZero() && !w.SuccessorID.isZero() && w.PostedID != w.SuccessorID {
+		f.timeline.addGap(conversation, gapRecord{GapRestored, min(cmp.Or(w.FirstLostRound, w.InterruptionRound), w.PostedRound), w.PostedRound})
 	}
 }
 
@@ -225,6 +240,7 @@ func (f *groupForks) addForkWatch(conversation *conversationRecord, key channel.
 		}
 		f.readers.probeChannel(f.readers.findReader(conversation.ID, key), w.FirstRound, f.clock.BroadcastRound)
 	}
+	w.FirstLostRound = min(cmp.Or(w.FirstLostRound, g.Interruption.FirstRound), g.Interruption.FirstRound)
 	w.InterruptionRound = max(w.InterruptionRound, g.Interruption.LastRound, g.ReturnRound)
 	return w
 }
@@ -263,7 +279,7 @@ func (f *groupForks) sendPendingClaims(conversation *conversationRecord) {
 	f.db.SaveRecord(conversation)
 }
 
-// sendFinalForkClaims precedes the end of a membership. Members who applied a lost change have not read this member's later posts.
+// sendFinalForkClaims precedes the end of a membership. Members on the other side of a lost change have not read this member's later posts.
 func (f *groupForks) sendFinalForkClaims(conversation *conversationRecord) {
 	g := conversation.Group
 	f.sendPendingClaims(conversation)
@@ -276,6 +292,8 @@ func (f *groupForks) sendFinalForkClaims(conversation *conversationRecord) {
 	for _, w := range g.ForkWatches {
 		if !w.IsLost {
 			f.sendForkClaim(conversation, forkClaimPosted, w.Key, identifier{})
+		} else {
+			f.sendForkClaim(conversation, forkClaimPostedOnSuccessor, w.Key, w.SuccessorID)
 		}
 	}
 }
@@ -297,6 +315,10 @@ func (f *groupForks) receiveForkClaim(conversation *conversationRecord, key chan
 		f.removeDivergedNotice(conversation)
 	case claimType == forkClaimPosted && w.IsLost:
 		f.timeline.addGap(conversation, gapRecord{GapRestored, min(w.InterruptionRound, envelope.completionRound), envelope.completionRound})
+	case claimType == forkClaimPostedOnSuccessor:
+		w.PostedID, w.PostedRound = claimedID, envelope.completionRound
+		f.db.SaveRecord(conversation)
+		f.markRivalPosts(conversation, w)
 	case claimType == forkClaimSuccessor && len(w.ClaimedIDs) < 2 && !slices.Contains(w.ClaimedIDs, claimedID):
 		w.ClaimedIDs = append(w.ClaimedIDs, claimedID)
 		f.conversations.saveConversation(conversation)

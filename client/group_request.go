@@ -64,7 +64,13 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 			a.welcomeAgain(conversation, request, envelope.completionRound)
 			return true
 		}
-		if len(request.KeyId) == 0 && a.authors.loadAuthor(conversation.ID, request.member.MemberKey).RemovedKey == request.member.AuthorKey {
+		isKeyRemoved := a.authors.loadAuthor(conversation.ID, request.member.MemberKey).RemovedKey == request.member.AuthorKey
+		if isKeyRemoved && len(request.KeyId) == len(identifier{}) && a.db.HasKey(buildVersionKey(conversation, identifier(request.KeyId))) {
+			// A repetition, or the answer to a version check, can make the requester erase this key before it is accepted.
+			a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED)
+			return false
+		}
+		if len(request.KeyId) == 0 && isKeyRemoved {
 			a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 			return false // See retireAuthorKey. The link stays valid.
 		}

@@ -48,6 +48,10 @@ type modelMessage struct {
 	isMissingAtAuthor bool
 	// isUnlogged means that the servers have lost the message, and with it the profile log's evidence of its run.
 	isUnlogged bool
+	// lossRound is when the servers last lost the message, or 0. Every copy that they hold is from a later round.
+	lossRound uint64
+	// isErased means that neither the servers nor the author have the message.
+	isErased bool
 	// runNumber is that of the author's process when it sent the message.
 	runNumber  int
 	deliveries map[*member]*modelDelivery
@@ -241,7 +245,7 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
 			}
 			continue
 		}
-		delivery.isOwed = delivery.isOwed || delivery.isShown
+		delivery.isOwed = delivery.isOwed || delivery.isShown && !message.isErased // Otherwise the restore has erased the last trace.
 		delivery.isShown, delivery.blockedRoundCount, delivery.forbiddenCause = isInHistory, -1, ""
 	}
 }
@@ -251,13 +255,16 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 	clear(o.blocks)
 	for _, message := range o.messages {
 		message.isExposed = true
+		isLost := message.lossRound >= lastKeptRound // The trace has no acknowledgement of a copy.
 		for index, round := range message.storedRounds {
 			if round > lastKeptRound {
-				message.storedRounds[index] = 0
-				message.isUnlogged, message.isMissingAtAuthor = true, false
-				if message.isAbandoned && getError(message.author.GetMessage(message.id)) != nil {
-					message.clearDeliveries()
-				}
+				message.storedRounds[index], isLost = 0, true
+			}
+		}
+		if isLost {
+			message.isUnlogged, message.isMissingAtAuthor, message.lossRound = true, false, o.network.round
+			if message.isAbandoned && getError(message.author.GetMessage(message.id)) != nil {
+				message.clearDeliveries()
 			}
 		}
 	}
@@ -265,6 +272,7 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 
 // clearDeliveries follows the loss of the message by both the servers and its author.
 func (message *modelMessage) clearDeliveries() {
+	message.isErased = true
 	for _, delivery := range message.deliveries {
 		delivery.isOwed = false
 	}
@@ -309,6 +317,7 @@ func (o *modelOracle) observeMessage(m *member, event Event) {
 		reportModelViolation("wrong_author", "%s sees %s with another author or conversation", getModelName(m), message.label)
 	case delivery == nil:
 		message.state, message.round, message.tag, message.isMissingAtAuthor = event.Message.State, event.Message.Round, event.Message.Tag, false
+		message.isErased = false
 	case event.Kind != EventMessageReceived:
 	case delivery.forbiddenCause != "":
 		reportModelViolation("forbidden_read", "%s sees %s, although %s", getModelName(m), message.label, delivery.forbiddenCause)
@@ -490,7 +499,11 @@ func (o *modelOracle) mayFail(message *modelMessage) bool {
 func (o *modelOracle) hasGap(m *member, message *modelMessage) bool {
 	gaps, _ := m.ListGaps(message.conversationID) // The profile may lack the conversation.
 	storedAt := o.network.network.CloseTime(message.round)
-	return slices.ContainsFunc(gaps, func(gap Gap) bool { return !storedAt.Before(gap.Start) && !storedAt.After(gap.End) })
+	return slices.ContainsFunc(gaps, func(gap Gap) bool {
+		// A copy that does not decrypt shows only its own round, which follows the loss of the original.
+		mayCoverCopy := gap.Kind == GapLost && message.lossRound != 0 && message.isAbandoned && gap.Start.After(o.network.network.CloseTime(message.lossRound))
+		return mayCoverCopy || !storedAt.Before(gap.Start) && !storedAt.After(gap.End)
+	})
 }
 
 // isAwaitingAcceptance reports whether the recipient sees an unanswered request, or the author sees that it is not accepted.

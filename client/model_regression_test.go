@@ -15,13 +15,18 @@ import (
 func TestModelRegressions(t *testing.T) {
 	t.Parallel()
 	for mix, seeds := range map[string][]uint64{
-		"members":              {3100030},
+		"members":              {3100030, 3100125, 3100750},
+		"commands":             {3100215},
+		"contacts":             {3100198, 3100282},
+		"groupFloods":          {3100388, 3100705},
+		"groupRestores":        {3100028},
+		"memberRestores":       {3100082, 3100713},
 		"groupLosses":          {1025},
-		"groupRollbacks":       {189, 321, 411, 565, 10028, 10096, 10104, 10107, 10133, 5200103},
-		"restoresAndRollbacks": {10060, 10062, 11068},
+		"groupRollbacks":       {189, 321, 411, 565, 10028, 10096, 10104, 10107, 10133, 3100072, 3100683, 5200103},
+		"restoresAndRollbacks": {10060, 10062, 11068, 3100216, 3100236, 3100252},
 		"restores":             {800057},
 		"contactRestores":      {700052, 950129, 3100085},
-		"contactRollbacks":     {3100042},
+		"contactRollbacks":     {3100042, 3100103},
 	} {
 		for _, seed := range seeds {
 			runModelSeed(t, mix, seed)
@@ -220,5 +225,70 @@ func TestPostIsJudgedByItsNewestChannelAfterThatIsFullyRead(t *testing.T) {
 	s.runUntilIdle()
 	for _, m := range []*member{admin, lagging} {
 		expectEqual(t, "text count of "+m.profile.Name, len(m.listTexts(id)), 0)
+	}
+}
+
+// TestModelSchedules runs minimized schedules, which a change of a mix's weights does not alter.
+func TestModelSchedules(t *testing.T) {
+	t.Parallel()
+	const a, b, c, d = 0, 1, 2, 3
+	for name, schedule := range map[string][]modelAction{
+		"a member asks to join before it learns of a lost removal": {
+			{"post", b, a, 4}, {"remove", a, b, 0}, {kind: "run", parameter: 3}, {kind: "rollBackServers"}, {kind: "run", parameter: 4}, {"join", b, a, 2},
+		},
+		"copied files ask to join before they read the log": {
+			{"leave", a, b, 0}, {kind: "run", parameter: 4}, {"copyProfile", a, b, 0}, {"join", a, b, 1}, {kind: "settleAll"}, {"restoreFiles", a, b, 0}, {"join", a, b, 0},
+		},
+		"an author leaves on a lost branch": {
+			{"crash", a, b, 0}, {kind: "settle"}, {"post", b, a, 0}, {"leave", b, a, 0}, {kind: "run"}, {"toggleOffline", d, a, 0}, {"leave", c, a, 0},
+			{kind: "rollBackServers"}, {kind: "run", parameter: 4}, {kind: "run", parameter: 2}, {kind: "rollBackServers"},
+		},
+		"copied files post after their departure, with live reads": {
+			{"post", b, a, 3}, {"post", d, a, 0}, {"toggleOffline", b, a, 0}, {"leave", b, a, 0}, {"toggleOffline", a, b, 0}, {"toggleOffline", b, a, 0},
+			{kind: "outage", parameter: 1}, {kind: "settle"}, {"restoreFiles", b, a, 0}, {"post", b, a, 0},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			defer func() {
+				if violation := recover(); violation != nil {
+					t.Errorf("%v", violation)
+				}
+			}()
+			w := newModelWorld(true)
+			if strings.HasSuffix(name, "with live reads") {
+				w.enableLiveReads()
+			}
+			for _, action := range schedule {
+				w.applyAction(action)
+			}
+			w.finishRun()
+		})
+	}
+}
+
+func TestLinkOfALaterAdminTellsOfAMissedRemoval(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "First", "Later", "Removed")
+	first, later, removed := s.members[0], s.members[1], s.members[2]
+	removed.isOffline = true
+	testutil.PanicOnError(first.SetGroupAdmin(id, later.GetProfile().Member, true))
+	s.runUntilIdle()
+	testutil.PanicOnError(first.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runUntilIdle()
+	for index := range 32 { // The admins renew only these changes.
+		testutil.PanicOnError(first.SetAnnouncementOnly(id, index%2 == 0))
+		s.runUntilIdle()
+	}
+	first.isOffline, later.isOffline = true, true
+	s.skipTime(40 * 24 * time.Hour)
+	later.isOffline, removed.isOffline = false, false
+	s.runUntilIdle()
+	expectEqual(t, "state before the request", removed.findConversation(id).State, ConversationActive)
+	link := testutil.RequireValue(later.CreateLink(LinkOptions{GroupID: id, IsSingleUse: true}))
+	for _, expected := range []ConversationState{ConversationRemoved, ConversationActive} {
+		testutil.RequireValue(removed.JoinGroup(link.Code, "", ""))
+		s.runUntilIdle()
+		s.acceptRequests(later)
+		expectEqual(t, "state", removed.findConversation(id).State, expected)
 	}
 }

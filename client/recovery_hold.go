@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"hushmarket.example/hush/client/internal/database"
 )
@@ -93,7 +94,23 @@ func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 
 // mayMoveNickname reports whether the unread log may show that the nickname of conversation no longer names it.
 func (l *profileLog) mayMoveNickname(conversation *conversationRecord) bool {
-	return conversation.Name != "" && l.profile.HasLog && (!l.hasReadEarlierRuns || l.profile.Replay != nil)
+	return conversation.Name != "" && l.mayLackSettings()
+}
+
+// mayLackMembership reports whether the log may hold a membership of the group that is unread, or that deferSetting delays.
+func (l *profileLog) mayLackMembership(conversation *conversationRecord) bool {
+	prefix := settingGroup.buildKey(conversation.ID[:])
+	for key, stored := range l.settings.byKey {
+		if stored.IsUnapplied && strings.HasPrefix(key, prefix) {
+			return true
+		}
+	}
+	return l.mayLackSettings()
+}
+
+// mayLackSettings reports whether the log may hold an earlier run's settings that this copy has not applied.
+func (l *profileLog) mayLackSettings() bool {
+	return l.profile.HasLog && (!l.hasReadEarlierRuns || l.profile.Replay != nil)
 }
 
 // isUnattemptedText is false for a held text that the member has sent again.

@@ -112,7 +112,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 		return channel.Mailbox{}, false
 	}
 	// The log may hold a membership, whose author key the approval of this request would replace.
-	if destination.Kind == routeRequest && conversation.Group != nil && s.profile.Replay != nil {
+	if destination.Kind == routeRequest && conversation.Group != nil && s.log.mayLackMembership(conversation) {
 		return channel.Mailbox{}, false
 	}
 	if destination.Kind == routeChange && (s.outbox.hasEntry(conversation, routeNotice) || !s.groupOrder.canWriteChange(conversation, round)) {

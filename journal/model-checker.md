@@ -67,3 +67,13 @@ Files that were copied during the last run cannot be told from current ones, so 
 ## Limits of the model
 
 After a rollback, admins who missed an erased departure list that member until they remove it.
+
+## Three corrections of the oracle
+
+Seeds from 3100000 on failed in 16 schedules. Eight passed after other fixes of the same day, and four were bugs of [requests](bug-request-with-erased-key.md) and [departed authors](bug-post-of-departed-author.md). The rest asked for what no client can know:
+
+| Seed | The oracle required | Why that is impossible |
+| --- | --- | --- |
+| `restoresAndRollbacks/3100216`, `3100236` | A text or a gap, after the servers, the author and then the reader each returned to a copy from before it | No party holds a trace of the text. The oracle already excused the other orders |
+| `restoresAndRollbacks/3100252` | That copied files say that they lack a post, after a second rollback erased its copy and the log | The same. The oracle had noticed only the loss of the original |
+| `contactRollbacks/3100103` | A gap at the round of a deleted text whose original was lost, and whose copy does not decrypt | The reader marks the copy's round. Only the plaintext has the original's |
