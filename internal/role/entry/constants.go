@@ -14,6 +14,8 @@ const (
 	callTimeout = 4 * time.Second
 	// retryInterval is how often a loop checks a condition for which there is no signal.
 	retryInterval = 100 * time.Millisecond
+	// applyTimeout is how long a replica may apply nothing, as with a hung disk, before it leaves a round's onions to the others.
+	applyTimeout = 500 * time.Millisecond
 	// resubscribeDelay follows another group's refusal of a stream.
 	resubscribeDelay = time.Second
 	// streamIdleMargin is how much longer than a round interval a per-round stream may be silent.

@@ -76,9 +76,15 @@ func (l *shardLog) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, pa
 		return nil, status.Errorf(codes.Unavailable, "node %s has no recovered replica of entry shard %d", l.env.NodeName, shard)
 	}
 	defer dataflow.StartInputWait(ctx)()
-	for !l.waitForPhase(ctx, plan.Round, entrystate.PhaseSealed, retryInterval) && ctx.Err() == nil {
-		if !l.group.Status().Ready {
+	var appliedIndex uint64
+	for progressTime := time.Now(); !l.waitForPhase(ctx, plan.Round, entrystate.PhaseSealed, retryInterval) && ctx.Err() == nil; {
+		switch current := l.group.Status(); {
+		case !current.Ready:
 			return nil, status.Errorf(codes.Unavailable, "node %s has no leader for entry shard %d", l.env.NodeName, shard)
+		case current.AppliedIndex > appliedIndex || current.AppliedIndex >= current.CommitIndex:
+			appliedIndex, progressTime = current.AppliedIndex, time.Now()
+		case time.Since(progressTime) > applyTimeout:
+			return nil, status.Errorf(codes.Unavailable, "node %s has applied no committed command of entry shard %d for %v", l.env.NodeName, shard, applyTimeout)
 		}
 	}
 	view, err := l.waitForSeal(ctx, plan.Round)
