@@ -7,13 +7,17 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
 	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -96,5 +100,32 @@ func TestLimitedRoundsCommitEachAnswerOnce(t *testing.T) {
 	slices.Sort(committed)
 	if count := len(committed); count != len(visibleRounds) || len(slices.Compact(committed)) != count || control.Head.QueuedAnswerBytes != 0 {
 		t.Errorf("%d answers committed and %d bytes are queued, expected %d distinct answers and 0", count, control.Head.QueuedAnswerBytes, len(visibleRounds))
+	}
+}
+
+// No round opens, so the queue never drains. Only the state machine's limit would take a part of a request.
+func TestNearlyFullAnswerQueueRefusesAWholeRequest(t *testing.T) {
+	t.Parallel()
+	const batchSize, threshold = 1024, controlstate.MaxQueuedAnswerBytes * 3 / 4
+	h := startHarness(t, 1)
+	client := hushpb.NewMailboxAnswersClient(testutil.RequireValue(h.chain.getEnvironment(directory.Moderation).Pool.Dial(h.listMembers(role.ControlGroup)[0])))
+	batchBytes := batchSize * (kv.NumberKeySize + onion.AddressSize + onion.WriteIDSize + h.Layout.RecordBodySize)
+	for batchIndex, expected := 0, codes.OK; expected == codes.OK; batchIndex++ {
+		request := new(hushpb.WriteAnswersRequest)
+		for number := range batchSize {
+			request.Answers = append(request.Answers, buildAnswer(batchIndex, number, h.Layout.RecordBodySize))
+		}
+		if batchIndex*batchBytes >= threshold {
+			expected = codes.ResourceExhausted
+		}
+		var actual codes.Code
+		nodetest.WaitUntil(t, "the replica accepts or refuses the request", func() bool {
+			_, err := client.WriteAnswers(h.ctx, request)
+			actual = status.Code(err)
+			return actual == codes.OK || actual == codes.ResourceExhausted
+		})
+		if actual != expected {
+			t.Fatalf("with %d queued bytes, the code is %v, expected %v", batchIndex*batchBytes, actual, expected)
+		}
 	}
 }
