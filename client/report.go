@@ -44,6 +44,8 @@ type reportRecord struct {
 	IsAnswerLost bool `cbor:",omitzero"`
 	// IsResendExpired holds once an attempt was too late for a verdict of its own, as each further one would be.
 	IsResendExpired bool `cbor:",omitzero"`
+	// VerdictDeadlineRound ends the wait for an earlier attempt's verdict, once IsResendExpired holds.
+	VerdictDeadlineRound uint64 `cbor:",omitzero"`
 	// IsDirectoryRequested holds once moderation has answered "unavailable".
 	IsDirectoryRequested bool `cbor:",omitzero"`
 	// FileKeysID names the keys of an exported report, for which this profile may have no directory.
@@ -52,8 +54,6 @@ type reportRecord struct {
 	TokenScope *reportwire.TokenScope `cbor:",omitempty"`
 
 	isProbing bool
-	// verdictDeadlineRound ends the wait for an earlier attempt's verdict, once IsResendExpired holds.
-	verdictDeadlineRound uint64
 	// hasUnreadAnswers holds if the previous probe ended before the mailbox's last record.
 	hasUnreadAnswers bool
 	// No probe starts before progressRecord.IndexRound reaches requiredIndexRound.
@@ -77,7 +77,7 @@ func (r *reportRecord) isAnswered() bool { return r.hasVerdict() || r.IsResendEx
 
 // awaitsEarlierVerdict reports whether the verdict of a timely attempt may still follow the answer to an expired resend.
 func (r *reportRecord) awaitsEarlierVerdict() bool {
-	return !r.hasVerdict() && r.probedRound < r.verdictDeadlineRound
+	return !r.hasVerdict() && r.LastProbeRound < r.VerdictDeadlineRound
 }
 
 // isFiled reports whether the report needs no further attempt.

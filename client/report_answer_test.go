@@ -124,3 +124,18 @@ func TestWaitForAVerdictOutlastsAnEarlierAnswerToTheResend(t *testing.T) {
 	s.runRounds(int(s.network.CountRounds(verdictTimeout)))
 	expectEqual(t, "verdict", testutil.RequireValue(reporter.WaitVerdict(endedContext, getReport().ID)).Verdict, "verified")
 }
+
+func TestWaitForAnEarlierVerdictSurvivesARestart(t *testing.T) {
+	s, reporter, getReport := newSubmittedReport(t)
+	s.skipTime(directory.ReportWindow)
+	s.runUntil(func() bool { return len(s.intake) == 2 })
+	s.answerReport(1, directory.Moderation, franking.VerdictExpired, reportwire.ResolutionNone)
+	s.runUntil(func() bool { return reporter.reports.open[0].IsResendExpired })
+	endedContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	s.restartMember(reporter)
+	expectError(t, getError(reporter.WaitVerdict(endedContext, getReport().ID)), context.Canceled)
+	s.runRounds(2 * int(s.network.CountRounds(verdictTimeout)))
+	s.restartMember(reporter)
+	expectEqual(t, "state", testutil.RequireValue(reporter.WaitVerdict(endedContext, getReport().ID)).State, ReportSubmitted)
+}

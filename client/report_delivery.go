@@ -240,7 +240,7 @@ func (s *reportSender) applyAnswer(report *reportRecord, answer reportwire.Answe
 		report.ResendRound = min(report.ResendRound, round+s.network.CountRoundsCeil(time.Second<<min(report.Filing.Attempt, maxBackoffExponent)))
 	case isExpiredResend(s.network, report.Filing.Report, submittedRound, answer):
 		// Moderation repeats the answer to the first attempt if it has one, and may otherwise decide that attempt later.
-		report.IsResendExpired, report.verdictDeadlineRound = true, round+s.network.CountRoundsCeil(verdictTimeout)
+		report.IsResendExpired, report.VerdictDeadlineRound = true, round+s.network.CountRoundsCeil(verdictTimeout)
 	case answer.Supersedes(report.Answer):
 		s.reports.setAnswer(report, answer)
 	}
