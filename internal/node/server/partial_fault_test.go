@@ -66,3 +66,14 @@ func TestOneFastMailboxClockConfirmsNoFutureRound(t *testing.T) {
 	setOffset(0)
 	n.waitForCommit()
 }
+
+func TestHopPublishesKeysWhileItsLeaderCannotReachModeration(t *testing.T) {
+	t.Parallel()
+	parameters := directory.NewDefaultParameters()
+	parameters.EpochRounds, parameters.OnionKeyRounds = 8, 8
+	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Entry + 2}, Parameters: parameters})
+	n.electLeader("hop3-1", role.ControlGroup)
+	n.partitionNode("hop3-1", "moderation-1")
+	unpublishedEpoch := n.Network.EpochOf(n.Network.RoundAt(time.Now())) + directory.PublishedEpochs
+	nodetest.WaitUntil(t, "a round of an epoch that was unpublished commits", func() bool { return n.Network.EpochOf(n.committedRound.Load()) >= unpublishedEpoch })
+}

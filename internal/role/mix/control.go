@@ -59,6 +59,10 @@ func (c *Control) Run(ctx context.Context) error {
 			return nil
 		})
 	}
+	group.Go(func() error {
+		c.publishAsFollower(ctx)
+		return nil
+	})
 	group.Go(func() error { return c.eraseHistory(ctx) })
 	return group.Wait()
 }

@@ -17,6 +17,8 @@ import (
 const (
 	publishInterval = 500 * time.Millisecond
 	publishTimeout  = 5 * time.Second
+	// followerPublishInterval is longer, because the leader has usually published.
+	followerPublishInterval = 4 * publishInterval
 	// floorStep is the least number of rounds by which the floor rises, to limit log entries.
 	floorStep = 4
 )
@@ -25,19 +27,34 @@ const (
 // steps restore a hop that lost its keys: it holds none, or none that match, so it publishes again.
 func (c *Control) publishKeys(ctx context.Context) {
 	for err := c.env.Clock.WaitUntilAgreed(ctx); err == nil; err = notify.WaitForTick(ctx, publishInterval) {
-		for ahead := range uint64(directory.PublishedEpochs) {
-			epoch := c.env.Network.EpochOf(c.env.CurrentRound()) + ahead
-			if err := c.publishEpoch(ctx, epoch); err != nil {
-				if ctx.Err() == nil {
-					c.env.Logger.Warn("cannot publish keys", "epoch", epoch, "error", err)
-				}
-				break
-			}
+		c.publishEpochs(ctx, true)
+	}
+}
+
+// publishAsFollower publishes the keys of a leader that does not reach moderation. If such a leader resigned instead,
+// an outage of moderation would cause elections at every hop. The barrier keeps a stale replica from publishing replaced keys.
+func (c *Control) publishAsFollower(ctx context.Context) {
+	for notify.Sleep(ctx, followerPublishInterval) == nil {
+		if !c.group.Status().IsLeader && c.env.Clock.IsAgreed() && c.group.ReadBarrier(ctx) == nil {
+			c.publishEpochs(ctx, false)
 		}
 	}
 }
 
-func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
+// publishEpochs generates missing keys only if isLeader.
+func (c *Control) publishEpochs(ctx context.Context, isLeader bool) {
+	for ahead := range uint64(directory.PublishedEpochs) {
+		epoch := c.env.Network.EpochOf(c.env.CurrentRound()) + ahead
+		if err := c.publishEpoch(ctx, epoch, isLeader); err != nil {
+			if ctx.Err() == nil {
+				c.env.Logger.Warn("cannot publish keys", "epoch", epoch, "error", err)
+			}
+			return
+		}
+	}
+}
+
+func (c *Control) publishEpoch(ctx context.Context, epoch uint64, isLeader bool) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	var frankingKey [32]byte
@@ -48,6 +65,9 @@ func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
 		lacksEnvelopeKey = c.env.Operator == directory.Entry && secrets.EnvelopeKey == nil
 	}
 	if !c.state.ViewSecrets(epoch, readKeys) {
+		if !isLeader {
+			return nil
+		}
 		command := &hushpb.HopCommand_AddSecrets{AddSecrets: generateSecrets(c.env.Network, epoch)}
 		if _, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: command}); err != nil || !c.state.ViewSecrets(epoch, readKeys) {
 			return err

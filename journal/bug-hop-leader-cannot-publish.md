@@ -1,0 +1,13 @@
+# A hop's leader that could not reach moderation stopped the network
+
+**Found by** a model that wrote none of the code, testing the core.
+
+**Symptom.** With only hop 3's leader cut off from moderation, no round committed once the published epochs had ended.
+
+**Cause.** Only the leader published the hop's keys.
+
+**Fix.** Every 2 s, a follower publishes the committed keys that its directory lacks. It generates none. Resigning, as other leaders do, was rejected on paper: an outage of moderation would then cause elections at every hop.
+
+**Cost.** One read barrier for each follower in 2 s.
+
+**Test.** `server.TestHopPublishesKeysWhileItsLeaderCannotReachModeration`.
