@@ -83,10 +83,17 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 	}
 	network, now := a.env.Network, a.env.Clock.Now()
 	currentRound, lastRound := network.RoundAt(now), network.RoundAt(now.Add(maxClockError))+1
-	// An overloaded replica reads submissions after their round has closed. They are demand too.
-	if currentRound <= sub.Round+1 && sub.Round <= lastRound && sub.Round > conn.lastDemandRound {
-		conn.lastDemandRound = sub.Round
-		a.load.addDemand(sub.Round, estimateDemand(request, slotCount, a.env.Network.Schedule.SlotLimit, a.slotAllowance.Load()))
+	// An overloaded replica reads submissions after their round has been reported. They are demand of the current one.
+	if isStale := currentRound > sub.Round+1; sub.Round <= lastRound && sub.Round > conn.lastDemandRound && (request.FirstAttempt || !isStale) {
+		demandRound := sub.Round
+		if conn.lastDemandRound = sub.Round; isStale {
+			demandRound = currentRound
+		}
+		a.load.addDemand(demandRound, estimateDemand(request, slotCount, network.Schedule.SlotLimit, a.slotAllowance.Load()))
+	}
+	if request.FirstAttempt && conn.lastReadRound != currentRound {
+		conn.lastReadRound = currentRound
+		a.load.addRead(currentRound, min(now.Sub(network.CloseTime(min(sub.Round, lastRound))), network.RoundTimeout))
 	}
 	isEarly := sub.Round <= lastRound && a.log.state.IsPending(sub.Round) && now.Sub(network.CloseTime(sub.Round)) < a.timer.getMaxLateness()
 	switch {

@@ -32,6 +32,8 @@ type connection struct {
 	isStandby bool
 	// lastDemandRound is the last round in whose demand the connection was counted. The reader owns it.
 	lastDemandRound uint64
+	// lastReadRound is the last round in which the connection counted for loadMeter.addRead. The reader owns it.
+	lastReadRound uint64
 	// missingDirectoryCount is the number of directories that the member may still send. The reader owns it.
 	missingDirectoryCount int
 
@@ -46,6 +48,8 @@ type connection struct {
 	nextReceiptTime time.Time
 	// unsentAllowance, unless it is nil, goes with the next write, whenever that is.
 	unsentAllowance *hushpb.ServerFrame
+	// While isCorked, answers stay in unsent, and set needsFlush.
+	isCorked, needsFlush bool
 	// isClosed means that no more frames are sent.
 	isClosed bool
 	// pendingCount is the number of submissions that await a refusal or replies.
@@ -151,6 +155,31 @@ func (c *connection) flushDueFrames(limit time.Time) {
 	}
 }
 
+// setCorked makes refusals and Pongs share one write, until the call that clears isCorked.
+func (c *connection) setCorked(isCorked bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isCorked = isCorked; c.needsFlush {
+		c.needsFlush = false
+		c.writeLocked()
+	}
+}
+
+// sendAnswer is sendFrames, unless the connection is corked.
+func (c *connection) sendAnswer(frame *hushpb.ServerFrame) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendAnswerLocked(frame)
+}
+
+func (c *connection) sendAnswerLocked(frame *hushpb.ServerFrame) {
+	if c.isCorked {
+		c.unsent, c.needsFlush = append(c.unsent, frame), true
+	} else {
+		c.writeLocked(frame)
+	}
+}
+
 func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {
 	if c.unsentAllowance != nil {
 		c.unsent, c.unsentAllowance = append(c.unsent, c.unsentAllowance), nil
@@ -229,7 +258,7 @@ func (c *connection) startSubmission() *refusal {
 func (c *connection) finishSubmission(frame *hushpb.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.writeLocked(frame)
+	c.sendAnswerLocked(frame)
 	c.finishLocked()
 }
 

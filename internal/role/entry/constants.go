@@ -78,6 +78,10 @@ const (
 	evictionPercent = 95
 	// maxAnonymousCount bounds the connections that have not sent a valid Hello.
 	maxAnonymousCount = 1 << 13
+	// maxRunnableHandshakes take about as long as the scheduler lets one goroutine run.
+	maxRunnableHandshakes = 16
+	// handshakeQueueTimeout is half of a member's timeout for a dial.
+	handshakeQueueTimeout = 5 * time.Second
 	// maxAnonymousFrames bounds the frames up to and including Hello, but for those that admit a new member.
 	maxAnonymousFrames      = 4
 	maxConnectionsPerMember = 4

@@ -46,6 +46,7 @@ func (s *memberServer) serveMember(ctx context.Context, socket *netpoll.Socket, 
 		onClosed()
 		return
 	}
+	conn.lastDemandRound = max(s.env.CurrentRound(), 2) - 2 // Otherwise each handshake could add the demand of many rounds.
 	link.ReadLimit = memberlink.MaxClientFrameSize
 	socket.SetReadLimit(math.MaxInt)
 	onRegistered()
@@ -107,6 +108,9 @@ func (s *memberServer) startReader(ctx context.Context, link *memberlink.Conn, c
 	}{limiter: *rate.NewLimiter(framesPerSecond, frameBurst)}
 	idleTimer := time.AfterFunc(idleTimeout, conn.closeImmediately)
 	s.poller.StartServing(conn.socket, func() error {
+		// A write for each answer would make a backlog of stale submissions as costly as timely ones, so it would never shrink.
+		conn.setCorked(true)
+		defer conn.setCorked(false)
 		for {
 			if err := link.ReadFrame(&reader.frame); err != nil {
 				return err
@@ -143,7 +147,7 @@ func (s *memberServer) handleRequest(ctx context.Context, conn *connection, fram
 	case *hushpb.ClientFrame_Directory:
 		return receiveDirectory(s.env.Store, conn, request.Directory)
 	case *hushpb.ClientFrame_Ping:
-		conn.sendFrames(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: s.env.Clock.Now().UnixNano()}})
+		conn.sendAnswer(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: s.env.Clock.Now().UnixNano()}})
 	default:
 		return errInvalidFrame
 	}

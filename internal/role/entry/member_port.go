@@ -24,6 +24,7 @@ type memberPort struct {
 	serveMember func(ctx context.Context, socket *netpoll.Socket, link *memberlink.Conn, onRegistered, onClosed func())
 	// connections holds the authenticated connections of both kinds.
 	connections connlimit.Budget
+	handshakes  handshakeGate
 	// workers counts the goroutines that serveConnections waits for.
 	workers sync.WaitGroup
 }
@@ -90,6 +91,11 @@ func newMemberSocket(raw net.Conn) *netpoll.Socket {
 
 // startConnection returns after the handshake. It calls onClosed once socket is closed and no handler runs.
 func (p *memberPort) startConnection(ctx context.Context, socket *netpoll.Socket, onRegistered, onClosed func()) {
+	if !p.handshakes.waitForTurn(socket.Closed()) {
+		socket.Close()
+		onClosed()
+		return
+	}
 	_ = socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
 	socket.SetReadLimit(connlimit.MaxHandshakeSize)
 	link, err := memberlink.NewServer(ctx, socket, p.env.Certificate)

@@ -120,6 +120,10 @@ func (r *roundRunner) releaseRound(ctx context.Context, round uint64) {
 			return
 		}
 	}
+	// The reports omit a released round, so the governor would never learn of the slowest ones.
+	if decisionDelay := r.log.measureAge(round); r.log.uptime.coversRound(round) {
+		defer time.AfterFunc(retentionDelay/2, func() { r.load.finishRound(round, decisionDelay, r.log.measureAge(round)) }).Stop()
+	}
 	for delay := retentionDelay; !r.log.waitForPhase(ctx, round, entrystate.PhaseReleased, delay) && ctx.Err() == nil; delay = retryInterval {
 		_ = r.log.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Release{Release: round}})
 	}

@@ -126,8 +126,9 @@ func (s *Shard) publishDecision(ctx context.Context, next decision, response *hu
 func (s *Shard) followPlans(ctx context.Context) {
 	followPlans(ctx, s.env, func(response *hushpb.WatchPlansResponse) error {
 		plan := response.Plan
-		s.port.front.AddPlan(plan, response.SlotAllowance)
-		s.registry.publishSlotAllowance(response.SlotAllowance)
+		slotAllowance := s.runner.load.limitAllowance(plan.Round, response.SlotAllowance)
+		s.port.front.AddPlan(plan, slotAllowance)
+		s.registry.publishSlotAllowance(slotAllowance)
 		if slices.Contains(plan.EntryShards, s.log.number) && s.log.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
 			defer s.timer.openings.observeCommit(time.Now())
 			return s.log.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}})
