@@ -576,12 +576,20 @@ func (o *modelOracle) checkGroup() {
 	clear(o.removals)
 }
 
+// isRetryAwaited reports whether m shows unreadable envelopes of a contact whose block may have discarded the request
+// for them. They are in transit until m repeats that, after which finishRun checks again.
+func (o *modelOracle) isRetryAwaited(m, contact *member) bool {
+	gaps, _ := m.ListGaps(o.chatIDs[modelPair{m, contact}]) // The profile may lack the conversation.
+	return o.hasBlocked[modelPair{contact, m}] && slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.Kind == GapAwaitingResend })
+}
+
 // checkTimers requires that a member who is promised disappearing messages has a contact who applies that timer.
 func (o *modelOracle) checkTimers() {
 	for pair, id := range o.chatIDs {
 		own, peer := findModelConversation(pair.first, id), findModelConversation(pair.second, id)
 		isPromised := own.CanSend && own.OwnTimerSeconds != 0 && own.OwnTimerSeconds == own.PeerTimerSeconds
-		if isPromised && peer.State == ConversationActive && !peer.IsBlocked && (peer.OwnTimerSeconds != own.OwnTimerSeconds || peer.PeerTimerSeconds != own.OwnTimerSeconds) {
+		if isPromised && !o.isRetryAwaited(pair.first, pair.second) && !o.isRetryAwaited(pair.second, pair.first) &&
+			peer.State == ConversationActive && !peer.IsBlocked && (peer.OwnTimerSeconds != own.OwnTimerSeconds || peer.PeerTimerSeconds != own.OwnTimerSeconds) {
 			reportModelViolation("false_timer", "%s sees an agreed timer, but %s has %d and %d s", getModelName(pair.first), getModelName(pair.second), peer.OwnTimerSeconds, peer.PeerTimerSeconds)
 		}
 	}

@@ -20,7 +20,7 @@ func TestModelRegressions(t *testing.T) {
 		"contacts":             {3100198, 3100282},
 		"groupFloods":          {3100388, 3100705},
 		"groupRestores":        {3100028},
-		"memberRestores":       {3100082, 3100713},
+		"memberRestores":       {3100082, 3100713, 6100228, 6100404},
 		"groupLosses":          {1025},
 		"groupRollbacks":       {189, 321, 411, 565, 10028, 10096, 10104, 10107, 10133, 3100072, 3100683, 5200103},
 		"restoresAndRollbacks": {10060, 10062, 11068, 3100216, 3100236, 3100252},
@@ -228,6 +228,28 @@ func TestPostIsJudgedByItsNewestChannelAfterThatIsFullyRead(t *testing.T) {
 	}
 }
 
+// checkModelSchedule runs schedule with unseeded keys, and returns its violation.
+func checkModelSchedule(schedule []modelAction, hasLiveReads bool) (err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			violation, ok := recovered.(*modelViolation)
+			if !ok {
+				panic(recovered)
+			}
+			err = fmt.Errorf("%s: %s", violation.kind, violation.description)
+		}
+	}()
+	w := newModelWorld(true)
+	if hasLiveReads {
+		w.enableLiveReads()
+	}
+	for _, action := range schedule {
+		w.applyAction(action)
+	}
+	w.finishRun()
+	return nil
+}
+
 // TestModelSchedules runs minimized schedules, which a change of a mix's weights does not alter.
 func TestModelSchedules(t *testing.T) {
 	t.Parallel()
@@ -250,19 +272,7 @@ func TestModelSchedules(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			defer func() {
-				if violation := recover(); violation != nil {
-					t.Errorf("%v", violation)
-				}
-			}()
-			w := newModelWorld(true)
-			if strings.HasSuffix(name, "with live reads") {
-				w.enableLiveReads()
-			}
-			for _, action := range schedule {
-				w.applyAction(action)
-			}
-			w.finishRun()
+			testutil.RequireNoError(t, checkModelSchedule(schedule, strings.HasSuffix(name, "with live reads")))
 		})
 	}
 }
@@ -291,4 +301,35 @@ func TestLinkOfALaterAdminTellsOfAMissedRemoval(t *testing.T) {
 		s.acceptRequests(later)
 		expectEqual(t, "state", removed.findConversation(id).State, expected)
 	}
+}
+
+func TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	for _, m := range s.members {
+		testutil.PanicOnError(m.SetTimer(id, time.Hour))
+	}
+	s.runUntilIdle()
+	items := alice.takeBackup()
+	s.exchangeTexts(id, "ratchet step ", 4, alice, bob)
+	alice.isOffline = true
+	restored := s.restoreItems(items)
+	testutil.PanicOnError(bob.SetTimer(id, 0))
+	testutil.PanicOnError(bob.SetBlocked(alice.GetProfile().Member, true))
+	s.runRounds(int(s.network.CountRounds(10 * time.Minute)))
+	testutil.PanicOnError(bob.SetBlocked(alice.GetProfile().Member, false))
+	s.runUntilIdle()
+	text := restored.sendText(id, "sent before the answer")
+	expectEqual(t, "timer before the answer", text.TimerSeconds, 3600)
+	s.runRounds(int(s.network.CountRounds(firstResendTimeout)))
+	s.runUntilIdle()
+	for _, m := range []*member{restored, bob} {
+		expectEqual(t, "timer of the text", testutil.RequireValue(m.GetMessage(text.ID)).TimerSeconds, 0)
+	}
+}
+
+func TestGroupLinkCannotNameTheProfileLog(t *testing.T) {
+	_, alice, bob, _ := newContactPair(t)
+	link := *alice.links.byID[parseIdentifier(testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: testutil.RequireValue(alice.CreateGroup("Group")).ID})).ID)]
+	link.GroupID = logOwnerID
+	expectError(t, getError(bob.JoinGroup(alice.links.presentLink(&link).Code, "", "")), ErrMalformedLink)
 }

@@ -1,0 +1,11 @@
+# A group listed a departed member as its only admin (open)
+
+**Found by** new seeds of [the model checker](model-checker.md), `groupRollbacks/6100162` and `6100332`, and shown only in the simulation.
+
+**Symptom.** One of two admins leaves, and the servers lose that. The other, who had not read it, leaves too. The remaining members can post, but list the second as their admin, and nobody can change the group.
+
+**Cause.** Each admin saw another on its own branch, and erased its key. Readers ignore the departure of the last admin.
+
+**Fix.** None, by argument. The second admin cannot wait for the lost change, because its witnesses may be offline for any time. Afterwards no key exists that may sign a change, so the members must create a new group.
+
+**Test.** `client.TestGroupKeepsAnAdminWhenBothLeaveAroundALoss` is an expected failure.
