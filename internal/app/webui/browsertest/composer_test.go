@@ -142,8 +142,8 @@ func TestTabsShareADraft(t *testing.T) {
 	chat.expectTexts("Shared")
 }
 
-func TestReplyStartsNoTimerOfAnUnseenMessage(t *testing.T) {
-	const messageCount = 50
+// openDisappearingBacklog opens a chat at the first of messageCount unread disappearing texts.
+func openDisappearingBacklog(t *testing.T, messageCount int) (*tab, *client.Client, string) {
 	_, console := startNetwork(t)
 	steward, treasurer := joinMember(t, console, "Steward"), joinMember(t, console, "Treasurer")
 	conversationID := testutil.RequireValue(harness.Introduce(steward, treasurer))
@@ -163,6 +163,29 @@ func TestReplyStartsNoTimerOfAnUnseenMessage(t *testing.T) {
 	page.waitUntil("document.title === '(%d) Hush'", messageCount)
 	page.openChat("Treasurer")
 	page.waitUntil("isMessageInView('Text 0.')")
+	return page, steward, conversationID
+}
+
+func TestDeletionOfAllVisibleMessagesSkipsNoUnreadMessage(t *testing.T) {
+	const messageCount, deletedCount = 150, 25
+	page, steward, conversationID := openDisappearingBacklog(t, messageCount)
+	// No history is loaded between the deletions, as if the texts had expired together.
+	evaluateScript[chromedp.Void](page, `{
+		const originalFetch = fetch, gate = Promise.withResolvers();
+		window.releaseFetches = gate.resolve;
+		window.fetch = (...parameters) => gate.promise.then(() => originalFetch(...parameters));
+		undefined;
+	}`)
+	for _, message := range testutil.RequireValue(steward.ListMessages(conversationID, client.Page{Limit: messageCount}))[:deletedCount] {
+		testutil.PanicOnError(steward.DeleteMessage(message.ID))
+	}
+	evaluateScript[chromedp.Void](page, "releaseFetches()")
+	page.waitUntil("!hasText('.history', 'Text %d.') && isMessageInView('Text %d.')", deletedCount-1, deletedCount)
+}
+
+func TestReplyStartsNoTimerOfAnUnseenMessage(t *testing.T) {
+	const messageCount = 50
+	page, steward, conversationID := openDisappearingBacklog(t, messageCount)
 	page.sendMessage("Answer")
 	page.waitForText(".message:last-child .metadata", "Delivered")
 	if unreadCount := testutil.RequireValue(steward.FindConversation(conversationID)).UnreadCount; unreadCount < messageCount/2 {

@@ -80,10 +80,16 @@ func (c call) listConversationViews() (views []conversationView, err error) {
 	return views, err
 }
 
-// getHistory returns the messages around the first anchor that still exists, or else the newest ones.
+// getHistory returns the messages around the first anchor that still exists. If none does, the first unread message
+// replaces them. Without anchors, or without that message, it returns the newest ones.
 func getHistory(c call) (any, error) {
 	for _, anchorID := range c.AnchorIDs {
 		if view, err := c.loadWindow(anchorID); !errors.Is(err, client.ErrNotFound) {
+			return view, err
+		}
+	}
+	if unread, err := c.FindFirstUnread(c.ConversationID); err == nil && len(c.AnchorIDs) > 0 {
+		if view, err := c.loadWindow(unread.ID); !errors.Is(err, client.ErrNotFound) {
 			return view, err
 		}
 	}
