@@ -337,3 +337,30 @@ Each had seed 60817, and 8 or 10 cores of a shared machine. `failover.toml` ran 
 `live-failover.toml`, `member-actions.toml`, `rollback.toml` and `partitions.toml` were unchanged. All six ran before `8e50ee1` and on it, with no violation. [Guarantees](../docs/guarantees.md#measurements) has the later figures.
 
 Not repeated: the 30-day window, power loss, several machines, the privacy runs and the pages. The recorder closes profiles cleanly, so only the workloads kill clients or damage disks. It relies on the client's signature verification.
+
+# Checks repeated after the fixes
+
+A model that was fixing tests ran these at `353fa0d`, with seed 91127, on a shared machine. Each workload was unchanged and ran once. None had a violation.
+
+| Workload | Faults | Messages | Verdicts | Aborted rounds |
+| --- | --- | --- | --- | --- |
+| `mixed-faults.toml` | 174 | 12,124 | 8,806 | 2 |
+| `failover.toml` | 48 | 6,226 | 0 | 0 |
+| `simultaneous-failures.toml` | 12 | 546 | 0 | 0 |
+| `live-failover.toml` | 3 | 351 | 0 | 0 |
+| `partitions.toml` | 10 | 1,601 | 160 | 0 |
+| `slow-nodes.toml` | 7 | 22,713 | 0 | 0 |
+| `overload.toml` | 0 | 5,279 | 0 | 0 |
+| `long-outage.toml` | 2 | 884 | 65 | 56 |
+| `member-actions.toml` | 11 | 4,281 | 220 | 0 |
+| `rollback.toml` | 10 | 2,001 | 198 | 27 |
+| `rollback-epochs.toml` | 4 | 3,014 | 403 | 1 |
+
+| Other check | Commit | Result |
+| --- | --- | --- |
+| The upgrade from `242e042`, in the documented order and under traffic: 26 nodes, and a group of 140 of whom half upgraded | `09e86c4` | After 5 removals by admins of both releases and 4 renames, 27 sampled members had exactly their share of 25 posts, and those who remained had the right roster. 19 direct texts arrived once, and 8 reports verified |
+| The tests of commands, pages and the client, on replicated networks | `93b341e` | All passed, except the script that stops one node to stop moderation |
+| Power loss, by a model that wrote none of the code | `542b3bc` | No violation in 696 messages and 52 reports, under 15 power losses of nodes, one of them of all 24, and 11 of members |
+| 30 days, by the same model | `542b3bc` | A text was read on day 29.98. Reports were `verified` on days 29.98 and 31.98, and `expired` on day 32.02 |
+
+Not repeated: several machines, the privacy runs, `soak.toml`, macOS and Windows.
