@@ -86,7 +86,7 @@ type groupChecks struct {
 	versions      *groupVersions
 	intents       *groupIntents
 	changes       *groupChanges
-	joins         *groupJoins
+	requester     *groupRequester
 }
 
 // recordGap notes that the member did not follow the broadcast index from firstRound to lastRound.
@@ -150,15 +150,23 @@ func (c *groupChecks) checkVersion(conversation *conversationRecord) {
 		return
 	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.clock.BroadcastRound, g.GapRound), 0, false, false
-	admins := slices.DeleteFunc(g.listMembers(), func(member group.Member) bool { return !member.IsAdmin || member.MemberKey == c.profile.MemberKey })
+	c.requester.sendChecks(conversation)
+}
+
+// sendChecks sends a version check to some of the other admins, except one who has removed this member.
+func (r *groupRequester) sendChecks(conversation *conversationRecord) {
+	g := conversation.Group
+	admins := slices.DeleteFunc(g.listMembers(), func(member group.Member) bool {
+		return !member.IsAdmin || member.MemberKey == r.profile.MemberKey || string(member.MemberKey[:]) == string(g.findRemoverKey())
+	})
 	random.Shuffle(admins)
 	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
 		header := linkHeader{MemberKey: admin.MemberKey, SealingKey: deniable.ConvertPublicKey(admin.AuthorKey)}
 		// It fails only for a key of small order, which no roster has.
-		_ = c.joins.sendGroupRequest(conversation, g, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, new(hushpb.Payload))
+		_ = r.sendGroupRequest(conversation, g, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, new(hushpb.Payload))
 	}
-	c.db.SaveRecord(conversation)
-	c.readers.updateReaders(conversation)
+	r.db.SaveRecord(conversation)
+	r.readers.updateReaders(conversation)
 }
 
 // maintainGroups takes the steps that wait for the index or for reads.

@@ -121,13 +121,3 @@ func TestSkippedPostOfARestrictedAuthorIsShown(t *testing.T) {
 	expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
 	expectGroupIssue(t, "a member whose welcome skips versions gets their posts only from authors who can still post", len(requester.listTexts(id)), 1)
 }
-
-func TestMemberWhoReadADiscardedRemovalStays(t *testing.T) {
-	s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
-		return first.SetGroupAdmin(id, second.GetProfile().Member, false)
-	})
-	target := s.members[3]
-	s.runOnly(target)
-	s.runOnly(s.members...)
-	expectGroupIssue(t, "a member who read a removal stays out although the merge discards it", target.findConversation(id).State, ConversationActive)
-}
