@@ -43,6 +43,8 @@ type authorRecord struct {
 	// RenewedRound is the same for renewals, and CopyRequests holds the author's newest requests.
 	RenewedRound uint64        `cbor:",omitzero"`
 	CopyRequests []copyRequest `cbor:",omitempty"`
+	// BranchRound created the newest version that the author was seen to have while a fork channel was watched.
+	BranchRound uint64 `cbor:",omitzero"`
 	// AbandonedKey is the author key that left the roster because this member abandoned the branch that had added it.
 	AbandonedKey [32]byte `cbor:",omitzero"`
 }

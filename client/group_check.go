@@ -186,6 +186,7 @@ func (c *groupChecks) maintainGroups() {
 			c.changes.finishRemoval(conversation)
 			continue
 		}
+		c.changes.endEmptyBranches(conversation)
 		c.versions.releaseRetiredChannels(conversation)
 		c.outcomes.failRestrictedPosts(conversation)
 		c.outcomes.settlePosts(conversation)

@@ -98,6 +98,8 @@ type forkWatch struct {
 	IsLost, IsWritten, IsNotified bool
 	// IsAbandoned is set by the first claim that abandons this member's branch, so that further ones cause no version check.
 	IsAbandoned bool `cbor:",omitzero"`
+	// IsRivalEmpty means that every member was seen on this member's branch. It does not count with IsAbandoned.
+	IsRivalEmpty bool `cbor:",omitzero"`
 }
 
 // findRivalID returns a claimed successor that is neither this member's nor withdrawn, or the zero identifier.
@@ -108,7 +110,9 @@ func (w *forkWatch) findRivalID() identifier {
 	return identifier{}
 }
 
-func (w *forkWatch) isContradicted() bool { return !w.findRivalID().isZero() }
+func (w *forkWatch) isContradicted() bool {
+	return !w.findRivalID().isZero() && (!w.IsRivalEmpty || w.IsAbandoned)
+}
 
 // isPossiblyStale is Conversation.MayBeStale.
 func (g *groupRecord) isPossiblyStale() bool {
@@ -260,12 +264,15 @@ func (f *groupForks) reconcileAdoption(conversation *conversationRecord, previou
 	f.watchCurrentFork(conversation)
 }
 
-// withdrawSuccessions precedes the adoption of a snapshot that lacks abandoned.
-func (f *groupForks) withdrawSuccessions(conversation *conversationRecord, abandoned []*succession) {
+// withdrawSuccessions precedes the adoption of a snapshot that lacks abandoned, from the admin with adminKey. The branch's
+// other members can follow only if that is one of their admins. Otherwise only an admin's adoption ends the branch.
+func (f *groupForks) withdrawSuccessions(conversation *conversationRecord, abandoned []*succession, adminKey [32]byte) {
 	g := conversation.Group
 	for _, applied := range abandoned {
-		if w := g.findForkWatch(applied.ForkKey); w != nil && w.isContradicted() {
-			g.PendingClaims = append(g.PendingClaims, newForkClaim(forkClaimWithdrawn, w.Key, w.SuccessorID))
+		if w := g.findForkWatch(applied.ForkKey); w != nil && !w.findRivalID().isZero() {
+			if f.profile.isAdmin(conversation) || g.isAdminKey(adminKey[:]) {
+				g.PendingClaims = append(g.PendingClaims, newForkClaim(forkClaimWithdrawn, w.Key, w.SuccessorID))
+			}
 			f.deleteRepetitions(conversation, applied.Round-1)
 		}
 	}

@@ -268,7 +268,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		role := state.FindRole(member)
 		return role == group.RoleNone || role == group.RoleAdmin && !member.IsAdmin
 	})
-	j.forks.withdrawSuccessions(conversation, abandoned)
+	j.forks.withdrawSuccessions(conversation, abandoned, joining.AdminKey)
 	j.forks.clearSuccessions(conversation)
 	j.forks.removeDivergedNotice(conversation)
 	j.authors.storeRemovalTags(conversation, envelope.data)

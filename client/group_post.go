@@ -133,6 +133,7 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 			joining.IsConfirmed = joining.IsConfirmed || joining.isCheck() && joining.AdminKey == post.author.MemberKey && post.completionRound > g.CheckRound
 		}
 		p.db.SaveRecord(conversation)
+		p.authors.recordBranchMember(conversation, post.author.MemberKey, g.VersionRound)
 		if g.MayBeStale && g.isVersionConfirmed(post) {
 			g.MayBeStale, g.Divergence = false, nil
 			p.conversations.saveConversation(conversation)

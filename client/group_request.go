@@ -140,6 +140,7 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 	if err != nil || request == nil || !request.isAuthenticated || len(request.KeyId) != len(identifier{}) {
 		return false
 	}
+	a.recordCheckedVersion(conversation, request)
 	switch state, keyID := conversation.Group.state, identifier(request.KeyId); {
 	case a.isLagging(conversation, request):
 	case len(request.RemoverKey) > 0:

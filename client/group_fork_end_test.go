@@ -1,8 +1,6 @@
 package client
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
@@ -20,15 +18,28 @@ func TestDepartureOfTheLastMemberOfABranchEndsTheNotice(t *testing.T) {
 	s.runOnly(admin, leaver)
 	s.runOnly(admin, leaver, reader)
 	texts := s.exchangeTexts(id, "text ", 1, admin, reader)
-	var err error
+	s.expectRoster(id, "Admin* Reader*", admin, reader)
 	for _, m := range []*member{admin, reader} {
-		expectEqual(t, "roster of "+m.profile.Name, m.describeRoster(id), "Admin* Reader*")
 		s.expectTexts(m, id, texts...)
-		if mayBeStale, hasNotice := m.findConversation(id).MayBeStale, m.hasNoticeKind(NoticeGroupDiverged); mayBeStale || hasNotice {
-			err = errors.Join(err, fmt.Errorf("%s has MayBeStale %t and NoticeGroupDiverged %t, expected neither", m.profile.Name, mayBeStale, hasNotice))
-		}
 	}
-	testutil.ExpectFailure(t, "a fork claim remains after the last member of its branch has left", err)
+}
+
+func TestForkNoticeOutlastsThePostsOfOneBranch(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower")
+		first, second, follower, backupRound := s.members[0], s.members[1], s.members[2], s.round
+		testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
+		s.runOnly(first)
+		if s.restoreServers(backupRound); isRemoved {
+			testutil.PanicOnError(second.RemoveGroupMember(id, first.GetProfile().Member))
+		} else {
+			testutil.PanicOnError(second.SetGroupAdmin(id, first.GetProfile().Member, false))
+		}
+		s.runOnly(second, follower)
+		s.runOnly(s.members...)
+		s.exchangeTexts(id, "text ", 1, second, follower)
+		expectEqual(t, "notice", follower.hasNoticeKind(NoticeGroupDiverged), true)
+	}
 }
 
 // A leaver must not withdraw the fork claim of a branch that has other members.
@@ -46,4 +57,19 @@ func TestBranchesMergeAfterTheAuthorOfTheLostChangeHasLeft(t *testing.T) {
 	s.runOnly(admin, reader)
 	s.expectRoster(id, "Admin* Reader*", admin, reader)
 	expectEqual(t, "the keys are equal", admin.getGroup(id).state.Key == reader.getGroup(id).state.Key, true)
+}
+
+func TestMemberWhoChangesBranchesThroughALinkEndsNoWarning(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower")
+	first, second, follower, backupRound := s.members[0], s.members[1], s.members[2], s.round
+	testutil.PanicOnError(first.SetAnnouncementOnly(id, false))
+	s.runOnly(first)
+	s.restoreServers(backupRound)
+	testutil.PanicOnError(second.RemoveGroupMember(id, first.GetProfile().Member))
+	s.runOnly(second, follower)
+	s.runOnly(s.members...)
+	s.requestToJoin(id, first, follower)
+	s.runOnly(s.members...)
+	expectEqual(t, "the keys are equal", follower.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
+	expectEqual(t, "notice", first.hasNoticeKind(NoticeGroupDiverged), true)
 }

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/group"
+)
+
+// A fork claim names no member, so nobody withdraws it when the last member of its branch leaves. It ends once every other
+// member has posted or sent a check on this branch. A member whom this branch has removed may be on the other, so the claim then stays.
+
+// recordBranchMember notes that the member with memberKey has the version that versionRound created.
+func (t *authorTable) recordBranchMember(conversation *conversationRecord, memberKey [32]byte, versionRound uint64) {
+	hasSuccessor := func(w *forkWatch) bool { return !w.SuccessorID.isZero() }
+	if slices.ContainsFunc(conversation.Group.ForkWatches, hasSuccessor) && t.loadAuthor(conversation.ID, memberKey).BranchRound < versionRound {
+		t.updateAuthor(conversation, memberKey, func(author *authorRecord) { author.BranchRound = versionRound })
+	}
+}
+
+// recordCheckedVersion takes a version check.
+func (a *groupAdmissions) recordCheckedVersion(conversation *conversationRecord, request *groupRequest) {
+	for _, applied := range a.forks.listSuccessions(conversation) {
+		if applied.SuccessorID == identifier(request.KeyId) {
+			a.authors.recordBranchMember(conversation, request.member.MemberKey, applied.Round)
+		}
+	}
+}
+
+// endEmptyBranches sets forkWatch.IsRivalEmpty where that is due. It then also ends the refusal of an admin who has left.
+func (c *groupChanges) endEmptyBranches(conversation *conversationRecord) {
+	g := conversation.Group
+	if d := g.Divergence; d != nil && (!g.hasMember(d.AdminKey) || slices.Contains(g.Departed, d.AdminKey)) &&
+		slices.ContainsFunc(g.ForkWatches, func(w *forkWatch) bool { return w.IsRivalEmpty }) {
+		g.MayBeStale, g.Divergence = false, nil
+		c.forks.conversations.saveConversation(conversation)
+		c.forks.removeDivergedNotice(conversation)
+	}
+	if !slices.ContainsFunc(g.ForkWatches, (*forkWatch).isContradicted) {
+		return
+	}
+	for _, applied := range slices.Backward(c.forks.listSuccessions(conversation)) {
+		if slices.ContainsFunc(applied.Removed, func(member group.Member) bool { return c.authors.wasRemoved(conversation, member.MemberKey) }) {
+			return
+		}
+		mayHaveRival := func(member group.Member) bool {
+			return member.MemberKey != c.profile.MemberKey && c.authors.loadAuthor(conversation.ID, member.MemberKey).BranchRound < applied.Round
+		}
+		if w := g.findForkWatch(applied.ForkKey); w != nil && w.isContradicted() && !w.IsRivalEmpty && !slices.ContainsFunc(g.listMembers(), mayHaveRival) {
+			w.IsRivalEmpty = true
+			c.forks.conversations.saveConversation(conversation)
+			c.forks.removeDivergedNotice(conversation)
+		}
+	}
+}
