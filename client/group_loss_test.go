@@ -200,3 +200,16 @@ func TestBackdatedRepetitionHidesNoEarlierPost(t *testing.T) {
 	s.expectRoster(id, "Admin* Reader", reader)
 	s.expectTexts(reader, id, post.Text)
 }
+
+// A probe fetches the post before the index that shows the interruption.
+func TestSleepingBackgroundReaderRefusesAPostBeforeARepeatedRemoval(t *testing.T) {
+	s, post := postBeforeRepetition(t, (*simulation).restoreServers, removeAuthor)
+	admin, reader := s.members[0], s.members[2]
+	s.runOnly(admin)
+	reader.isOffline, reader.isIndexRefused, reader.connection.isBackground, reader.connection.status.SyncRound = false, true, true, s.round
+	s.runFor(5 * time.Minute)
+	reader.isIndexRefused = false
+	s.runFor(15 * time.Minute)
+	expectEqual(t, "roster", reader.describeRoster(post.ConversationID), "Admin* Reader")
+	s.expectTexts(reader, post.ConversationID)
+}

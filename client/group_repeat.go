@@ -76,6 +76,9 @@ func (o *groupOrder) mayFollowRepeatedChange(conversation *conversationRecord, r
 	if g.findCurrentWatch() == nil {
 		return false
 	}
+	if o.connection.isBackground && o.clock.BroadcastRound < o.connection.status.SyncRound {
+		return true // The fork channel has yet to be probed for the absence.
+	}
 	lastRound := g.GapRound
 	if o.connection.isBackground {
 		lastRound = min(lastRound, o.connection.status.SyncRound)
