@@ -33,10 +33,12 @@ func (c *Client) FlushGroupRepairs(ctx context.Context) error {
 	return c.db.WaitUntil(ctx, func() bool { return c.profile.IsSuspended || !c.outbox.hasRepetition() })
 }
 
-// FlushContactRepairs blocks until this member has sent the due requests and answers by which contacts recover texts
+// FlushContactRepairs blocks until this member has sent the due requests and answers by which contacts and groups recover texts
 // and state. Reading causes them, so call it after Sync, before a short Run ends. It returns at once during a suspension.
 func (c *Client) FlushContactRepairs(ctx context.Context) error {
-	return c.db.WaitUntil(ctx, func() bool { return c.profile.IsSuspended || !c.status.hasContactRepair() })
+	return c.db.WaitUntil(ctx, func() bool {
+		return c.profile.IsSuspended || !c.status.hasContactRepair() && !c.outbox.hasControlPost()
+	})
 }
 
 // Subscribe returns a channel of the events from now on, and a function that ends the subscription.

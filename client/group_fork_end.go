@@ -17,6 +17,13 @@ func (t *authorTable) recordBranchMember(conversation *conversationRecord, membe
 	}
 }
 
+// areAllOnBranch reports whether every other member was seen to have a version of this member's that was created in round or later.
+func (t *authorTable) areAllOnBranch(conversation *conversationRecord, round uint64) bool {
+	return !slices.ContainsFunc(conversation.Group.listMembers(), func(member group.Member) bool {
+		return member.MemberKey != t.profile.MemberKey && t.loadAuthor(conversation.ID, member.MemberKey).BranchRound < round
+	})
+}
+
 // recordCheckedVersion takes a version check.
 func (a *groupAdmissions) recordCheckedVersion(conversation *conversationRecord, request *groupRequest) {
 	for _, applied := range a.forks.listSuccessions(conversation) {
@@ -29,8 +36,8 @@ func (a *groupAdmissions) recordCheckedVersion(conversation *conversationRecord,
 // endEmptyBranches sets forkWatch.IsRivalEmpty where that is due. It then also ends the refusal of an admin who has left.
 func (c *groupChanges) endEmptyBranches(conversation *conversationRecord) {
 	g := conversation.Group
-	if d := g.Divergence; d != nil && (!g.hasMember(d.AdminKey) || slices.Contains(g.Departed, d.AdminKey)) &&
-		slices.ContainsFunc(g.ForkWatches, func(w *forkWatch) bool { return w.IsRivalEmpty }) {
+	if d := g.Divergence; d != nil && (!g.hasMember(d.AdminKey) || slices.Contains(g.Departed, d.AdminKey)) && !c.authors.wasRemoved(conversation, d.AdminKey) &&
+		(slices.ContainsFunc(g.ForkWatches, func(w *forkWatch) bool { return w.IsRivalEmpty }) || c.authors.areAllOnBranch(conversation, d.Round)) {
 		g.MayBeStale, g.Divergence = false, nil
 		c.forks.conversations.saveConversation(conversation)
 		c.forks.removeDivergedNotice(conversation)
@@ -42,10 +49,7 @@ func (c *groupChanges) endEmptyBranches(conversation *conversationRecord) {
 		if slices.ContainsFunc(applied.Removed, func(member group.Member) bool { return c.authors.wasRemoved(conversation, member.MemberKey) }) {
 			return
 		}
-		mayHaveRival := func(member group.Member) bool {
-			return member.MemberKey != c.profile.MemberKey && c.authors.loadAuthor(conversation.ID, member.MemberKey).BranchRound < applied.Round
-		}
-		if w := g.findForkWatch(applied.ForkKey); w != nil && w.isContradicted() && !w.IsRivalEmpty && !slices.ContainsFunc(g.listMembers(), mayHaveRival) {
+		if w := g.findForkWatch(applied.ForkKey); w != nil && w.isContradicted() && !w.IsRivalEmpty && c.authors.areAllOnBranch(conversation, applied.Round) {
 			w.IsRivalEmpty = true
 			c.forks.conversations.saveConversation(conversation)
 			c.forks.removeDivergedNotice(conversation)

@@ -206,6 +206,7 @@ func TestSleepingBackgroundReaderRefusesAPostBeforeARepeatedRemoval(t *testing.T
 	s, post := postBeforeRepetition(t, (*simulation).restoreServers, removeAuthor)
 	admin, reader := s.members[0], s.members[2]
 	s.runOnly(admin)
+	reader.setSessionState(session.StateOnline)
 	reader.isOffline, reader.isIndexRefused, reader.connection.isBackground, reader.connection.status.SyncRound = false, true, true, s.round
 	s.runFor(5 * time.Minute)
 	reader.isIndexRefused = false

@@ -31,3 +31,21 @@ func TestRemovalHoldsOnceGroupRepairsAreFlushed(t *testing.T) {
 		s.expectTexts(removed, id)
 	})
 }
+
+func TestRenewalIsWrittenOnceRepairsAreFlushed(t *testing.T) {
+	s, post := postBeforeLateWelcome(t, 1)
+	author, joiner := s.members[1], s.members[2]
+	s.runOnly(s.members[0])
+	endedContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, m := range []*member{joiner, author} {
+		m.isOffline = false
+		s.runUntil(func() bool {
+			return m.outbox.hasEntry(m.conversations.byID[parseIdentifier(post.ConversationID)], routePost)
+		})
+		s.runUntil(func() bool { return m.FlushContactRepairs(endedContext) == nil })
+		m.isOffline = true
+	}
+	s.runOnly(joiner)
+	expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
+}

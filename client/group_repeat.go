@@ -131,6 +131,11 @@ func (o *outbox) hasRepetition() bool {
 	return slices.ContainsFunc(o.entries, func(entry *outboxEntry) bool { return entry.IsResend && entry.Route.Kind == routeFork })
 }
 
+// hasControlPost reports whether a post without a state of its own is queued, such as a request for copies or its answer.
+func (o *outbox) hasControlPost() bool {
+	return slices.ContainsFunc(o.entries, func(entry *outboxEntry) bool { return entry.Route.Kind == routePost && !entry.isGroupText() })
+}
+
 // deleteRepetitions deletes those of the rounds after lastRound, and their queued copies.
 func (f *groupForks) deleteRepetitions(conversation *conversationRecord, lastRound uint64) {
 	for _, sent := range f.outbox.listSentEnvelopes(conversation) {

@@ -50,7 +50,8 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *reader, isCatch
 	switch {
 	case (isCatchingUp || s.connection.isBackground) && s.hasWaitingPost(r):
 		reads.IsBulk, reads.IsUrgent = false, true
-	case r.kind == channelFork && s.isRepetitionAwaited(r):
+	case r.kind == channelFork && s.isRepetitionAwaited(r),
+		r.kind == channelChange && s.groupOrder.awaitsRepetition(s.conversations.byID[r.ownerID], s.connection.status.SyncRound, maxCatchUpBacklogCount):
 		reads.IsBulk, reads.IsUrgent = false, true
 	case s.groupOrder.isChangeExpected(r):
 		reads.IsBulk = false
