@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -112,8 +110,7 @@ func (n *testNetwork) partitionNode(nodeName string, peerNames ...string) {
 func (n *testNetwork) electLeader(nodeName string, group role.Group) {
 	n.t.Helper()
 	nodetest.WaitUntil(n.t, nodeName+" leads "+group.Name, func() bool {
-		host := n.getEnvironment(nodeName).Replicas
-		host.RequestLeadership(group.Name)
-		return slices.ContainsFunc(host.Statuses(), func(status replica.Status) bool { return status.Name == group.Name && status.IsLeader })
+		n.getEnvironment(nodeName).Replicas.RequestLeadership(group.Name)
+		return n.isLeader(nodeName, group)
 	})
 }

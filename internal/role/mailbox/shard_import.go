@@ -25,6 +25,11 @@ func (s *Shard) runMigration(ctx context.Context) error {
 			importers.Go(func() {
 				s.env.RepeatStep(ctx, "import records", func(ctx context.Context) error { return s.importBatch(ctx, migrationID, source) })
 			})
+			importers.Go(func() {
+				s.env.TransferLeadershipIfIsolated(ctx, s.group.Group, directory.Mailbox, func(topology *directory.Topology) []string {
+					return topology.FindShard(source).GetReplicas()
+				})
+			})
 		}
 		if len(imports) > 0 {
 			s.env.RetryStep(ctx, "request the handover", func(ctx context.Context) error { return s.requestHandover(ctx, migrationID) })

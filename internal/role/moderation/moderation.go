@@ -127,6 +127,7 @@ func (m *Moderation) Run(parent context.Context) error {
 func (m *Moderation) runLeaderTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.followShards(ctx) })
+	tasks.Go(func() { m.transferLeadershipIfIsolated(ctx) })
 	tasks.Go(func() { m.env.RepeatStep(ctx, "deliver resolutions", pollWork(deliveryInterval, m.deliverResolutions)) })
 	tasks.Go(func() { m.env.RepeatStep(ctx, "run timers", pollWork(timerInterval, m.runTimers)) })
 	tasks.Go(func() { m.env.RepeatStep(ctx, "expire old state", pollWork(expiryInterval, m.expireState)) })
