@@ -157,10 +157,16 @@ func (c *NodeConfig) LoadFiles() (files NodeFiles, err error) {
 		if files.IdentityKey, err = loadIdentityKey(c.IdentityKeyFile, network, operator); err != nil {
 			return files, fmt.Errorf("identity_key_file: %w", err)
 		}
-	} else if needsIdentityKey(files.Topology.Topology, c.Name) {
-		return files, fmt.Errorf("identity_key_file is required, because node %s hosts a replica", c.Name)
 	}
-	return files, nil
+	return files, c.ValidateRoles(files.Topology)
+}
+
+// ValidateRoles checks that the configuration has what the node's roles in topology need.
+func (c *NodeConfig) ValidateRoles(topology *directory.Topology) error {
+	if c.IdentityKeyFile == "" && needsIdentityKey(topology.Topology, c.Name) {
+		return fmt.Errorf("identity_key_file is required, because node %s hosts a replica", c.Name)
+	}
+	return nil
 }
 
 // setListenAddresses names no port, so that the node follows a change in the topology.

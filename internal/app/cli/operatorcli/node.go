@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/daemon"
+	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/node/hugepages"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
@@ -77,6 +78,15 @@ func newNodeCheckCommand() *cobra.Command {
 	return bindNodeConfig(command, func(config *provision.NodeConfig) error {
 		files, err := config.LoadFiles()
 		if err != nil {
+			return err
+		}
+		if err := gossip.LoadCache(files.Store, config.DataDirectory); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "Checking only the topology in network_dir, because the cached one is unreadable: %v\n", err)
+		}
+		if files.Topology, err = provision.FindNodeTopology(files.Store, config.Name); err != nil {
+			return err
+		}
+		if err := config.ValidateRoles(files.Topology); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "The configuration of %s is valid.\nNetwork: %x\nRoles:   %s\n",
