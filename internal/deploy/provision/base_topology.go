@@ -74,8 +74,8 @@ func (d Deployment) addUnpublished(topology *directory.Topology) error {
 	return writeFile(d.getUnpublishedPath(topology.Operator), hushpb.Marshal(unpublished))
 }
 
-// DiscardDivergedVersions returns ErrOutdatedEdit if another directory has published running, and the versions that
-// this one has signed meanwhile would supersede it. It then resets the deployment to running, as RebaseTopology does.
+// DiscardDivergedVersions returns ErrOutdatedEdit if another directory has published running, and this one
+// has signed other versions meanwhile. It then resets the deployment to running, as RebaseTopology does.
 func (d Deployment) DiscardDivergedVersions(network *directory.Network, running *directory.Topology) error {
 	unpublished, err := d.loadUnpublished(running.Operator)
 	if err != nil || len(unpublished.Topologies) == 0 {
@@ -85,10 +85,9 @@ func (d Deployment) DiscardDivergedVersions(network *directory.Network, running 
 	if err != nil {
 		return err
 	}
-	newest, err := network.ParseTopology(unpublished.Topologies[len(unpublished.Topologies)-1])
-	if err != nil || running.Version <= published.Version || running.Version >= newest.Version ||
+	if running.Version <= published.Version ||
 		slices.ContainsFunc(unpublished.Topologies, func(signed *hushpb.Signed) bool { return bytes.Equal(signed.Payload, running.Signed.Payload) }) {
-		return err
+		return nil
 	}
 	if err := d.saveSignedTopology(running); err != nil {
 		return err

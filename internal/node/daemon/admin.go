@@ -2,16 +2,19 @@ package daemon
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -49,6 +52,9 @@ func (d *daemon) newAdminHandler() http.Handler {
 	mux.HandleFunc("POST /topologies", func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxAdminRequestSize))
 		if err == nil {
+			err = d.proposeOwnTopology(request.Context(), body)
+		}
+		if err == nil {
 			err = mergeTopologies(d.store, body)
 		}
 		if err != nil {
@@ -64,6 +70,20 @@ func (d *daemon) newAdminHandler() http.Handler {
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
 	return mux
+}
+
+// proposeOwnTopology proposes a new version of a control replica's topology, if encoded holds one.
+func (d *daemon) proposeOwnTopology(ctx context.Context, encoded []byte) error {
+	received := directory.NewStore(d.store.Network)
+	if err := mergeTopologies(received, encoded); err != nil {
+		return err
+	}
+	for _, operator := range directory.Operators {
+		if held, proposed := d.store.Topology(operator), received.Topology(operator); proposed.Version > held.Version && slices.Contains(held.Control, d.config.Name) {
+			return gossip.ProposeTopology(context.WithoutCancel(ctx), d.store, d.certificate, d.config.Name, proposed, adminCallTimeout/2)
+		}
+	}
+	return nil
 }
 
 func encodeTopologies(store *directory.Store) []byte {

@@ -130,8 +130,11 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if err := store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{topology.Signed}}); err != nil {
 		return err
 	}
-	if err := exchangeTopologies(ctx, adminAddress, store); err != nil {
-		return err
+	if exchangeTopologies(ctx, adminAddress, store) != nil {
+		// Another directory may have published the same version meanwhile.
+		if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store); err != nil {
+			return err
+		}
 	}
 	return deployment.MarkPublished(topology)
 }

@@ -4,6 +4,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -34,10 +35,11 @@ type Options struct {
 }
 
 type daemon struct {
-	config *provision.NodeConfig
-	store  *directory.Store
-	node   *node.Node
-	rounds roundObserver
+	config      *provision.NodeConfig
+	store       *directory.Store
+	node        *node.Node
+	rounds      roundObserver
+	certificate tls.Certificate
 }
 
 // Run serves until ctx ends. The process must exit when it returns.
@@ -47,7 +49,7 @@ func Run(ctx context.Context, config *provision.NodeConfig, options Options) err
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(options.LogOutput, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.Name)
-	d := &daemon{config: config, store: files.Store}
+	d := &daemon{config: config, store: files.Store, certificate: files.Certificate}
 	d.node, err = node.New(node.Config{
 		Name: config.Name, Store: files.Store, IdentityKey: files.IdentityKey, Certificate: files.Certificate,
 		DataDirectory: config.DataDirectory, ListenAddress: config.ListenAddress, PublicListenAddress: config.PublicListenAddress,

@@ -18,6 +18,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -61,6 +64,11 @@ func New(env *role.Environment) *Gossip {
 
 // Sync implements hushpb.GossipServer.
 func (g *Gossip) Sync(_ context.Context, request *hushpb.SyncRequest) (*hushpb.SyncResponse, error) {
+	if request.Proposed != nil {
+		if err := g.env.Store.Merge(request.Proposed); err != nil {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
+		}
+	}
 	response := &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}
 	if g.env.Clock.IsAgreed() {
 		response.AgreedUnixNs = g.env.Clock.Now().UnixNano()

@@ -23,15 +23,18 @@ func RefreshStore(ctx context.Context, store *directory.Store, certificate tls.C
 	defer pool.Close()
 	var calls sync.WaitGroup
 	for _, nodeName := range nodeNames {
-		calls.Go(func() {
-			if connection, err := pool.Dial(nodeName); err == nil {
-				// No node answers before a network's first start, and Merge skips invalid documents.
-				response, _ := hushpb.NewGossipClient(connection).Sync(ctx, store.Summarize())
-				_ = store.Merge(response.GetMissing())
-			}
-		})
+		calls.Go(func() { syncStore(ctx, pool, nodeName, store.Summarize(), store) })
 	}
 	calls.Wait()
+}
+
+// syncStore adds nodeName's answer to request, if any, to store.
+func syncStore(ctx context.Context, pool *transport.Pool, nodeName string, request *hushpb.SyncRequest, store *directory.Store) {
+	if connection, err := pool.Dial(nodeName); err == nil {
+		// No node answers before a network's first start, and Merge skips invalid documents.
+		response, _ := hushpb.NewGossipClient(connection).Sync(ctx, request)
+		_ = store.Merge(response.GetMissing())
+	}
 }
 
 // IsIsolated reports whether no majority of this operator's control replicas has answered for isolationTimeout.

@@ -838,8 +838,10 @@ type SyncRequest struct {
 	// The caller's versions, in Operator order.
 	TopologyVersions []uint64 `protobuf:"varint,1,rep,packed,name=topology_versions,json=topologyVersions,proto3" json:"topology_versions,omitempty"`
 	DirectorySerials []uint64 `protobuf:"varint,2,rep,packed,name=directory_serials,json=directorySerials,proto3" json:"directory_serials,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A topology that the caller is publishing. The callee adds it before it answers. Earlier releases ignore it.
+	Proposed      *PublicState `protobuf:"bytes,3,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -882,6 +884,13 @@ func (x *SyncRequest) GetTopologyVersions() []uint64 {
 func (x *SyncRequest) GetDirectorySerials() []uint64 {
 	if x != nil {
 		return x.DirectorySerials
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetProposed() *PublicState {
+	if x != nil {
+		return x.Proposed
 	}
 	return nil
 }
@@ -1017,10 +1026,11 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"topologies\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\n" +
 	"topologies\x121\n" +
-	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"g\n" +
+	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"\x99\x01\n" +
 	"\vSyncRequest\x12+\n" +
 	"\x11topology_versions\x18\x01 \x03(\x04R\x10topologyVersions\x12+\n" +
-	"\x11directory_serials\x18\x02 \x03(\x04R\x10directorySerials\"\x86\x01\n" +
+	"\x11directory_serials\x18\x02 \x03(\x04R\x10directorySerials\x120\n" +
+	"\bproposed\x18\x03 \x01(\v2\x14.hush.v1.PublicStateR\bproposed\"\x86\x01\n" +
 	"\fSyncResponse\x12.\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.hush.v1.PublicStateR\amissing\x12 \n" +
 	"\fwall_unix_ns\x18\x02 \x01(\x03R\n" +
@@ -1074,14 +1084,15 @@ var file_hush_v1_directory_proto_depIdxs = []int32{
 	1,  // 4: hush.v1.Directory.hop_keys:type_name -> hush.v1.Signed
 	1,  // 5: hush.v1.PublicState.topologies:type_name -> hush.v1.Signed
 	1,  // 6: hush.v1.PublicState.directories:type_name -> hush.v1.Signed
-	9,  // 7: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
-	10, // 8: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
-	11, // 9: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
-	9,  // [9:10] is the sub-list for method output_type
-	8,  // [8:9] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 7: hush.v1.SyncRequest.proposed:type_name -> hush.v1.PublicState
+	9,  // 8: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
+	10, // 9: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
+	11, // 10: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_directory_proto_init() }

@@ -72,10 +72,7 @@ func TestUnpublishedVersionsRevertNoOtherChange(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
 	operator, adminAddress := directory.Hops[1], testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "hop2-1")).AdminAddress
-	second := provision.Deployment(t.TempDir())
-	for _, name := range []string{"hop2", "public"} {
-		testutil.PanicOnError(os.CopyFS(filepath.Join(string(second), name), os.DirFS(filepath.Join(string(cluster.Deployment), name))))
-	}
+	second := copyHopDirectory(t, cluster.Deployment)
 	signTwice := func() {
 		for range 2 {
 			edited := testutil.RequireValue(second.LoadStore()).Topology(operator).Topology

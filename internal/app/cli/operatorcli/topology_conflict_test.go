@@ -1,0 +1,56 @@
+package operatorcli_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// copyHopDirectory returns a second operator directory of hop2.
+func copyHopDirectory(t *testing.T, source provision.Deployment) provision.Deployment {
+	destination := t.TempDir()
+	for _, name := range []string{"hop2", "public"} {
+		testutil.PanicOnError(os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(string(source), name))))
+	}
+	return provision.Deployment(destination)
+}
+
+func editMemberCount(deployment provision.Deployment, count uint64) {
+	edited := testutil.RequireValue(deployment.LoadStore()).Topology(directory.Hops[1]).Topology
+	edited.ActiveMemberCount = count
+	testutil.PanicOnError(deployment.WriteTopology(edited))
+}
+
+func TestOnlyOneOfConflictingEditsSucceeds(t *testing.T) {
+	f := newFixture(t)
+	cluster, _ := f.startCluster()
+	var flags [3][]string
+	for index := range flags {
+		deployment := copyHopDirectory(t, cluster.Deployment)
+		editMemberCount(deployment, uint64(100+index))
+		adminAddress := testutil.RequireValue(cluster.GetNodeStatus(f.ctx, fmt.Sprint("hop2-", 2+index%2))).AdminAddress
+		flags[index] = []string{"--dir", string(deployment), "--admin-address", adminAddress}
+	}
+	var results [2]error
+	var publishers sync.WaitGroup
+	for index := range results {
+		publishers.Go(func() {
+			_, results[index] = f.executeCommand(append([]string{"operator", "publish", "hop2"}, flags[index]...))
+		})
+	}
+	publishers.Wait()
+	if (results[0] == nil) == (results[1] == nil) || !strings.Contains(fmt.Sprint(results), "repeat the edit") {
+		t.Errorf("concurrent publications returned %v, expected one success and one outdated edit", results)
+	}
+
+	// The third directory signs a version that the network already has.
+	f.runCommand(append([]string{"operator", "sign", "hop2"}, flags[2][:2]...)...)
+	f.expectFailure("repeat the edit", append([]string{"operator", "sync"}, flags[2]...)...)
+}

@@ -1,0 +1,15 @@
+# Two concurrent edits were both published as one version
+
+**Found by** a model that wrote none of the code, testing the operator's tools.
+
+**Symptom.** Two administrators of one hop each removed another worker, at the same time and through different control replicas. Both commands succeeded. The replicas kept different topologies, and were ready.
+
+**Cause.** Each replica accepted a version alone, and gossip compares only version numbers.
+
+**Fix.** A replica first passes the new topology through its control group, in the order of the names. Each keeps the first one that it receives, and that one is passed on. The other `publish` fails, and keeps its edit in `topology.toml.old`.
+
+**Cost.** `publish` takes up to 1 s longer while replicas do not answer. `SyncRequest` has an optional field.
+
+**Open.** Edits from two directories on both sides of a partition still fork, until the next version is published. Requiring a majority would prevent that, but would also refuse the edit that moves a lost majority to new addresses. Choosing one of the two later could replace two of three replicas at once, and members and shards identify a topology by its version. Neither was built.
+
+**Test.** `TestOnlyOneOfConflictingEditsSucceeds` in `internal/app/cli/operatorcli`, which failed before the fix. `TestTopologiesOfPartitionedReplicasConverge` in `internal/node/server` is expected to fail.
