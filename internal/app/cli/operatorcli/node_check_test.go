@@ -15,7 +15,7 @@ import (
 func TestNodeCheckUsesTheCachedTopology(t *testing.T) {
 	f, operator := fixture{t, t.Context()}, directory.Hops[1]
 	network := provision.TestNetwork{Parameters: directory.NewDefaultParameters()}
-	network.Shape.ExtraWorkerCount = 1
+	network.ExtraWorkerCount = 1
 	cluster := testutil.RequireValue(localcluster.Create(t.TempDir(), network, localcluster.Options{}))
 	dataDirectory := t.TempDir()
 	configPath := testutil.RequireValue(cluster.Deployment.WriteBundle(t.TempDir(), "hop2-4", dataDirectory, "127.0.0.1:7402"))
