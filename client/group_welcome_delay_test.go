@@ -108,3 +108,19 @@ func TestLateMembersShareOneRenewal(t *testing.T) {
 		expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
 	}
 }
+
+func TestExpiredReportIsRepeatedWithItsRenewal(t *testing.T) {
+	s, post := postBeforeLateWelcome(t, 1)
+	admin, author, joiner := s.members[0], s.members[1], s.members[2]
+	s.runOnly(admin, joiner)
+	testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat))
+	s.runUntilIdle()
+	s.answerReport(0, directory.Moderation, franking.VerdictExpired, 0)
+	s.runUntil(func() bool { return testutil.RequireValue(joiner.GetReport(post.ID)).State == ReportExpired })
+	expectEqual(t, "state without a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportExpired)
+	s.runOnly(author, joiner)
+	expectEqual(t, "state with a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportQueued)
+	s.runUntilIdle()
+	submitted := testutil.RequireValue(franking.ParseReport(s.intake[len(s.intake)-1].Report))
+	expectEqual(t, "round of the evidence", submitted.Round, testutil.RequireValue(joiner.GetMessage(post.ID)).Round)
+}

@@ -158,10 +158,14 @@ func (t *reportTable) repeatReport(existing *reportRecord, category Category) (R
 	if err != nil {
 		return Report{}, err
 	}
-	if wireCategory <= existing.Filing.Category && existing.Answer.Verdict != franking.VerdictRejected {
+	preview, evidence := existing.Preview, existing.Filing.Report
+	renewedPreview, renewed, err := t.getEvidence(existing.MessageID.String())
+	if err == nil && t.presentReport(existing).State == ReportExpired && !bytes.Equal(renewed, evidence) { // See replaceEvidence.
+		preview, evidence = renewedPreview, renewed
+	} else if wireCategory <= existing.Filing.Category && existing.Answer.Verdict != franking.VerdictRejected {
 		return t.presentReport(existing), nil
 	}
-	repeated, err := t.addReport(&reportRecord{ID: existing.ID, MessageID: existing.MessageID, Preview: existing.Preview}, existing.Filing.Report, category)
+	repeated, err := t.addReport(&reportRecord{ID: existing.ID, MessageID: existing.MessageID, Preview: preview}, evidence, category)
 	if err == nil {
 		t.replaceReportID(existing)
 	}

@@ -9,6 +9,7 @@
 **Fix.** A member whose welcome is over a day late asks the authors for renewals. Each writes its texts again, sealed for the members of their versions, and the member takes the copy's round, tag and evidence.
 Members who are welcomed within a day share one copy. Sealing it for each, as for a skipped post, would multiply the writes by their number.
 A tester found that one-shot commands exited before they had written the request or the copies. They now wait for those as for a contact's repairs: `TestRenewalIsWrittenOnceRepairsAreFlushed`.
+The tester also found that a report that was `expired` before the renewal was read could not be repeated. Reporting again now sends the renewal: `TestExpiredReportIsRepeatedWithItsRenewal`.
 
 **What cannot be fixed.** Only its author can frank a text. If that author stays offline, has left, may not post, has deleted the text or has an earlier or modified client, the post can only be shown with the shorter time or be lost. It is shown, with its last day.
 `TestLateAdminLeavesTheWholeTimeToReportAnAbsentAuthor` is expected to fail.
