@@ -12,4 +12,4 @@
 
 **Test.** `TestUpCompletesAnInterruptedApply` in `internal/app/cli/operatorcli`, on real processes. Before the fix, `up` timed out after 3 minutes.
 
-**Open.** Reverting a failed `apply` leaves its new nodes running, because neither of the two compared topologies lists them. No fix was tried. `TestRevertingAFailedApplyStopsItsNewNodes` is expected to fail.
+[Reverting a failed `apply`](bug-reverted-apply.md) had a related fault.

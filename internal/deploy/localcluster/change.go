@@ -116,27 +116,40 @@ func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator
 }
 
 // updateNodes ends a change: it starts and stops the nodes by which the signed topology differs from previous.
-func (c *Cluster) updateNodes(previous *directory.Topology) (err error) {
+// A failed change since previous may have added and removed other nodes, which their configuration files show.
+func (c *Cluster) updateNodes(previous *directory.Topology) error {
 	next := c.Store.Topology(previous.Operator)
+	configuredNames, err := c.Deployment.ListConfiguredNodes(previous.Operator)
+	if err != nil {
+		return err
+	}
 	if err := c.Deployment.AddTestNodes(c.Network, next.Topology, provision.TestNetwork{}); err != nil {
 		return err
 	}
 	for _, node := range next.Nodes {
-		if c.isLocal(node) && previous.FindNode(node.Name) == nil {
+		if c.isLocal(node) && (previous.FindNode(node.Name) == nil || !slices.Contains(configuredNames, node.Name)) {
 			err = errors.Join(err, c.startNewNode(previous, next, node.Name))
 		} else if c.isLocal(node) && len(role.ListGroups(previous, node.Name)) == 0 && len(role.ListGroups(next, node.Name)) > 0 {
 			err = errors.Join(err, c.StopNode(node.Name), c.StartNode(node.Name)) // A node reads its identity key only at its start.
 		}
 	}
-	for _, node := range previous.Nodes {
-		if c.isLocal(node) && next.FindNode(node.Name) == nil {
-			err = errors.Join(err, c.StopNode(node.Name), os.RemoveAll(filepath.Dir(c.Deployment.GetNodeConfigPath(node.Name))))
+	for _, name := range configuredNames {
+		if node := previous.FindNode(name); next.FindNode(name) == nil && (node == nil || c.isLocal(node)) {
+			err = errors.Join(err, c.removeNode(name))
 		}
 	}
 	if err != nil {
 		return err
 	}
 	return c.endChange(previous.Operator)
+}
+
+// removeNode stops a node and deletes its configuration. It keeps the data.
+func (c *Cluster) removeNode(nodeName string) error {
+	if err := c.StopNode(nodeName); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Dir(c.Deployment.GetNodeConfigPath(nodeName)))
 }
 
 func (c *Cluster) startNewNode(previous, next *directory.Topology, nodeName string) error {

@@ -3,6 +3,7 @@ package provision
 import (
 	"cmp"
 	"crypto/ed25519"
+	"io/fs"
 	"net"
 	"os"
 	"path"
@@ -38,6 +39,15 @@ func (n TestNetwork) allocateAddress(node *hushpb.Node) (string, error) {
 // GetNodeConfigPath returns the path of a test network's node.toml.
 func (d Deployment) GetNodeConfigPath(nodeName string) string {
 	return d.joinPath("nodes", nodeName, configFileName)
+}
+
+// ListConfiguredNodes returns the operator's nodes that have a configuration from AddTestNodes.
+func (d Deployment) ListConfiguredNodes(operator directory.Operator) (nodeNames []string, _ error) {
+	configPaths, err := fs.Glob(os.DirFS(d.joinPath("nodes")), path.Join(directory.FormatOperator(operator)+"-*", configFileName))
+	for _, configPath := range configPaths {
+		nodeNames = append(nodeNames, path.Dir(configPath))
+	}
+	return nodeNames, err
 }
 
 // CreateTestNetwork takes the steps of every operator. It writes nothing if options is invalid.

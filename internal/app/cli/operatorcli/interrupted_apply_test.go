@@ -83,10 +83,25 @@ func TestRevertingAFailedApplyStopsItsNewNodes(t *testing.T) {
 	testutil.PanicOnError(cluster.ChangeTopology(f.ctx, original.Operator, func(topology *hushpb.Topology) {
 		topology.Nodes, topology.Workers = original.Nodes, original.Workers
 	}))
-	var checkErr error
 	if connection, err := new(net.Dialer).DialContext(f.ctx, "tcp", adminAddress); err == nil {
 		testutil.PanicOnError(connection.Close())
-		checkErr = fmt.Errorf("node %s still runs", added.Name)
+		t.Errorf("node %s still runs", added.Name)
 	}
-	testutil.ExpectFailure(t, "reverting a failed apply leaves its new nodes running", checkErr)
+
+	// This change stops a replica, and cannot start its replacement.
+	replaced := original.Nodes[2].Name
+	testutil.PanicOnError(os.WriteFile(cluster.GetDataDirectory("hop3-new"), nil, 0o600))
+	err = cluster.ChangeTopology(f.ctx, original.Operator, func(topology *hushpb.Topology) {
+		topology.Nodes[2].Name, topology.Control[2], topology.Workers[2] = "hop3-new", "hop3-new", "hop3-new"
+		topology.Nodes[2].Address = ""
+	})
+	if err == nil || testutil.RequireValue(cluster.FindProcess(replaced)) != 0 {
+		t.Fatalf("ChangeTopology returned %v, expected a failed start and a stop of %s", err, replaced)
+	}
+	testutil.PanicOnError(cluster.ChangeTopology(f.ctx, original.Operator, func(topology *hushpb.Topology) {
+		topology.Nodes, topology.Control, topology.Workers = original.Nodes, original.Control, original.Workers
+	}))
+	if testutil.RequireValue(cluster.FindProcess(replaced)) == 0 {
+		t.Errorf("node %s is still down", replaced)
+	}
 }
