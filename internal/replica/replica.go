@@ -120,6 +120,8 @@ type Status struct {
 	// Ready is true if the replica has recovered, is a voter, knows a leader, and has applied everything that was
 	// committed before it started.
 	Ready bool
+	// HasRecovered is true once the replica takes part in Raft, with or without a leader.
+	HasRecovered bool
 	// Scrubbed is true once the replica has verified all of its immutable files since it started. It is false again
 	// while a later scrub cannot read one.
 	Scrubbed     bool

@@ -69,6 +69,8 @@ type ReplicaStatus struct {
 	Scrubbed bool `json:"scrubbed"`
 	// IncompatiblePeers run a release with which this replica cannot share a log.
 	IncompatiblePeers []string `json:"incompatible_peers,omitempty"`
+	// HasRecovered is as in replica.Status.
+	HasRecovered bool `json:"has_recovered"`
 }
 
 // TaskStatus describes a running task of a round.
@@ -103,7 +105,7 @@ func (d *daemon) getStatus() *Status {
 		status.TopologyVersions[directory.FormatOperator(operator)] = d.store.Topology(operator).Version
 	}
 	for _, group := range current.Groups {
-		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters, group.Scrubbed, group.IncompatiblePeers})
+		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters, group.Scrubbed, group.IncompatiblePeers, group.HasRecovered})
 	}
 	for _, task := range current.Tasks {
 		status.Tasks = append(status.Tasks, TaskStatus{task.Round, dataflow.FormatStage(task.Task.Stage), task.Task.Partition, task.ComputeTime.Seconds()})

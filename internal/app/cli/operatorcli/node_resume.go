@@ -15,6 +15,9 @@ import (
 	"hushmarket.example/hush/internal/replica"
 )
 
+// resumeLeaderTimeout bounds the wait for a leader after the node has recovered. The election may need another node's resume.
+const resumeLeaderTimeout = 5 * time.Second
+
 func newNodeResumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resume",
@@ -27,7 +30,7 @@ was last ready. The group could then lose committed data.`,
 		Example: "  hush node resume --config /etc/hush/node.toml --disk-is-current",
 	}
 	isDiskCurrent := command.Flags().Bool("disk-is-current", false, "confirm that the data directory has not been restored or rolled back")
-	timeout := command.Flags().Duration("wait", time.Minute, "wait up to this `duration` for each Raft group to have a leader")
+	timeout := command.Flags().Duration("wait", time.Minute, "wait up to this `duration` for a majority of each Raft group to answer")
 	return bindNodeConfig(command, func(config *provision.NodeConfig) (err error) {
 		if !*isDiskCurrent {
 			return errors.New("--disk-is-current is required\nadd it only if the data directory has not been restored or rolled back since the node was last ready")
@@ -47,9 +50,18 @@ was last ready. The group could then lose committed data.`,
 			}
 			defer func() { err = errors.Join(err, withdraw()) }()
 		}
-		for len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, func(group daemon.ReplicaStatus) bool { return group.Leader == "" }) {
-			if time.Now().After(deadline) || notify.Sleep(ctx, 100*time.Millisecond) != nil {
-				return fmt.Errorf("node %s has not resumed: %s\na majority of each group must run, and all of a newly bootstrapped one; run this command on each of them that crashed", config.Name, status.ExplainRecovery())
+		lacksLeader := func(group daemon.ReplicaStatus) bool { return group.Leader == "" }
+		isRecovering := func(group daemon.ReplicaStatus) bool { return lacksLeader(group) && !group.HasRecovered }
+		for lastRecoveringTime := time.Now(); len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, lacksLeader); {
+			hasExpired := time.Now().After(deadline) || notify.Sleep(ctx, 100*time.Millisecond) != nil
+			if len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, isRecovering) {
+				if hasExpired {
+					return fmt.Errorf("node %s has not resumed: %s\na majority of each group must run, and all of a newly bootstrapped one; run this command on each of them that crashed", config.Name, status.ExplainRecovery())
+				}
+				lastRecoveringTime = time.Now()
+			} else if hasExpired || time.Since(lastRecoveringTime) > resumeLeaderTimeout {
+				fmt.Fprintf(command.OutOrStdout(), "Node %s has resumed, and waits for a leader. Run this command on the other running replicas too.\n", config.Name)
+				return nil
 			}
 			if status, err = daemon.FetchStatus(ctx, config.AdminAddress); err != nil {
 				return err

@@ -3,6 +3,7 @@ package operatorcli_test
 import (
 	"testing"
 
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -31,4 +32,25 @@ func TestRestartsWhileOneReplicaIsDead(t *testing.T) {
 	f.runCommand(append([]string{"node", "resume", "--disk-is-current"}, flags...)...)
 	c.deliverMessage()
 	c.checkReceived()
+}
+
+func TestResumeSucceedsOnOneReplicaAtATime(t *testing.T) {
+	f := newFixture(t)
+	cluster, _ := f.startCluster()
+	names := cluster.Store.Topology(directory.Mailbox).Control
+	for _, name := range names {
+		testutil.PanicOnError(cluster.KillNode(name))
+	}
+	running := names[1:]
+	testutil.PanicOnError(cluster.Start(running...))
+	for _, name := range running {
+		nodetest.WaitUntil(t, name+" has started its replicas", func() bool {
+			detail := testutil.RequireValue(cluster.GetNodeStatus(f.ctx, name)).Detail
+			return detail != nil && len(detail.Replicas) > 0
+		})
+		f.runCommand("node", "resume", "--disk-is-current", "--wait", "30s", "--config", cluster.Deployment.GetNodeConfigPath(name), "--data-dir", cluster.GetDataDirectory(name))
+	}
+	for _, name := range running {
+		f.runCommand("node", "status", "--config", cluster.Deployment.GetNodeConfigPath(name), "--wait", "1m")
+	}
 }
