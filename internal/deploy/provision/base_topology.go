@@ -74,9 +74,25 @@ func (d Deployment) addUnpublished(topology *directory.Topology) error {
 	return writeFile(d.getUnpublishedPath(topology.Operator), hushpb.Marshal(unpublished))
 }
 
-// DiscardDivergedVersions returns ErrOutdatedEdit if another directory has published running, and this one
-// has signed other versions meanwhile. It then resets the deployment to running, as RebaseTopology does.
+// DiscardDivergedVersions resets the deployment to running, and fails, if it holds a signed topology that conflicts with running.
 func (d Deployment) DiscardDivergedVersions(network *directory.Network, running *directory.Topology) error {
+	if err := d.discardUnpublishedVersions(network, running); err != nil {
+		return err
+	}
+	saved, err := d.loadSignedTopology(network, running.Operator)
+	if err != nil || saved.Version != running.Version || proto.Equal(saved.Topology, running.Topology) {
+		return err
+	}
+	if err := d.saveSignedTopology(running); err != nil {
+		return err
+	}
+	return fmt.Errorf("%s held another version %d than the network, and now holds the network's\nsend it to its operator, who must repeat the edit and sign again",
+		d.GetSignedTopologyPath(running.Operator), running.Version)
+}
+
+// discardUnpublishedVersions returns ErrOutdatedEdit if another directory has published running, and this one
+// has signed other versions meanwhile. It then resets the deployment to running, as RebaseTopology does.
+func (d Deployment) discardUnpublishedVersions(network *directory.Network, running *directory.Topology) error {
 	unpublished, err := d.loadUnpublished(running.Operator)
 	if err != nil || len(unpublished.Topologies) == 0 {
 		return err

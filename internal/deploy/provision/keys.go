@@ -72,7 +72,11 @@ func loadIdentityKey(path string, network *directory.Network, operator directory
 	return key, err
 }
 
+// createKeyFile fails if path exists, unless it holds key.
 func createKeyFile(path string, key ed25519.PrivateKey) error {
+	if existing, err := parseFile(path, decodePrivateKey); err == nil && existing.Equal(key) {
+		return nil
+	}
 	encoded, err := encodePrivateKey(key)
 	if err != nil {
 		return err
