@@ -2,7 +2,7 @@ package moderation_test
 
 import (
 	"context"
-	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,14 +29,18 @@ func TestInviteFromAClockThatWasAheadExpiresInTime(t *testing.T) {
 	setModerationOffset(day)
 	code := testutil.RequireValue(c.admin.CreateInvite(c.ctx, &hushpb.CreateInviteRequest{UseLimit: 2, LifetimeSeconds: 600})).Code
 	setModerationOffset(0)
+	nodetest.WaitUntil(t, "the leader's timer has corrected the expiry", func() bool {
+		invites := testutil.RequireValue(c.admin.ListInvites(c.ctx, new(hushpb.ListInvitesRequest))).Invites
+		return time.Until(time.UnixMilli(int64(invites[0].ExpiresUnixMs))) < time.Hour
+	})
 	c.advanceClock(time.Hour)
 
-	var checkErr error
 	if member, err := client.Join(c.ctx, client.Options{}, code, "late"); err == nil {
 		member.Close()
-		checkErr = errors.New("an invite with a lifetime of 10 minutes admitted a member after 1 hour")
+		t.Error("an invite with a lifetime of 10 minutes admitted a member after 1 hour")
+	} else if !strings.Contains(err.Error(), "expired") {
+		t.Errorf("Join returned %v, expected an expired invite", err)
 	}
-	testutil.ExpectFailure(t, "an invite that was made while moderation's clocks were ahead lives longer", checkErr)
 }
 
 func TestCredentialWorksAfterEveryReplicaMovedAtOnce(t *testing.T) {

@@ -170,7 +170,7 @@ func (m *Moderation) proposeCommand(ctx context.Context, command *hushpb.Moderat
 
 func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.ModerationCommand) (output []byte, err error) {
 	command.Version, command.UnixMs = state.Version, m.getNowUnixMs()
-	if command.GetTakeAction() != nil || command.GetConfirmDeliveries() != nil {
+	if command.GetTakeAction() != nil || command.GetConfirmDeliveries() != nil || command.GetCreateInvite() != nil {
 		if err := m.readState(func(view *state.View) {
 			command.IntakeUnixMs = convertRoundToUnixMs(m.env.Network, m.findIntakeRound(view))
 		}); err != nil {

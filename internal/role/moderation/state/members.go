@@ -50,6 +50,7 @@ func (t *transaction) createInvite(invite *hushpb.Invite) {
 	t.putInvite(invite)
 	t.indexInvite(invite)
 	t.startHeartbeats(invite)
+	t.recordFallbackExpiry(invite)
 	t.appendAudit(&hushpb.AuditEntry{Action: "create_invite", Target: invite.Id, Note: invite.Label})
 }
 

@@ -24,6 +24,7 @@ const (
 	requestTable     table = 'R' // request ID -> result
 	inviteTable      table = 'I' // invite ID -> Invite
 	inviteTimeTable  table = 'J' // ^creation time, invite ID -> invite ID
+	fallbackTable    table = 'Y' // creation time, invite ID -> fallback expiry
 	admissionTable   table = 'K' // day of the invite's expiry, fingerprint -> invite ID
 	memberTable      table = 'M' // fingerprint -> member key
 	holderTable      table = 'P' // fingerprint -> priority key
