@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
@@ -224,6 +225,20 @@ func (w *modelWorld) advanceRounds(roundCount int) {
 		w.runRound()
 		w.oracle.observeMembers()
 		w.oracle.checkDeadlines()
+	}
+	w.recordCopyRounds()
+}
+
+// recordCopyRounds reads the authors' stores, because no trace or event has the round of a copy.
+func (w *modelWorld) recordCopyRounds() {
+	for _, message := range w.oracle.messages {
+		if message.lossRound == 0 {
+			continue
+		}
+		var sent database.Transient[sentEnvelope]
+		if message.author.db.LoadValue(buildSentEnvelopeKey(parseIdentifier(message.conversationID), parseIdentifier(message.id)), &sent) && sent.Round > message.lossRound {
+			message.copyRounds = roundRange{sent.Value.FirstRound, sent.Round}
+		}
 	}
 }
 

@@ -50,6 +50,8 @@ type modelMessage struct {
 	isUnlogged bool
 	// lossRound is when the servers last lost the message, or 0. Every copy that they hold is from a later round.
 	lossRound uint64
+	// copyRounds stored the fragments of the newest copy after a loss.
+	copyRounds roundRange
 	// isErased means that neither the servers nor the author have the message.
 	isErased bool
 	// runNumber is that of the author's process when it sent the message.
@@ -498,11 +500,12 @@ func (o *modelOracle) mayFail(message *modelMessage) bool {
 // hasGap reports whether m's history is marked as incomplete at the time of message.
 func (o *modelOracle) hasGap(m *member, message *modelMessage) bool {
 	gaps, _ := m.ListGaps(message.conversationID) // The profile may lack the conversation.
-	storedAt := o.network.network.CloseTime(message.round)
+	overlapsRounds := func(gap Gap, rounds roundRange) bool {
+		return !o.network.network.CloseTime(rounds.LastRound).Before(gap.Start) && !o.network.network.CloseTime(rounds.FirstRound).After(gap.End)
+	}
 	return slices.ContainsFunc(gaps, func(gap Gap) bool {
-		// A copy that does not decrypt shows only its own round, which follows the loss of the original.
-		mayCoverCopy := gap.Kind == GapLost && message.lossRound != 0 && message.isAbandoned && gap.Start.After(o.network.network.CloseTime(message.lossRound))
-		return mayCoverCopy || !storedAt.Before(gap.Start) && !storedAt.After(gap.End)
+		// A copy that does not decrypt shows only its own round.
+		return overlapsRounds(gap, roundRange{message.round, message.round}) || gap.Kind == GapLost && message.isAbandoned && overlapsRounds(gap, message.copyRounds)
 	})
 }
 

@@ -81,3 +81,6 @@ Seeds from 3100000 on failed in 16 schedules. Eight passed after other fixes of 
 Later, `memberRestores/6100228` and `6100404` required a restored member to know a timer whose change it could not decrypt, just after a block had discarded its request. The oracle took a member with a scheduled retry for a settled one.
 `TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking` shows that the change applies within 30 s, and that a text from that time is kept by both, as when a change is in transit.
 Dropping the timer meanwhile was rejected: after an ordinary restore, texts would be kept although both members had agreed to a timer.
+
+Two more seeds still fail the oracle, which was not widened for them. In `groupRestores/6300168`, a welcome [waits for the confirmation of a restore](bug-restored-admin-omits-welcome.md), and then arrives.
+In `contactRestores/6300184`, a block is lost with its profile before any round, so the client follows the logged unblocking.
