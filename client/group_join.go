@@ -320,12 +320,10 @@ func (j *groupJoins) receiveApprovals(conversation *conversationRecord, key chan
 func (j *groupJoins) applyCheckRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
 	g := conversation.Group
 	switch admin, _ := g.state.FindMember(joining.AdminKey); {
-	// A link's owner may have become an admin after this version. Its welcome would replace the version too.
-	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED && (admin.IsAdmin || !joining.isCheck()):
-		admin.MemberKey = joining.AdminKey
+	case !admin.IsAdmin:
+	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED:
 		j.notices.addNotice(NoticeResynchronized, conversation.ID, j.network.CloseTime(round)) // Its posts since the removal reached nobody.
 		j.changes.applyRemoval(conversation, admin, postDeadline{Key: g.state.Key, Round: round})
-	case !admin.IsAdmin:
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED && !joining.IsConfirmed: // The admin's later posts can overtake its answer.
 		g.MayBeStale, g.Divergence = true, &divergence{joining.AdminKey, round}
 		if joining.isCheck() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -65,7 +66,7 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 			return true
 		}
 		isKeyRemoved := a.authors.loadAuthor(conversation.ID, request.member.MemberKey).RemovedKey == request.member.AuthorKey
-		if isKeyRemoved && len(request.KeyId) == len(identifier{}) && a.db.HasKey(buildVersionKey(conversation, identifier(request.KeyId))) {
+		if isKeyRemoved && a.wasAdminInVersion(conversation, request.KeyId) {
 			// A repetition, or the answer to a version check, can make the requester erase this key before it is accepted.
 			a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED)
 			return false
@@ -163,6 +164,17 @@ func (a *groupAdmissions) findMissedRound(conversation *conversationRecord, requ
 		return round
 	}
 	return a.forks.findPrevailingRound(conversation, request.GroupRequest)
+}
+
+// wasAdminInVersion reports whether this admin already had its role in the superseded version with keyID.
+func (a *groupAdmissions) wasAdminInVersion(conversation *conversationRecord, keyID []byte) bool {
+	var changeRound uint64
+	if len(keyID) != len(identifier{}) || !a.db.LoadValue(buildVersionKey(conversation, identifier(keyID)), &changeRound) {
+		return false
+	}
+	return !slices.ContainsFunc(database.ListValues[historyEventRecord](&a.db, tableHistoryEvents.buildKey(conversation.ID[:])), func(event *historyEventRecord) bool {
+		return event.Kind == HistoryPromoted && event.Subject.MemberKey == a.profile.MemberKey && event.TimeMs >= a.network.CloseTime(changeRound).UnixMilli()
+	})
 }
 
 // isLagging reports whether the requester has yet to read the change that superseded its key, and so needs no answer.

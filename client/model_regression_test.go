@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -277,7 +278,7 @@ func TestModelSchedules(t *testing.T) {
 	}
 }
 
-func TestLinkOfALaterAdminTellsOfAMissedRemoval(t *testing.T) {
+func TestLinkOfALaterAdminReadmitsAfterAMissedRemoval(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "First", "Later", "Removed")
 	first, later, removed := s.members[0], s.members[1], s.members[2]
 	removed.isOffline = true
@@ -295,12 +296,12 @@ func TestLinkOfALaterAdminTellsOfAMissedRemoval(t *testing.T) {
 	s.runUntilIdle()
 	expectEqual(t, "state before the request", removed.findConversation(id).State, ConversationActive)
 	link := testutil.RequireValue(later.CreateLink(LinkOptions{GroupID: id, IsSingleUse: true}))
-	for _, expected := range []ConversationState{ConversationRemoved, ConversationActive} {
-		testutil.RequireValue(removed.JoinGroup(link.Code, "", ""))
-		s.runUntilIdle()
-		s.acceptRequests(later)
-		expectEqual(t, "state", removed.findConversation(id).State, expected)
-	}
+	testutil.RequireValue(removed.JoinGroup(link.Code, "", ""))
+	s.runUntilIdle()
+	s.acceptRequests(later)
+	post := later.sendText(id, "after the readmission")
+	s.runUntilIdle()
+	s.expectTexts(removed, id, post.Text)
 }
 
 func TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking(t *testing.T) {
@@ -332,4 +333,15 @@ func TestGroupLinkCannotNameTheProfileLog(t *testing.T) {
 	link := *alice.links.byID[parseIdentifier(testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: testutil.RequireValue(alice.CreateGroup("Group")).ID})).ID)]
 	link.GroupID = logOwnerID
 	expectError(t, getError(bob.JoinGroup(alice.links.presentLink(&link).Code, "", "")), ErrMalformedLink)
+}
+
+func TestRefusalOfANonAdminEndsNoMembership(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Owner", "Member")
+	owner, m := s.members[1], s.members[2]
+	joining := &joiningRecord{AdminKey: owner.profile.MemberKey, ApprovalKey: channel.Key{1}}
+	testutil.PanicOnError(m.db.Run(func() error {
+		m.joins.applyCheckRefusal(m.conversations.byID[parseIdentifier(id)], joining, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED, s.round)
+		return nil
+	}))
+	expectEqual(t, "state", m.findConversation(id).State, ConversationActive)
 }
