@@ -28,9 +28,11 @@ Each row is one run on real processes, on a shared machine, and adds to the one 
 
 With ten busy loops and a load average of 100, every member was disconnected. They were back 40 s after the loops ended, and the reads passed 200 a second after 60 s.
 
+With the clients of the last release, and three cores after the loops, all 16,000 submissions a second were admitted again after 40 s.
+
 **Failed attempts.** The first fix alone lowered the allowance, but gave no receipt in 90 s. Closing connections with a backlog was worse, because of the handshakes. Bounding those too, oldest first, admitted 41 onions in 100 s.
 
 **Cost.** After such an overload, the allowance takes up to 35 s to return to a slot per round, and 60 s to its maximum. Members who make up most of the submissions at half of the replicas can throttle the network by sending late.
-No message or stored format changed. The rates above were not measured with released clients.
+No message or stored format changed.
 
 **Test.** `internal/role/entry/read_backlog_test.go` has one for each fix but the fourth, in virtual time. CI has no run with 8,000 members.

@@ -107,14 +107,32 @@ func TestSiteOutageDelaysTextsByAboutOneSecond(t *testing.T) {
 // intervals, so every round opens late.
 func TestSlowLinksLeaveRoundsOpenToSubmissions(t *testing.T) {
 	runSimulation(t, provision.Shape{}, []string{"a", "b", "c"}, func(t *testing.T, s *simulation) {
-		const maxLatency, minShare = 6 * time.Second, 0.7
 		s.network.addedDelay.Store(int64(45 * time.Millisecond))
-		start := time.Now().Add(settleTime)
-		time.Sleep(settleTime + 2*maxLatency)
-		share, report := s.load.measureTimelyShare(start, start.Add(maxLatency), maxLatency), t.Logf
-		if share < minShare {
-			report = t.Errorf
-		}
-		report("%.2f of the texts were read within %v, expected at least %v", share, maxLatency, minShare)
+		time.Sleep(settleTime)
+		s.expectTimelyTexts(t)
 	})
+}
+
+// The members have measured a short round trip before the delay rises.
+func TestMembersSubmitInTimeAfterTheirUplinkSlows(t *testing.T) {
+	runSimulation(t, provision.Shape{}, nil, func(t *testing.T, s *simulation) {
+		s.network.uplinkDelay.Store(int64(time.Second))
+		time.Sleep(15 * time.Second)
+		s.expectTimelyTexts(t)
+		s.network.uplinkDelay.Store(0)
+		time.Sleep(settleTime)
+		s.expectTimelyTexts(t)
+	})
+}
+
+func (s *simulation) expectTimelyTexts(t *testing.T) {
+	t.Helper()
+	const maxLatency, minShare = 6 * time.Second, 0.7
+	start := time.Now()
+	time.Sleep(2 * maxLatency)
+	share, report := s.load.measureTimelyShare(start, start.Add(maxLatency), maxLatency), t.Logf
+	if share < minShare {
+		report = t.Errorf
+	}
+	report("%.2f of the texts were read within %v, expected at least %v", share, maxLatency, minShare)
 }

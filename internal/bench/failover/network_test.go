@@ -26,8 +26,8 @@ type network struct {
 	getRoundTrip func(firstHost, secondHost string) time.Duration
 	// routeTimes maps a pair of hosts to the time.Time from which the first reaches the second.
 	routeTimes sync.Map
-	// addedDelay is the time.Duration by which all bytes arrive later.
-	addedDelay atomic.Int64
+	// addedDelay is the time.Duration by which all bytes arrive later, and uplinkDelay applies to those from members.
+	addedDelay, uplinkDelay atomic.Int64
 
 	mutex     sync.Mutex
 	listeners map[string]*listener
@@ -113,7 +113,7 @@ func (n *network) newDialer(host string) func(context.Context, string) (net.Conn
 		}
 		newEnd := func() *conn { return &conn{network: n, hosts: [2]string{host, server.host}, delay: roundTrip / 2} }
 		dialed, accepted := newEnd(), newEnd()
-		dialed.peer, accepted.peer = accepted, dialed
+		dialed.peer, accepted.peer, dialed.isDialed = accepted, dialed, true
 		select {
 		case server.accepted <- accepted:
 			return dialed, nil
@@ -129,6 +129,8 @@ type conn struct {
 	hosts   [2]string
 	delay   time.Duration
 	peer    *conn
+	// isDialed is true for the end at hosts[0].
+	isDialed bool
 
 	changed      notify.Signal
 	mutex        sync.Mutex
@@ -153,7 +155,11 @@ func (c *conn) update(change func()) {
 }
 
 func (c *conn) sendSegment(data []byte) {
-	sent := segment{data, time.Now().Add(c.delay + time.Duration(c.network.addedDelay.Load())), c.network.findPartition(c.hosts[0], c.hosts[1])}
+	delay := c.delay + time.Duration(c.network.addedDelay.Load())
+	if c.hosts[0] == memberHost && c.isDialed {
+		delay += time.Duration(c.network.uplinkDelay.Load())
+	}
+	sent := segment{data, time.Now().Add(delay), c.network.findPartition(c.hosts[0], c.hosts[1])}
 	c.peer.update(func() { c.peer.incoming = append(c.peer.incoming, sent) })
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -22,6 +23,10 @@ type entryClock struct {
 	// The entry's Unix time minus the local instant was in [minOffset, maxOffset] at sampledAt.
 	minOffset, maxOffset time.Duration
 	sampledAt            instant
+	// uplinkDelays holds by how much recent requests took longer to reach the entry than the fastest did. The
+	// last was answered at delaySampledAt. They do not overlap, so one stall lengthens only one.
+	uplinkDelays   [3]time.Duration
+	delaySampledAt instant
 }
 
 // addSample records that the entry's clock read unixNs between sent and received.
@@ -32,8 +37,15 @@ func (c *entryClock) addSample(unixNs int64, sent, received instant) {
 	if low, high := max(minOffset, c.minOffset-drift), min(maxOffset, c.maxOffset+drift); c.isKnown && low <= high {
 		minOffset, maxOffset = low, high
 	}
-	*c = entryClock{isKnown: true, minOffset: minOffset, maxOffset: maxOffset, sampledAt: received}
+	c.isKnown, c.minOffset, c.maxOffset, c.sampledAt = true, minOffset, maxOffset, received
+	if sent >= c.delaySampledAt {
+		copy(c.uplinkDelays[1:], c.uplinkDelays[:])
+		c.uplinkDelays[0], c.delaySampledAt = time.Duration(unixNs)-sent-maxOffset, received
+	}
 }
+
+// estimateUplinkDelay returns a lasting delay on the way to the entry, which estimateRoundTrip omits.
+func (c *entryClock) estimateUplinkDelay() time.Duration { return slices.Min(c.uplinkDelays[:]) }
 
 // estimateRoundTrip returns roughly the shortest recent round trip.
 func (c *entryClock) estimateRoundTrip() time.Duration { return c.maxOffset - c.minOffset }

@@ -26,6 +26,8 @@ type drafter struct {
 	// draft is not nil while the session is online.
 	draft              *draft
 	lastScheduledRound uint64
+	// uplinkLead is the part of that round's lead that covers a longer uplink delay than timing allows for.
+	uplinkLead time.Duration
 	// lastFilledRound never decreases, even if the entry's clock does: a seed that was used twice in
 	// one round would repeat its tag, and so show the entry that the slot is real.
 	lastFilledRound uint64
@@ -66,10 +68,12 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 
 // planRound chooses the first unused round that can still be sent on time.
 func (r *drafter) planRound(now instant) plan {
-	lead := r.timing.computeSendLead(r.clock.estimateRoundTrip())
+	previousLead := r.uplinkLead
+	r.uplinkLead = min(max(r.clock.estimateUplinkDelay()-r.member.network.RoundInterval/2, 0), ioTimeout)
+	lead := r.timing.computeSendLead(r.clock.estimateRoundTrip()) + r.uplinkLead
 	round := r.member.network.RoundAt(r.clock.estimateTime(now + lead))
 	// A round further ahead was scheduled under a clock that has since been set back.
-	if r.lastScheduledRound <= round+directory.MaxUndecidedRounds {
+	if r.lastScheduledRound <= round+directory.MaxUndecidedRounds+r.member.network.CountRoundsCeil(previousLead) {
 		round = max(round, r.lastScheduledRound+1)
 	}
 	return r.timing.planSteps(round, now, r.clock.estimateInstant(r.member.network.CloseTime(round))-lead)

@@ -65,3 +65,17 @@ func TestReplicaMovesTheWholeSpreadByAtMostAQuarterRound(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALastingUplinkDelayCounts(t *testing.T) {
+	const delay = 5 * time.Second
+	for pingInterval, expected := range map[time.Duration]time.Duration{delay / 10: 0, delay: delay} {
+		var clock entryClock
+		clock.addSample(0, 0, 0)
+		for sent := pingInterval; sent <= 8*pingInterval; sent += pingInterval {
+			clock.addSample(int64(sent+delay), sent, sent+delay)
+		}
+		if actual := clock.estimateUplinkDelay().Round(time.Second); actual != expected {
+			t.Errorf("with a ping every %v, the estimate is %v, expected %v", pingInterval, actual, expected)
+		}
+	}
+}
