@@ -83,13 +83,14 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 	}
 	network, now := a.env.Network, a.env.Clock.Now()
 	currentRound, lastRound := network.RoundAt(now), network.RoundAt(now.Add(maxClockError))+1
-	// An overloaded replica reads submissions after their round has been reported. They are demand of the current one.
+	// An overloaded replica reads submissions after their round has been reported.
 	if isStale := currentRound > sub.Round+1; sub.Round <= lastRound && sub.Round > conn.lastDemandRound && (request.FirstAttempt || !isStale) {
-		demandRound := sub.Round
-		if conn.lastDemandRound = sub.Round; isStale {
-			demandRound = currentRound
+		conn.lastDemandRound = sub.Round
+		if offered := estimateDemand(request, slotCount, network.Schedule.SlotLimit, a.slotAllowance.Load()); isStale {
+			a.load.addStaleDemand(currentRound, offered)
+		} else {
+			a.load.addDemand(sub.Round, offered)
 		}
-		a.load.addDemand(demandRound, estimateDemand(request, slotCount, network.Schedule.SlotLimit, a.slotAllowance.Load()))
 	}
 	if request.FirstAttempt && conn.lastReadRound != currentRound {
 		conn.lastReadRound = currentRound

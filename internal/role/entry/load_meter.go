@@ -18,6 +18,9 @@ const minLateCount = 16
 // backlogRoundCount covers several of a starved replica's passes over its sockets.
 const backlogRoundCount = 16
 
+// A replica is behind if minLateRoundCount of those rounds had late reads. Those after an outage of the members' path take fewer.
+const minLateRoundCount = failoverRoundCount + 1
+
 // slowStartFactor doubles an allowance in 12 rounds, which is longer than the governor takes to respond.
 const slowStartFactor = 1 + 1.0/16
 
@@ -31,7 +34,8 @@ type loadMeter struct {
 
 type meteredRound struct {
 	number uint64
-	demand demand
+	// staleDemand was read during the round, for rounds that had been reported. It counts only while the replica is behind.
+	demand, staleDemand demand
 	// delay is 0 until the round has finished.
 	delay time.Duration
 	// readCount connections had a submission read while the round was open, and lateCount of them
@@ -81,6 +85,12 @@ func (m *loadMeter) addDemand(number uint64, added demand) {
 	m.getRound(number).demand.add(added)
 }
 
+func (m *loadMeter) addStaleDemand(number uint64, added demand) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.getRound(number).staleDemand.add(added)
+}
+
 // addRead takes one submission of each connection in round number. lateness is the time since the close of the submission's round.
 func (m *loadMeter) addRead(number uint64, lateness time.Duration) {
 	m.mutex.Lock()
@@ -97,19 +107,26 @@ func (m *loadMeter) finishRound(number uint64, decisionDelay, replyDelay time.Du
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if round := m.getRound(number); round.delay == 0 {
-		round.delay = max(decisionDelay, replyDelay/2) + round.computeReadDelay()
+		round.delay = max(decisionDelay, replyDelay/2)
+		if _, wasBehind := m.sumRecentRounds(number); wasBehind {
+			round.delay += round.computeReadDelay()
+		}
 	}
 }
 
 // sumRecentRounds runs under mutex, and covers backlogRoundCount rounds up to lastRound.
 func (m *loadMeter) sumRecentRounds(lastRound uint64) (total demand, wasBehind bool) {
+	lateRoundCount := 0
 	for _, round := range m.rounds {
 		if round.number <= lastRound && lastRound-round.number < backlogRoundCount {
 			total.add(round.demand)
-			wasBehind = wasBehind || round.computeReadDelay() > 0
+			total.add(round.staleDemand)
+			if round.computeReadDelay() > 0 {
+				lateRoundCount++
+			}
 		}
 	}
-	return total, wasBehind
+	return total, lateRoundCount >= minLateRoundCount
 }
 
 // limitAllowance takes each plan's slot allowance, and returns the one to publish. If that was reduced while the replica was

@@ -47,20 +47,40 @@ func TestReadBacklogThrottlesMembers(t *testing.T) {
 	})
 }
 
-func addLateReads(meter *loadMeter, round uint64) {
-	for range minLateCount {
-		meter.addRead(round, time.Second)
+// After an outage of their path, TCP delivers all members' submissions at once.
+func TestOneBurstOfLateReadsIsNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newUnstartedShard(t)
+		time.Sleep(time.Minute)
+		round, meter := s.env.CurrentRound(), s.admitter.load
+		for range 2 * minLateCount {
+			s.admitter.receiveSubmission(t.Context(), newPipeConnection(t), &hushpb.Submission{Round: round - 6, FirstAttempt: true, Slots: make([]byte, s.log.slotSize)})
+		}
+		meter.finishRound(round, 1, 1)
+		report := &hushpb.ShardReport{SealedSizes: map[uint64]uint32{round: 0}}
+		meter.fillReport(report, round)
+		meter.limitAllowance(round, 1)
+		if allowance := meter.limitAllowance(round+1, directory.MaxSlotAllowance); report.SlotDemand != 0 || report.DelaysNs[round] != 1 || allowance != directory.MaxSlotAllowance {
+			t.Errorf("the report is %v and the allowance %d, expected no demand, a delay of 1 ns and no limit", report, allowance)
+		}
+	})
+}
+
+// addLateReads makes a backlog that ends in lastRound.
+func addLateReads(meter *loadMeter, lastRound uint64) {
+	for index := range uint64(minLateRoundCount * minLateCount) {
+		meter.addRead(lastRound-index%minLateRoundCount, time.Second)
 	}
 }
 
 func TestRoundWithoutReadsKeepsTheDemandOfABacklog(t *testing.T) {
 	var meter loadMeter
-	meter.addDemand(1, demand{backlogRoundCount, backlogRoundCount})
-	if actual := meter.computeDemand(2).slotCount; actual != 0 {
+	meter.addDemand(10, demand{backlogRoundCount, backlogRoundCount})
+	if actual := meter.computeDemand(11).slotCount; actual != 0 {
 		t.Errorf("without late reads, the demand is %v, expected 0", actual)
 	}
-	addLateReads(&meter, 1)
-	if actual := meter.computeDemand(2).slotCount; actual != 1 {
+	addLateReads(&meter, 10)
+	if actual := meter.computeDemand(11).slotCount; actual != 1 {
 		t.Errorf("after late reads, the demand is %v, expected the mean of 1", actual)
 	}
 }
