@@ -32,7 +32,7 @@ With the clients of the last release, and three cores after the loops, all 16,00
 
 **Failed attempts.** The first fix alone lowered the allowance, but gave no receipt in 90 s. Closing connections with a backlog was worse, because of the handshakes. Bounding those too, oldest first, admitted 41 onions in 100 s.
 
-**A regression of the fix**, found by a model that tested it: after 3 s of packet loss between the members and the entry, one burst of late reads throttled an idle network for 13 to 15 s. Late reads now count only if 5 of 16 rounds have them.
+**A regression of the fix**, found by a model that tested it: after 3 s of packet loss between the members and the entry, one burst of late reads throttled an idle network for 13 to 15 s. Late reads now count only if 5 of 16 rounds have them. With that and [the lead for slow uplinks](bug-slow-uplink-never-admitted.md), the table's run gave about 2,300 receipts/s from 10 s after the loops, at a load average of 100.
 
 **Cost.** After such an overload, the allowance takes up to 35 s to return to a slot per round, and 60 s to its maximum. Members who make up most of the submissions at half of the replicas can throttle the network by sending late.
 No message or stored format changed.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the leader published the hop's keys.
 
-**Fix.** Every 2 s, a follower publishes the committed keys that its directory lacks. It generates none. Resigning, as other leaders do, was rejected on paper: an outage of moderation would then cause elections at every hop.
+**Fix.** Every 2 s, a follower publishes the committed keys that its directory lacks. It generates none: the leader generates those of all coming epochs before it calls moderation. In a first version it generated one for each timeout, which a second model found too slow for epochs of 4 s. Resigning, as other leaders do, was rejected on paper: an outage of moderation would then cause elections at every hop.
 
 **Cost.** One read barrier for each follower in 2 s.
 

@@ -76,4 +76,9 @@ func TestHopPublishesKeysWhileItsLeaderCannotReachModeration(t *testing.T) {
 	n.partitionNode("hop3-1", "moderation-1")
 	unpublishedEpoch := n.Network.EpochOf(n.Network.RoundAt(time.Now())) + directory.PublishedEpochs
 	nodetest.WaitUntil(t, "a round of an epoch that was unpublished commits", func() bool { return n.Network.EpochOf(n.committedRound.Load()) >= unpublishedEpoch })
+	// A leader that generated one epoch's keys for each timeout of a publication would have fallen behind by then.
+	nodetest.WaitUntil(t, "the last of a later epoch's coming epochs has a directory", func() bool {
+		epoch := n.Network.EpochOf(n.Network.RoundAt(time.Now()))
+		return epoch >= unpublishedEpoch+2 && n.GetNodeStore("moderation-1").FindNewestDirectory((epoch+directory.PublishedEpochs-1)*parameters.EpochRounds) != nil
+	})
 }

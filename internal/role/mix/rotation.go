@@ -27,7 +27,8 @@ const (
 // steps restore a hop that lost its keys: it holds none, or none that match, so it publishes again.
 func (c *Control) publishKeys(ctx context.Context) {
 	for err := c.env.Clock.WaitUntilAgreed(ctx); err == nil; err = notify.WaitForTick(ctx, publishInterval) {
-		c.publishEpochs(ctx, true)
+		c.runForEachEpoch(ctx, c.generateEpoch) // Followers may need these while publishEpoch times out.
+		c.runForEachEpoch(ctx, c.publishEpoch)
 	}
 }
 
@@ -36,16 +37,16 @@ func (c *Control) publishKeys(ctx context.Context) {
 func (c *Control) publishAsFollower(ctx context.Context) {
 	for notify.Sleep(ctx, followerPublishInterval) == nil {
 		if !c.group.Status().IsLeader && c.env.Clock.IsAgreed() && c.group.ReadBarrier(ctx) == nil {
-			c.publishEpochs(ctx, false)
+			c.runForEachEpoch(ctx, c.publishEpoch)
 		}
 	}
 }
 
-// publishEpochs generates missing keys only if isLeader.
-func (c *Control) publishEpochs(ctx context.Context, isLeader bool) {
+// runForEachEpoch runs step for the current and coming epochs, until it fails.
+func (c *Control) runForEachEpoch(ctx context.Context, step func(context.Context, uint64) error) {
 	for ahead := range uint64(directory.PublishedEpochs) {
 		epoch := c.env.Network.EpochOf(c.env.CurrentRound()) + ahead
-		if err := c.publishEpoch(ctx, epoch, isLeader); err != nil {
+		if err := step(ctx, epoch); err != nil {
 			if ctx.Err() == nil {
 				c.env.Logger.Warn("cannot publish keys", "epoch", epoch, "error", err)
 			}
@@ -54,7 +55,19 @@ func (c *Control) publishEpochs(ctx context.Context, isLeader bool) {
 	}
 }
 
-func (c *Control) publishEpoch(ctx context.Context, epoch uint64, isLeader bool) error {
+func (c *Control) generateEpoch(ctx context.Context, epoch uint64) error {
+	if c.state.ViewSecrets(epoch, func(*hushpb.EpochSecrets) {}) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	command := &hushpb.HopCommand_AddSecrets{AddSecrets: generateSecrets(c.env.Network, epoch)}
+	_, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: command})
+	return err
+}
+
+// publishEpoch does nothing unless the hop has the secrets of epoch.
+func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	var frankingKey [32]byte
@@ -65,13 +78,7 @@ func (c *Control) publishEpoch(ctx context.Context, epoch uint64, isLeader bool)
 		lacksEnvelopeKey = c.env.Operator == directory.Entry && secrets.EnvelopeKey == nil
 	}
 	if !c.state.ViewSecrets(epoch, readKeys) {
-		if !isLeader {
-			return nil
-		}
-		command := &hushpb.HopCommand_AddSecrets{AddSecrets: generateSecrets(c.env.Network, epoch)}
-		if _, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: command}); err != nil || !c.state.ViewSecrets(epoch, readKeys) {
-			return err
-		}
+		return nil
 	}
 	newest := c.env.Store.FindNewestDirectory(epoch * c.env.Network.Parameters.EpochRounds)
 	if newest != nil && newest.FrankingKeys[c.env.Operator-directory.Entry] == frankingKey && !lacksEnvelopeKey {
