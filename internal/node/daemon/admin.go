@@ -80,7 +80,7 @@ func (d *daemon) proposeOwnTopology(ctx context.Context, encoded []byte) error {
 	}
 	for _, operator := range directory.Operators {
 		if held, proposed := d.store.Topology(operator), received.Topology(operator); proposed.Version > held.Version && slices.Contains(held.Control, d.config.Name) {
-			return gossip.ProposeTopology(context.WithoutCancel(ctx), d.store, d.certificate, d.config.Name, proposed, adminCallTimeout/2)
+			return gossip.ProposeTopology(context.WithoutCancel(ctx), d.store, d.certificate, proposed, adminCallTimeout/2)
 		}
 	}
 	return nil

@@ -39,16 +39,22 @@ func exchangeTopologies(ctx context.Context, adminAddress string, store *directo
 
 // exchangeCompatibleTopologies is exchangeTopologies, unless a version that deployment has only signed would revert one of the node's.
 func exchangeCompatibleTopologies(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store) error {
-	running := directory.NewStore(store.Network)
-	if err := exchangeTopologies(ctx, adminAddress, running); err != nil {
+	checkNode := func() error {
+		running := directory.NewStore(store.Network)
+		err := exchangeTopologies(ctx, adminAddress, running)
+		for _, operator := range directory.Operators {
+			if err == nil {
+				err = deployment.DiscardDivergedVersions(store.Network, running.Topology(operator))
+			}
+		}
 		return err
 	}
-	for _, operator := range directory.Operators {
-		if err := deployment.DiscardDivergedVersions(store.Network, running.Topology(operator)); err != nil {
-			return err
-		}
+	if err := checkNode(); err != nil {
+		return err
 	}
-	return exchangeTopologies(ctx, adminAddress, store)
+	// Another directory may publish during the exchange.
+	exchangeErr := exchangeTopologies(ctx, adminAddress, store)
+	return cmp.Or(checkNode(), exchangeErr)
 }
 
 func callAdmin(ctx context.Context, method, adminAddress, path string, body []byte) ([]byte, error) {
@@ -130,11 +136,8 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if err := store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{topology.Signed}}); err != nil {
 		return err
 	}
-	if exchangeTopologies(ctx, adminAddress, store) != nil {
-		// Another directory may have published the same version meanwhile.
-		if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store); err != nil {
-			return err
-		}
+	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store); err != nil {
+		return err
 	}
 	return deployment.MarkPublished(topology)
 }

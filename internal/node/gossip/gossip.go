@@ -53,23 +53,26 @@ type Gossip struct {
 	// answerTimes maps a node's name to the time.Time of its last answer.
 	answerTimes sync.Map
 	startTime   time.Time
+	// proposals holds the first proposal of the newest version. The node adopts only the winner, through gossip.
+	proposals *directory.Store
 }
 
 // New registers the gossip service.
 func New(env *role.Environment) *Gossip {
-	g := &Gossip{env: env, startTime: time.Now()}
+	g := &Gossip{env: env, startTime: time.Now(), proposals: directory.NewStore(env.Store.Network)}
 	hushpb.RegisterGossipServer(env.Server.AllowCallers(directory.Operators...), g)
 	return g
 }
 
 // Sync implements hushpb.GossipServer.
 func (g *Gossip) Sync(_ context.Context, request *hushpb.SyncRequest) (*hushpb.SyncResponse, error) {
+	response := &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}
 	if request.Proposed != nil {
-		if err := g.env.Store.Merge(request.Proposed); err != nil {
+		if err := g.proposals.Merge(request.Proposed); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
+		response.Missing.Topologies = append(response.Missing.Topologies, g.proposals.Export(request).Topologies...)
 	}
-	response := &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}
 	if g.env.Clock.IsAgreed() {
 		response.AgreedUnixNs = g.env.Clock.Now().UnixNano()
 	}

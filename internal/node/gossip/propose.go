@@ -12,10 +12,10 @@ import (
 )
 
 // ProposeTopology passes proposed through its operator's control replicas in the order of their names, and adds the
-// result to store, which is nodeName's. Each replica keeps the first topology of a version that it receives, and that
+// result to store. Each replica keeps the first topology of a version that it receives, and that
 // one is passed on. So concurrent proposals end with the same topology, unless they reach different replicas.
-// The other replicas share timeout equally, and one that does not answer is skipped.
-func ProposeTopology(ctx context.Context, store *directory.Store, certificate tls.Certificate, nodeName string, proposed *directory.Topology, timeout time.Duration) error {
+// The replicas share timeout equally, and one that does not answer is skipped.
+func ProposeTopology(ctx context.Context, store *directory.Store, certificate tls.Certificate, proposed *directory.Topology, timeout time.Duration) error {
 	control := slices.Sorted(slices.Values(store.Topology(proposed.Operator).Control))
 	// The replicas keep their current addresses until they have the proposal.
 	current := directory.NewStore(store.Network)
@@ -27,13 +27,11 @@ func ProposeTopology(ctx context.Context, store *directory.Store, certificate tl
 	request := store.Summarize()
 	for _, name := range control {
 		// Merge keeps the first topology of a version, so the replica's precedes the proposal.
-		held := store
-		if name != nodeName {
-			held, request.Proposed = directory.NewStore(store.Network), wrapTopology(proposed)
-			callContext, cancel := context.WithTimeout(ctx, timeout/time.Duration(max(len(control)-1, 1)))
-			syncStore(callContext, pool, name, request, held)
-			cancel()
-		}
+		held := directory.NewStore(store.Network)
+		request.Proposed = wrapTopology(proposed)
+		callContext, cancel := context.WithTimeout(ctx, timeout/time.Duration(len(control)))
+		syncStore(callContext, pool, name, request, held)
+		cancel()
 		if err := held.Merge(wrapTopology(proposed)); err != nil {
 			return err
 		}

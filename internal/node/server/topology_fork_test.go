@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -18,11 +19,9 @@ func TestTopologiesOfPartitionedReplicasConverge(t *testing.T) {
 	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{hop}})
 	n.partitionNode("hop2-1", n.ListNodes(directory.Operators...)...)
 	for index, name := range []string{"hop2-1", "hop2-2"} {
-		edited := proto.CloneOf(n.Store.Topology(hop).Topology)
-		edited.Version, edited.ActiveMemberCount = edited.Version+1, uint64(100+index)
-		proposed := testutil.RequireValue(n.Network.ParseTopology(n.Network.Sign(n.IdentityKeys[hop], edited)))
+		proposed := n.signMemberCount(hop, uint64(100+index))
 		// With a timeout of 0, no other replica receives the proposal.
-		testutil.RequireNoError(t, gossip.ProposeTopology(t.Context(), n.GetNodeStore(name), n.getEnvironment(name).Certificate, name, proposed, 0))
+		testutil.RequireNoError(t, gossip.ProposeTopology(t.Context(), n.GetNodeStore(name), n.getEnvironment(name).Certificate, proposed, 0))
 	}
 	gossip.RefreshStore(t.Context(), n.GetNodeStore("hop2-1"), n.getEnvironment("hop2-1").Certificate, []string{"hop2-2"})
 	gossip.RefreshStore(t.Context(), n.GetNodeStore("hop2-2"), n.getEnvironment("hop2-2").Certificate, []string{"hop2-1"})
@@ -32,4 +31,30 @@ func TestTopologiesOfPartitionedReplicasConverge(t *testing.T) {
 		checkErr = errors.New("two replicas keep different topologies of one version after a sync")
 	}
 	testutil.ExpectFailure(t, "edits that are published on both sides of a partition fork the topology", checkErr)
+}
+
+// A replica that adopted a proposal could restart at another address, and so miss a concurrent proposal that then wins.
+func TestReplicaReturnsItsFirstProposalWithoutAdoptingIt(t *testing.T) {
+	t.Parallel()
+	const hop = directory.Entry + 1
+	n := startNetwork(t, nodetest.Options{IsUnreplicated: true})
+	client, request := hushpb.NewGossipClient(testutil.RequireValue(n.getEnvironment("hop2-1").Pool.Dial("hop2-1"))), n.Store.Summarize()
+	for count := range uint64(2) {
+		request.Proposed = &hushpb.PublicState{Topologies: []*hushpb.Signed{n.signMemberCount(hop, 100+count).Signed}}
+		held := directory.NewStore(n.Network)
+		testutil.RequireNoError(t, held.Merge(testutil.RequireValue(client.Sync(t.Context(), request)).Missing))
+		if actual := held.Topology(hop).ActiveMemberCount; actual != 100 {
+			t.Errorf("the answer has a member count of %d, expected the first proposal's 100", actual)
+		}
+	}
+	if actual, expected := n.GetNodeStore("hop2-1").Topology(hop).Version, n.Store.Topology(hop).Version; actual != expected {
+		t.Errorf("the replica uses version %d, expected %d", actual, expected)
+	}
+}
+
+// signMemberCount returns the next version of operator's topology, with another member count.
+func (n *testNetwork) signMemberCount(operator directory.Operator, count uint64) *directory.Topology {
+	edited := proto.CloneOf(n.Store.Topology(operator).Topology)
+	edited.Version, edited.ActiveMemberCount = edited.Version+1, count
+	return testutil.RequireValue(n.Network.ParseTopology(n.Network.Sign(n.IdentityKeys[operator], edited)))
 }

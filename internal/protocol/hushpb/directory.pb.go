@@ -838,7 +838,7 @@ type SyncRequest struct {
 	// The caller's versions, in Operator order.
 	TopologyVersions []uint64 `protobuf:"varint,1,rep,packed,name=topology_versions,json=topologyVersions,proto3" json:"topology_versions,omitempty"`
 	DirectorySerials []uint64 `protobuf:"varint,2,rep,packed,name=directory_serials,json=directorySerials,proto3" json:"directory_serials,omitempty"`
-	// A topology that the caller is publishing. The callee adds it before it answers. Earlier releases ignore it.
+	// A topology that the caller is publishing. The answer includes the callee's first proposal of that version. Earlier releases ignore it.
 	Proposed      *PublicState `protobuf:"bytes,3,opt,name=proposed,proto3" json:"proposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -2,6 +2,10 @@ package operatorcli_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -53,4 +57,27 @@ func TestOnlyOneOfConflictingEditsSucceeds(t *testing.T) {
 	// The third directory signs a version that the network already has.
 	f.runCommand(append([]string{"operator", "sign", "hop2"}, flags[2][:2]...)...)
 	f.expectFailure("repeat the edit", append([]string{"operator", "sync"}, flags[2]...)...)
+}
+
+func TestEditThatIsSupersededInTransitFails(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	adminAddress := testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "hop2-1")).AdminAddress
+	second := copyHopDirectory(t, cluster.Deployment)
+	editMemberCount(second, 100)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: adminAddress})
+	publishTwice := sync.OnceFunc(func() {
+		for count := range uint64(2) {
+			editMemberCount(cluster.Deployment, 200+count)
+			testutil.RequireValue(f.executeCommand([]string{"operator", "publish", "hop2", directoryFlag, "--admin-address", adminAddress}))
+		}
+	})
+	tunnel := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if hasSigned := testutil.RequireValue(second.LoadStore()).Topology(directory.Hops[1]).Version == 2; hasSigned {
+			publishTwice()
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer tunnel.Close()
+	f.expectFailure("repeat the edit", "operator", "publish", "hop2", "--dir", string(second), "--admin-address", tunnel.Listener.Addr().String())
 }
