@@ -6,8 +6,8 @@
 
 **Cause.** Pebble v2.1.7 removes a canceled manual compaction from its queue, but not from its cache of the picked compaction. The scheduler then started it.
 
-**Fix.** A compaction is canceled only after the scheduler has ended. The erasure checks its caller's context between compactions.
+**Fix.** A compaction is canceled only after the scheduler has ended. At first a stop then waited for the compactions of a whole key range, which a slow disk can make longer than the shutdown timeout. The erasure now returns at once. Closing the database ends the scheduler, and fails the running compaction's next write. Failing table writes before the stalled writers had returned blocked their flush forever (`TestFullDiskEndsWriteStall`).
 
-**Cost.** A stop waits for the compaction of one key range, of about 128 MiB of tables, and for any that precedes it.
+**Cost.** The abandoned compaction is repeated after the start.
 
-**Test.** `pebblestate.TestCanceledErasureLeavesCompactionsWorking`.
+**Test.** `pebblestate.TestCanceledErasureLeavesCompactionsWorking` and `TestStopAbandonsTheCompactionOfAnErasure`.

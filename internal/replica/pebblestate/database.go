@@ -198,6 +198,11 @@ func (db *database) checkError(err error) error {
 // runWrite returns when write does, or earlier if the database fails. Pebble blocks writes while its memtables are
 // full, and retries a failed flush forever.
 func (db *database) runWrite(write func() error) error {
+	return db.runWriteUntil(context.Background(), write)
+}
+
+// runWriteUntil is runWrite, and also returns when ctx ends. write then continues.
+func (db *database) runWriteUntil(ctx context.Context, write func() error) error {
 	if err := db.getFailure(); err != nil {
 		return err
 	}
@@ -206,6 +211,8 @@ func (db *database) runWrite(write func() error) error {
 	select {
 	case err := <-result:
 		return db.checkError(err)
+	case <-ctx.Done():
+		return db.checkError(ctx.Err())
 	case <-db.failure.Done():
 		return db.getFailure()
 	}
@@ -256,6 +263,8 @@ func (db *database) waitForOpenViews(ctx context.Context) error {
 // close blocks while a write is stalled, which on a full disk lasts until there is space.
 func (db *database) close() error {
 	db.users.Wait()
+	// This fails the running compaction, for which Close would wait. A stalled user would still have needed a flush.
+	db.freezingFS.isClosing.Store(true)
 	return errors.Join(db.Close(), db.freezingFS.removeUnlistedFiles(), db.lock.Close())
 }
 

@@ -119,6 +119,6 @@ func (db *database) compactRange(ctx context.Context, keys keyRange) error {
 	if err := ctx.Err(); err != nil && db.failure.Err() == nil {
 		return err
 	}
-	// Pebble v2.1.7 keeps a canceled compaction that it has picked, and panics if it is then scheduled.
-	return db.runWrite(func() error { return db.Compact(db.scheduling, keys.start, keys.end, false) })
+	// Pebble v2.1.7 keeps a canceled compaction that it has picked, and panics if it is then scheduled. So ctx ends only the wait.
+	return db.runWriteUntil(ctx, func() error { return db.Compact(db.scheduling, keys.start, keys.end, false) })
 }

@@ -148,7 +148,8 @@ func (s *State) Close() error {
 		return nil
 	}
 	s.removers.Wait()
-	_ = db.flush() // This only shortens the next start's replay.
+	_ = db.flush()      // This only shortens the next start's replay.
+	db.fail(errClosing) // This ends the compactions of a canceled erasure.
 	return db.close()
 }
 

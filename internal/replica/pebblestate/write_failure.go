@@ -6,11 +6,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const manifestPrefix = "MANIFEST-"
+
+var errClosing = errors.New("the database is closing")
 
 // freezingFS hides the write errors that Pebble v2.1.7 cannot return: it panics if it cannot finish a blob file, write
 // its manifest or sync a directory. Such an error fails the database instead, and freezes the file system: that change
@@ -21,6 +24,8 @@ const manifestPrefix = "MANIFEST-"
 type freezingFS struct {
 	vfs.FS
 	fail func(cause error)
+	// isClosing makes writes to tables return errClosing.
+	isClosing atomic.Bool
 
 	mutex    sync.Mutex
 	isFrozen bool
@@ -120,6 +125,9 @@ type freezingFile struct {
 }
 
 func (f freezingFile) Write(data []byte) (int, error) {
+	if f.owner.isClosing.Load() && filepath.Ext(f.path) == tableExtension {
+		return 0, errClosing
+	}
 	if err := f.owner.runChange(f.path, func() error { _, err := f.File.Write(data); return err }); err != nil {
 		return 0, err
 	}
