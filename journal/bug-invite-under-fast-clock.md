@@ -7,9 +7,10 @@
 **Cause.** Its expiry came from those clocks alone.
 
 **Fix.** An invite that is created over a minute ahead of the intake's round also gets a fallback expiry, counted from that round. It applies once the clock is over a minute before the invite's creation. Counting from the intake always was rejected: an invite made after an outage, or as a network's first, could be expired at once.
+The round is that of the newest shard's cursor. With the oldest, as a tester found, a shard that had not started put the fallback at the genesis (`moderation.TestUnstartedShardDoesNotShortenAnInvite`).
 
 **Cost.** One row for such an invite, in state machine version 3. If the intake lagged too, the fallback shortens the invite by that lag.
 
 **Test.** `moderation.TestInviteFromAClockThatWasAheadExpiresInTime` and `state.TestFallbackExpiryAppliesOnlyAfterAClockCorrection`.
 
-**Open.** If the clocks stay ahead for longer than their error, they never return to before the creation, and the invite keeps its expiry. `state.TestInviteExpiresInTimeAfterALateClockCorrection` is expected to fail. Asking other operators for their time at the creation was not tried.
+**Open.** If the clocks stay ahead for longer than their error, they never return to before the creation, and the invite keeps its expiry. So does one from before the network's first round. `state.TestInviteExpiresInTimeAfterALateClockCorrection` is expected to fail. Asking other operators for their time at the creation was not tried.

@@ -31,6 +31,7 @@ type ModerationCommand struct {
 	Moderator *Moderator `protobuf:"bytes,3,opt,name=moderator,proto3" json:"moderator,omitempty"`
 	RequestId []byte     `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Set with take_action and confirm_deliveries: every report that was written up to this time has been filed.
+	// With create_invite, it is the time of the newest intake cursor, or 0.
 	IntakeUnixMs uint64 `protobuf:"varint,5,opt,name=intake_unix_ms,json=intakeUnixMs,proto3" json:"intake_unix_ms,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//

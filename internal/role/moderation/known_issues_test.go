@@ -14,21 +14,23 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
+func (c *conversation) setModerationOffset(offset time.Duration) {
+	for _, name := range c.ListNodes(directory.Moderation) {
+		c.GetNode(name).Clock.SetWallOffset(offset)
+	}
+	for _, name := range c.ListNodes(directory.Moderation) {
+		nodetest.WaitUntil(c.t, name+" has agreed on the offset", func() bool {
+			return (time.Until(c.GetNode(name).Clock.Now()) - offset).Abs() < time.Minute
+		})
+	}
+}
+
 func TestInviteFromAClockThatWasAheadExpiresInTime(t *testing.T) {
 	c := startConversation(t)
-	setModerationOffset := func(offset time.Duration) {
-		for _, name := range c.ListNodes(directory.Moderation) {
-			c.GetNode(name).Clock.SetWallOffset(offset)
-		}
-		for _, name := range c.ListNodes(directory.Moderation) {
-			nodetest.WaitUntil(t, name+" has agreed on the offset", func() bool {
-				return (time.Until(c.GetNode(name).Clock.Now()) - offset).Abs() < time.Minute
-			})
-		}
-	}
-	setModerationOffset(day)
+	c.waitForFirstIntake()
+	c.setModerationOffset(day)
 	code := testutil.RequireValue(c.admin.CreateInvite(c.ctx, &hushpb.CreateInviteRequest{UseLimit: 2, LifetimeSeconds: 600})).Code
-	setModerationOffset(0)
+	c.setModerationOffset(0)
 	nodetest.WaitUntil(t, "the leader's timer has corrected the expiry", func() bool {
 		invites := testutil.RequireValue(c.admin.ListInvites(c.ctx, new(hushpb.ListInvitesRequest))).Invites
 		return time.Until(time.UnixMilli(int64(invites[0].ExpiresUnixMs))) < time.Hour

@@ -170,10 +170,15 @@ func (m *Moderation) proposeCommand(ctx context.Context, command *hushpb.Moderat
 
 func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.ModerationCommand) (output []byte, err error) {
 	command.Version, command.UnixMs = state.Version, m.getNowUnixMs()
-	if command.GetTakeAction() != nil || command.GetConfirmDeliveries() != nil || command.GetCreateInvite() != nil {
+	if command.GetTakeAction() != nil || command.GetConfirmDeliveries() != nil {
 		if err := m.readState(func(view *state.View) {
 			command.IntakeUnixMs = convertRoundToUnixMs(m.env.Network, m.findIntakeRound(view))
 		}); err != nil {
+			return nil, err
+		}
+	}
+	if command.GetCreateInvite() != nil {
+		if err := m.readState(func(view *state.View) { command.IntakeUnixMs = m.findNewestCursorUnixMs(view) }); err != nil {
 			return nil, err
 		}
 	}
@@ -182,6 +187,16 @@ func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.Moder
 		return nil, err
 	}
 	return state.ParseResult(result)
+}
+
+// findNewestCursorUnixMs returns a lower bound on the true time, or 0 if no shard's cursor has advanced.
+func (m *Moderation) findNewestCursorUnixMs(view *state.View) (unixMs uint64) {
+	for _, shard := range m.env.Store.Topology(directory.Mailbox).Shards {
+		if round := view.GetCursor(shard.Number).Round; round > 0 {
+			unixMs = max(unixMs, convertRoundToUnixMs(m.env.Network, round))
+		}
+	}
+	return unixMs
 }
 
 func (m *Moderation) signDocument(document proto.Message) *hushpb.Signed {
