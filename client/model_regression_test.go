@@ -21,7 +21,7 @@ func TestModelRegressions(t *testing.T) {
 		"contacts":             {3100198, 3100282},
 		"groupFloods":          {3100388, 3100705},
 		"groupRestores":        {3100028},
-		"memberRestores":       {3100082, 3100713, 6100228, 6100404},
+		"memberRestores":       {3100082, 3100713, 6100228, 6100404, 6400082},
 		"groupLosses":          {1025},
 		"groupRollbacks":       {189, 321, 411, 565, 10028, 10096, 10104, 10107, 10133, 3100072, 3100683, 5200103},
 		"restoresAndRollbacks": {10060, 10062, 11068, 3100216, 3100236, 3100252},
@@ -344,4 +344,22 @@ func TestRefusalOfANonAdminEndsNoMembership(t *testing.T) {
 		return nil
 	}))
 	expectEqual(t, "state", m.findConversation(id).State, ConversationActive)
+}
+
+func TestRestoreSendsALoggedDeparture(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, leaver := s.members[0], s.addMember("Leaver")
+	items := leaver.takeBackup()
+	s.joinGroup(id, admin, leaver)
+	s.runUntilIdle()
+	testutil.PanicOnError(leaver.LeaveGroup(id))
+	for _, entry := range leaver.outbox.entries { // Only the log's entry is stored before the profile is lost.
+		entry.Fragments[0].retryRound = s.round + 100
+	}
+	s.runRounds(10)
+	leaver.isOffline = true
+	restored := s.openFileCopy(items)
+	s.runUntilIdle()
+	expectEqual(t, "state", restored.findConversation(id).State, ConversationLeft)
+	expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
 }

@@ -127,8 +127,19 @@ func (s *settingImporter) closeEndedMemberships() {
 		if !hasMembership(conversation) {
 			continue
 		}
-		if stored := s.settings.byKey[buildGroupSettingKey(conversation)]; stored != nil && stored.IsEnded && !s.awaitGroup(id, max(stored.LoggedRound, s.profile.OtherCopyRound)) {
+		if stored := s.settings.byKey[buildGroupSettingKey(conversation)]; stored != nil && stored.IsEnded && !s.awaitGroup(id, max(stored.LoggedRound, s.profile.OtherCopyRound)) &&
+			!s.startDeparture(conversation) {
 			s.closeMembership(conversation, ConversationLeft)
 		}
 	}
+}
+
+// startDeparture reports whether a departure is being sent, because the other copy may have logged one and not stored it.
+// A departure would wait for queued posts, which must fail instead: the membership may have ended otherwise.
+func (s *settingImporter) startDeparture(conversation *conversationRecord) bool {
+	g := conversation.Group
+	if g.state == nil || len(g.listMembers()) < 2 || s.intents.outbox.hasEntry(conversation, routePost) {
+		return false
+	}
+	return conversation.State == ConversationLeft || g.hasIntent(intentLeave) || s.intents.leaveGroup(conversation.ID.String()) == nil
 }

@@ -20,6 +20,7 @@ type settingImporter struct {
 	blocks        *blockList
 	outcomes      *groupOutcomes
 	versions      *groupVersions
+	intents       *groupIntents
 	settings      *settingTable
 
 	// awaitedRounds holds the round through which each group must be read before applySettings can continue.

@@ -222,7 +222,7 @@ func (l *accountLayer) wireComponents(env *environment, tables *tableLayer, chan
 	l.settingImport = settingImporter{
 		environment: env, conversations: &tables.conversations, messages: &tables.messages, requests: &tables.requests,
 		readers: &channels.readers, links: &channels.links, contacts: &direct.contacts, blocks: &direct.blocks, outcomes: &groups.outcomes,
-		versions: &groups.versions, settings: &l.settings,
+		versions: &groups.versions, intents: &groups.intents, settings: &l.settings,
 	}
 	l.log = profileLog{
 		environment: env, conversations: &tables.conversations, readers: &channels.readers, outbox: &channels.outbox,
