@@ -51,6 +51,8 @@ type forkRecord struct {
 	InterruptionEnds []uint64 `cbor:",omitempty"`
 	// ReturnRound ended this member's newest absence of over directory.MessageLifetime, or is 0.
 	ReturnRound uint64 `cbor:",omitzero"`
+	// DetectionRound is when this member last learned of an interruption in the background.
+	DetectionRound uint64 `cbor:",omitzero"`
 	// PendingClaims follow the intents that repeat the changes of an abandoned branch.
 	PendingClaims []pendingClaim `cbor:",omitempty"`
 }
@@ -215,6 +217,12 @@ func (f *groupForks) watchForks(conversation *conversationRecord, interruption r
 		}
 	}
 	f.watchCurrentFork(conversation)
+	lastRound := max(f.clock.getCurrentRound(), interruption.LastRound+1)
+	if w := g.findCurrentWatch(); w != nil && f.readers.live.connection.isBackground { // Its next probe of all channels can take 20 minutes.
+		f.readers.probeChannel(f.readers.findReader(conversation.ID, w.Key), interruption.LastRound+1, lastRound)
+		openRound, _ := f.clock.estimateWritingRound()
+		g.DetectionRound = max(lastRound, f.clock.FilledRound, openRound)
+	}
 	f.db.SaveRecord(conversation)
 }
 
@@ -242,7 +250,7 @@ func (f *groupForks) addForkWatch(conversation *conversationRecord, key channel.
 		if f.clock.mayLackExpiredChange(g) {
 			w.FirstRound = f.clock.getFirstLiveRound(g.ReturnRound)
 		}
-		f.readers.probeChannel(f.readers.findReader(conversation.ID, key), w.FirstRound, f.clock.BroadcastRound)
+		f.readers.probeChannel(f.readers.findReader(conversation.ID, key), w.FirstRound, max(f.clock.BroadcastRound, min(g.DetectionRound, f.clock.getCurrentRound())))
 	}
 	w.FirstLostRound = min(cmp.Or(w.FirstLostRound, g.Interruption.FirstRound), g.Interruption.FirstRound)
 	w.InterruptionRound = max(w.InterruptionRound, g.Interruption.LastRound, g.ReturnRound)

@@ -201,16 +201,21 @@ func TestBackdatedRepetitionHidesNoEarlierPost(t *testing.T) {
 	s.expectTexts(reader, id, post.Text)
 }
 
-// A probe fetches the post before the index that shows the interruption.
+// A probe fetches the post before the index that shows the interruption. A short sleep leaves SyncRound unchanged.
 func TestSleepingBackgroundReaderRefusesAPostBeforeARepeatedRemoval(t *testing.T) {
-	s, post := postBeforeRepetition(t, (*simulation).restoreServers, removeAuthor)
-	admin, reader := s.members[0], s.members[2]
-	s.runOnly(admin)
-	reader.setSessionState(session.StateOnline)
-	reader.isOffline, reader.isIndexRefused, reader.connection.isBackground, reader.connection.status.SyncRound = false, true, true, s.round
-	s.runFor(5 * time.Minute)
-	reader.isIndexRefused = false
-	s.runFor(15 * time.Minute)
-	expectEqual(t, "roster", reader.describeRoster(post.ConversationID), "Admin* Reader")
-	s.expectTexts(reader, post.ConversationID)
+	for _, isSleepShort := range []bool{false, true} {
+		s, post := postBeforeRepetition(t, (*simulation).restoreServers, removeAuthor)
+		admin, reader := s.members[0], s.members[2]
+		s.runOnly(admin)
+		reader.setSessionState(session.StateOnline)
+		reader.isOffline, reader.isIndexRefused, reader.connection.isBackground, reader.connection.status.SyncRound = false, true, true, s.round
+		if isSleepShort {
+			reader.connection.status.SyncRound = reader.clock.BroadcastRound
+		}
+		s.runFor(5 * time.Minute)
+		reader.isIndexRefused = false
+		s.runFor(15 * time.Minute)
+		s.expectTexts(reader, post.ConversationID)
+		expectEqual(t, "roster", reader.describeRoster(post.ConversationID), "Admin* Reader")
+	}
 }

@@ -81,7 +81,7 @@ func (o *groupOrder) mayFollowRepeatedChange(conversation *conversationRecord, r
 	}
 	lastRound := g.GapRound
 	if o.connection.isBackground {
-		lastRound = min(lastRound, o.connection.status.SyncRound)
+		lastRound = max(min(lastRound, o.connection.status.SyncRound), g.DetectionRound)
 	} else if o.awaitsRepetition(conversation, round-1, maxBacklogCount) {
 		return true
 	}
@@ -90,6 +90,14 @@ func (o *groupOrder) mayFollowRepeatedChange(conversation *conversationRecord, r
 		lastRound = min(lastRound, cursors[0].PeekRecord().Round-1)
 	}
 	return o.awaitsRepetition(conversation, lastRound, maxCatchUpBacklogCount)
+}
+
+// isPostAwaitingRepetition reports whether a post has been fetched, and waits for the fork channel.
+func (o *groupOrder) isPostAwaitingRepetition(conversation *conversationRecord) bool {
+	return slices.ContainsFunc(o.readers.pending, func(r *reader) bool {
+		next := r.cursors[0].PeekRecord()
+		return r.ownerID == conversation.ID && r.kind == channelGroup && next != nil && o.mayFollowRepeatedChange(conversation, next.Round)
+	})
 }
 
 // mayLackRepetition reports whether a member who was away has yet to learn of an interruption, or to read what followed it.

@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
 )
 
 func TestLateWelcomeCannotShortenTheWindowOfItsAuthorsPosts(t *testing.T) {
@@ -102,8 +103,12 @@ func TestLateMembersShareOneRenewal(t *testing.T) {
 			renewalCount++
 		}
 	}
+	previousCount := author.operationCount[onion.OperationWrite]
 	s.runOnly(s.members...)
 	expectEqual(t, "renewal count", renewalCount, 1)
+	if writeCount := author.operationCount[onion.OperationWrite] - previousCount; writeCount > 2 {
+		t.Fatalf("the author has %d writes, expected the renewal and at most one version check", writeCount)
+	}
 	for _, joiner := range s.members[2:] {
 		expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
 	}

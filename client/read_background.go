@@ -30,8 +30,23 @@ func (s *readScheduler) isActiveGroup(r *reader) bool {
 // isProbePostponed reports whether r reads the changes of a version that has had no notice of one, and nothing waits
 // for it. In the background, that probe would double the time in which the spare slots cover all groups.
 func (s *readScheduler) isProbePostponed(r *reader) bool {
-	return s.connection.isBackground && r.kind == channelChange && !s.groupOrder.isChangeExpected(r) && !s.hasWaitingPost(r) &&
+	return s.connection.isBackground && r.kind == channelChange && !s.groupOrder.isChangeExpected(r) && !s.hasWaitingPost(r) && !s.delaysFetchedPost(r) &&
 		s.connection.syncCount.Load() == 0 && s.clock.IndexRound < r.cursors[0].OldestRound+s.network.CountRounds(maxRepairDelay)
+}
+
+// delaysFetchedPost reports whether a background member's fetched post waits for r: for a repetition, or the changes before that.
+func (s *readScheduler) delaysFetchedPost(r *reader) bool {
+	return s.connection.isBackground && (r.kind == channelFork || r.kind == channelChange) && s.groupOrder.isPostAwaitingRepetition(s.conversations.byID[r.ownerID])
+}
+
+// needsReadForRepetition reports whether r reads the changes for which a fetched record of the fork channel, and so a post, waits.
+func (s *readScheduler) needsReadForRepetition(r *reader) bool {
+	if r.kind != channelChange || !s.delaysFetchedPost(r) {
+		return false
+	}
+	conversation := s.conversations.byID[r.ownerID]
+	cursors := s.readers.findReader(r.ownerID, conversation.Group.findCurrentWatch().Key).cursors
+	return len(cursors) > 0 && cursors[0].PeekRecord() != nil && !s.groupOrder.hasReadChanges(conversation, cursors[0].PeekRecord().Round-1)
 }
 
 // probeGroup probes r, unless it is being read.
@@ -45,7 +60,7 @@ func (s *readScheduler) probeGroup(r *reader, round uint64) {
 func (s *readScheduler) probeDueGroups(round uint64) {
 	for _, r := range s.readers.broadcast.list {
 		isDue := s.isActiveGroup(r) && s.clock.getCountedRound(r)+s.network.CountRounds(activeProbeInterval) <= round
-		if isDue || s.needsReadForPost(r, round) || s.groupOrder.isChangeExpected(r) && s.isChangeProbeDue(r) {
+		if isDue || s.needsReadForPost(r, round) || s.needsReadForRepetition(r) || s.groupOrder.isChangeExpected(r) && s.isChangeProbeDue(r) {
 			s.probeGroup(r, round)
 		}
 	}

@@ -50,7 +50,7 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *reader, isCatch
 	switch {
 	case (isCatchingUp || s.connection.isBackground) && s.hasWaitingPost(r):
 		reads.IsBulk, reads.IsUrgent = false, true
-	case r.kind == channelFork && s.isRepetitionAwaited(r),
+	case r.kind == channelFork && s.isRepetitionAwaited(r), s.delaysFetchedPost(r),
 		r.kind == channelChange && s.groupOrder.awaitsRepetition(s.conversations.byID[r.ownerID], s.connection.status.SyncRound, maxCatchUpBacklogCount):
 		reads.IsBulk, reads.IsUrgent = false, true
 	case s.groupOrder.isChangeExpected(r):
