@@ -4,8 +4,10 @@
 
 **Symptom.** After a restore of every server from before a replica's replacement, no round committed, and the status named no peer.
 
-**Cause.** The restored replicas wait for every member of their stored membership (I8). The status names only peers of the topology.
+**Cause.** The restored replicas wait for every member of their stored membership (I8). The status named only peers of the topology.
 
-**Fix.** The procedure now has the step that recovered the finder's group: `bootstrap --keep-state`.
+**Fix.** The procedure now has the step that recovered the finder's group: `bootstrap --keep-state`. The status lists such a replica as unreachable.
 
-**Open.** The status still does not name the old replica. No fix was tried, and no test shows it.
+**Cost.** Rounds stop until the operator acts.
+
+**Test.** `TestStatusNamesAnAwaitedVoterThatTheTopologyLacks` in `internal/node/server`, which failed before the fix.

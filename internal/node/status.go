@@ -8,6 +8,7 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/node/gossip"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 )
@@ -36,6 +37,7 @@ func (n *Node) GetStatus() (status Status) {
 	if current := n.current.Load(); current != nil {
 		env := current.env
 		status = Status{Round: env.CurrentRound(), Groups: env.Replicas.Statuses(), Tasks: env.Dataflow.ListRunningTasks(), Unreachable: current.gossip.ListUnreachable()}
+		status.Peers = append(status.Peers, listUnlistedVoters(status.Groups, env.Topology())...)
 		status.HasAgreedTime, status.HasDirectory = env.Clock.IsAgreed() && !current.gossip.IsIsolated(), env.Store.FindNewestDirectory(status.Round) != nil
 		for _, hosted := range current.roles {
 			if waiter, isWaiter := hosted.(role.Waiter); isWaiter && status.RoleWait == "" {
@@ -56,4 +58,16 @@ func (n *Node) Gather() ([]*dto.MetricFamily, error) {
 		return current.metrics.Gather()
 	}
 	return nil, nil
+}
+
+// listUnlistedVoters returns the voters of recovering groups that topology lacks, as after a restore of old disks.
+func listUnlistedVoters(groups []replica.Status, topology *directory.Topology) (nodeNames []string) {
+	for _, group := range groups {
+		for _, name := range group.Voters {
+			if !group.HasRecovered && topology.FindNode(name) == nil && !slices.Contains(nodeNames, name) {
+				nodeNames = append(nodeNames, name)
+			}
+		}
+	}
+	return nodeNames
 }
