@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -48,4 +49,25 @@ func TestJumpOfTheEntryClockIsNotTheSessionsTime(t *testing.T) {
 	if now, isKnown := session.Now(); isKnown && time.Until(now) > time.Minute {
 		t.Errorf("Now is %v ahead, which no signed round confirms", time.Until(now))
 	}
+}
+
+// By that clock, the first round closes a day later, and a session pings only when it finishes a draft.
+func TestEntryClockBeforeTheGenesisIsSampledAgain(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	entry.clockOffset.Store(int64(time.Until(entry.network.OpenTime(0)) - 24*time.Hour))
+	session, _ := entry.startMember(0, fillRead)
+	nodetest.WaitUntil(t, "the session has the answer to its first ping", func() bool {
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		connection := session.uplink.connection
+		if connection == nil || session.drafter.draft == nil {
+			return false
+		}
+		connection.mutex.Lock()
+		defer connection.mutex.Unlock()
+		return len(connection.pings) == 0
+	})
+	entry.clockOffset.Store(0)
+	receiveRealSubmission(t, entry)
 }

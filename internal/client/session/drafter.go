@@ -54,7 +54,9 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 		status.IsCatchingUp, status.IsBoosted = r.schedule.catchUpRoundsLeft > 0, now < r.schedule.boostEnd
 		status.IsBudgetSpent = r.schedule.CountBudgetSlots(r.schedule.budget, next.round) < 2*r.schedule.SlotLimit
 	})
-	if slotCount := r.schedule.takeSlots(next.round, now); slotCount > 0 && next.keys != nil {
+	if next.round == 0 {
+		r.uplink.requestClockSample()
+	} else if slotCount := r.schedule.takeSlots(next.round, now); slotCount > 0 && next.keys != nil {
 		next.slots = resizeSlice(spareSlots, slotCount)
 		next.output = r.submissions.allocateSubmission()
 		next.preparation = shared.preparations.addItem(next.prepareAt, next)
@@ -66,8 +68,12 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 	shared.sends.addItem(next.sendAt, next)
 }
 
-// planRound chooses the first unused round that can still be sent on time.
+// planRound chooses the first unused round that can still be sent on time. If the entry's clock is long before the
+// genesis, it chooses round 0, which has no slots, and ends after one interval with a new sample of that clock.
 func (r *drafter) planRound(now instant) plan {
+	if network := r.member.network; r.clock.estimateTime(now + network.RoundTimeout).Before(network.OpenTime(0)) {
+		return r.timing.planSteps(0, now, now+network.RoundInterval)
+	}
 	previousLead := r.uplinkLead
 	r.uplinkLead = min(max(r.clock.estimateUplinkDelay()-r.member.network.RoundInterval/2, 0), ioTimeout)
 	lead := r.timing.computeSendLead(r.clock.estimateRoundTrip()) + r.uplinkLead
