@@ -11,3 +11,8 @@
 **Cost.** One read barrier for each follower in 2 s.
 
 **Test.** `server.TestHopPublishesKeysWhileItsLeaderCannotReachModeration`.
+
+## The same mistake in erasure
+
+Only the leader raised the floor, so a hop erased no key while its leader could not reach the mailbox tier. Followers now raise it too, once in 32 rounds. That costs one stream of decisions for each follower.
+It was found by reading, and `server.TestHopErasesKeysWhileItsLeaderCannotReachTheMailbox` shows it.

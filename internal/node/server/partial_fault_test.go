@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,5 +81,20 @@ func TestHopPublishesKeysWhileItsLeaderCannotReachModeration(t *testing.T) {
 	nodetest.WaitUntil(t, "the last of a later epoch's coming epochs has a directory", func() bool {
 		epoch := n.Network.EpochOf(n.Network.RoundAt(time.Now()))
 		return epoch >= unpublishedEpoch+2 && n.GetNodeStore("moderation-1").FindNewestDirectory((epoch+directory.PublishedEpochs-1)*parameters.EpochRounds) != nil
+	})
+}
+
+func TestHopErasesKeysWhileItsLeaderCannotReachTheMailbox(t *testing.T) {
+	t.Parallel()
+	parameters := directory.NewDefaultParameters()
+	parameters.EpochRounds, parameters.OnionKeyRounds = 64, 8
+	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Entry + 2}, Parameters: parameters})
+	n.electLeader("hop3-1", role.ControlGroup)
+	n.partitionNode("hop3-1", "mailbox-1")
+	client := hushpb.NewHopControlClient(testutil.RequireValue(n.getEnvironment("hop3-1").Pool.Dial("hop3-1")))
+	request := &hushpb.GetRoundKeysRequest{Round: n.committedRound.Load()}
+	nodetest.WaitUntil(t, "the leader has erased the onion key of a committed round", func() bool {
+		_, err := client.GetRoundKeys(t.Context(), request)
+		return err != nil && strings.Contains(err.Error(), "no onion key")
 	})
 }

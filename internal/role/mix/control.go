@@ -53,16 +53,13 @@ func NewControl(env *role.Environment) (*Control, error) {
 // Run implements role.Role.
 func (c *Control) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, leaderTask := range []func(context.Context){c.publishKeys, c.raiseFloor} {
+	publishAsLeader := func(ctx context.Context) { c.group.RunAsLeader(ctx, c.publishKeys) }
+	for _, task := range []func(context.Context){publishAsLeader, c.publishAsFollower, c.raiseFloor} {
 		group.Go(func() error {
-			c.group.RunAsLeader(ctx, leaderTask)
+			task(ctx)
 			return nil
 		})
 	}
-	group.Go(func() error {
-		c.publishAsFollower(ctx)
-		return nil
-	})
 	group.Go(func() error { return c.eraseHistory(ctx) })
 	return group.Wait()
 }

@@ -20,7 +20,8 @@ const (
 	// followerPublishInterval is longer, because the leader has usually published.
 	followerPublishInterval = 4 * publishInterval
 	// floorStep is the least number of rounds by which the floor rises, to limit log entries.
-	floorStep = 4
+	floorStep         = 4
+	followerFloorStep = 8 * floorStep
 )
 
 // publishKeys keeps the hop's keys in the directories of the current and coming epochs. The same
@@ -108,7 +109,7 @@ func generateSecrets(network *directory.Network, epoch uint64) *hushpb.EpochSecr
 }
 
 // raiseFloor moves the floor past the rounds that both this operator's agreed clock and the
-// mailbox tier's decisions have left behind (invariant I9).
+// mailbox tier's decisions have left behind (invariant I9). Followers do so less often, in case the leader does not reach that tier.
 func (c *Control) raiseFloor(ctx context.Context) {
 	network := c.env.Network
 	liveRoundCount := network.CountRounds(2*network.RoundTimeout) + directory.MaxUndecidedRounds
@@ -117,7 +118,11 @@ func (c *Control) raiseFloor(ctx context.Context) {
 		BuildRequest: func() *hushpb.WatchDecisionsRequest { return new(hushpb.WatchDecisionsRequest) },
 		Handle: func(decision *hushpb.Decision, _ *hushpb.WatchDecisionsResponse) error {
 			reached := min(decision.Round, c.env.CurrentRound())
-			if !c.env.Clock.IsAgreed() || reached < floor+floorStep+liveRoundCount {
+			current, step := c.group.Status(), uint64(followerFloorStep)
+			if current.IsLeader {
+				step = floorStep
+			}
+			if !current.Ready || !c.env.Clock.IsAgreed() || reached < floor+step+liveRoundCount {
 				return nil
 			}
 			floor = reached - liveRoundCount
