@@ -346,8 +346,8 @@ func TestRefusalOfANonAdminEndsNoMembership(t *testing.T) {
 	expectEqual(t, "state", m.findConversation(id).State, ConversationActive)
 }
 
-func TestRestoreSendsALoggedDeparture(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin")
+// restoreAfterLoggedDeparture adds a member whose profile is lost while it leaves the group, and returns its restored copy.
+func (s *simulation) restoreAfterLoggedDeparture(id string) *member {
 	admin, leaver := s.members[0], s.addMember("Leaver")
 	items := leaver.takeBackup()
 	s.joinGroup(id, admin, leaver)
@@ -358,7 +358,12 @@ func TestRestoreSendsALoggedDeparture(t *testing.T) {
 	}
 	s.runRounds(10)
 	leaver.isOffline = true
-	restored := s.openFileCopy(items)
+	return s.openFileCopy(items)
+}
+
+func TestRestoreSendsALoggedDeparture(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, restored := s.members[0], s.restoreAfterLoggedDeparture(id)
 	s.runUntilIdle()
 	expectEqual(t, "state", restored.findConversation(id).State, ConversationLeft)
 	expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
