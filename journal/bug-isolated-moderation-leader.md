@@ -8,6 +8,8 @@
 
 **Fix.** Both transfer it after 1.25 s without any replica of a group that they need. Moderation needs mailbox control, and each shard that staged the newest committed round. So a shard that has not started, or has drained, causes no transfer.
 
+A tester of this fix cut off two of three replicas. They passed the leadership between them, because each chose the first other member. Each now chooses the next one.
+
 **Cost.** Moderation's leader follows the decisions. While such a group is wholly down, the leadership rotates.
 
-**Test.** `TestModerationLeaderThatCannotReachAMailboxGroupResigns` and `TestMigrationEndsWhileTheTargetsLeaderCannotReachTheSource` in `internal/node/server`, which failed before the fix.
+**Test.** `TestModerationLeaderThatCannotReachAMailboxGroupResigns`, `TestLeadershipReachesTheOnlyConnectedReplica` and `TestMigrationEndsWhileTheTargetsLeaderCannotReachTheSource` in `internal/node/server`, which failed before the fix.

@@ -48,3 +48,20 @@ func TestMigrationEndsWhileTheTargetsLeaderCannotReachTheSource(t *testing.T) {
 		return err == nil && slices.Equal(decision.MailboxShards, []uint32{1})
 	})
 }
+
+func TestLeadershipReachesTheOnlyConnectedReplica(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Moderation}})
+	n.electLeader("moderation-1", role.ControlGroup)
+	n.partitionNode("moderation-1", "mailbox-1")
+	n.partitionNode("moderation-2", "mailbox-1")
+	getTerm := func() uint64 { return n.GetNode("moderation-3").GetStatus().Groups[0].Term }
+	firstTerm := getTerm()
+	const maxElectionCount = 8
+	nodetest.WaitUntil(t, "moderation-3 leads", func() bool {
+		if getTerm() > firstTerm+maxElectionCount {
+			t.Fatalf("moderation-3 won none of %d elections", maxElectionCount)
+		}
+		return n.isLeader("moderation-3", role.ControlGroup)
+	})
+}

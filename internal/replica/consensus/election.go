@@ -104,9 +104,12 @@ func (n *Node) forceTransfer() {
 }
 
 // findSuccessor returns the most current active voter that has acknowledged minMatchIndex, or raft.None.
+// Among equals it prefers the next member after this one, so that repeated transfers reach every replica.
 func (n *Node) findSuccessor(minMatchIndex uint64) uint64 {
 	target, desired := raft.None, n.config.Members()
-	for _, member := range n.log.membership.GetMembers() {
+	members := n.log.membership.GetMembers()
+	nextIndex := slices.Index(members, findMemberByID(n.log.membership, n.id)) + 1
+	for _, member := range slices.Concat(members[nextIndex:], members[:nextIndex]) {
 		isEligible := member.Id != n.id && !member.IsLearner && n.isActive(member) && slices.Contains(desired, member.Name)
 		if matchIndex := n.getMatchIndex(member.Id); isEligible && matchIndex >= minMatchIndex {
 			target, minMatchIndex = member.Id, matchIndex+1
