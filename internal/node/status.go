@@ -26,6 +26,8 @@ type Status struct {
 	HasAgreedTime, HasDirectory bool
 	// RoleWait is the first role.Waiter.DescribeWait that is not empty.
 	RoleWait string
+	// RoleProblem is the same for role.ProblemReporter.
+	RoleProblem string
 	gossip.Unreachable
 }
 
@@ -42,6 +44,9 @@ func (n *Node) GetStatus() (status Status) {
 		for _, hosted := range current.roles {
 			if waiter, isWaiter := hosted.(role.Waiter); isWaiter && status.RoleWait == "" {
 				status.RoleWait = waiter.DescribeWait()
+			}
+			if reporter, isReporter := hosted.(role.ProblemReporter); isReporter && status.RoleProblem == "" {
+				status.RoleProblem = reporter.DescribeProblem()
 			}
 		}
 		status.Ready = status.RoleWait == "" && status.HasAgreedTime && status.HasDirectory && !slices.ContainsFunc(status.Groups, func(group replica.Status) bool { return !group.Ready })

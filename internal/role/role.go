@@ -39,6 +39,12 @@ type Waiter interface {
 	DescribeWait() string
 }
 
+// ProblemReporter is a Role that can need an operator's action although its node is ready.
+type ProblemReporter interface {
+	// DescribeProblem completes a sentence that starts with the group's name, or returns "".
+	DescribeProblem() string
+}
+
 // Environment holds what the roles of one node share.
 type Environment struct {
 	NodeName string

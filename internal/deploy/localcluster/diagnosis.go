@@ -47,6 +47,9 @@ func Diagnose(store *directory.Store, statuses []NodeStatus) Diagnosis {
 	if len(diagnosis.Problems) == 0 {
 		diagnosis.findLateTask(store.Network, answered)
 	}
+	if index := slices.IndexFunc(answered, func(status NodeStatus) bool { return status.Detail.RoleProblem != "" }); index >= 0 {
+		diagnosis.addProblem(answered[index].Group, "%s", answered[index].Detail.RoleProblem)
+	}
 	return diagnosis
 }
 

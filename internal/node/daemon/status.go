@@ -29,6 +29,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	// RoleWait is as in node.Status.
 	RoleWait string `json:"role_wait,omitempty"`
+	// RoleProblem is as in node.Status.
+	RoleProblem string `json:"role_problem,omitempty"`
 	// Failure names a full disk, or the recent error since which the node has not become ready.
 	Failure       string `json:"failure,omitempty"`
 	HasAgreedTime bool   `json:"has_agreed_time"`
@@ -93,7 +95,7 @@ func (t TaskStatus) String() string {
 func (d *daemon) getStatus() *Status {
 	current := d.node.GetStatus()
 	status := &Status{
-		Name: d.config.Name, NetworkID: hex.EncodeToString(d.store.Network.ID[:]), Failure: current.Failure, RoleWait: current.RoleWait,
+		Name: d.config.Name, NetworkID: hex.EncodeToString(d.store.Network.ID[:]), Failure: current.Failure, RoleWait: current.RoleWait, RoleProblem: current.RoleProblem,
 		Round: current.Round, DecidedRound: d.rounds.decidedRound.Load(), CommittedRound: d.rounds.committedRound.Load(),
 		Version: version.Get(), HasAgreedTime: current.HasAgreedTime, HasDirectory: current.HasDirectory, Unreachable: current.Unreachable,
 		TopologyVersions: map[string]uint64{},

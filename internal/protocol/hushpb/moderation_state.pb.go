@@ -446,8 +446,10 @@ func (x *Ratchet) GetChainKey() []byte {
 
 // Keyring holds one ratchet, or more if moderation has run after losing every disk.
 type Keyring struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ratchets      []*Ratchet             `protobuf:"bytes,1,rep,name=ratchets,proto3" json:"ratchets,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Ratchets []*Ratchet             `protobuf:"bytes,1,rep,name=ratchets,proto3" json:"ratchets,omitempty"`
+	// From an imported backup. They are deleted when the floor passes the backup's, which follows the intake of their reports.
+	CaseSenders   []*CaseSender `protobuf:"bytes,2,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,67 @@ func (x *Keyring) GetRatchets() []*Ratchet {
 	return nil
 }
 
+func (x *Keyring) GetCaseSenders() []*CaseSender {
+	if x != nil {
+		return x.CaseSenders
+	}
+	return nil
+}
+
+// CaseSender replaces the erased envelope key for the message of one unresolved case.
+type CaseSender struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CaseId []byte                 `protobuf:"bytes,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	// Empty for the verdict entry_fault.
+	MemberKey     []byte `protobuf:"bytes,2,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaseSender) Reset() {
+	*x = CaseSender{}
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaseSender) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaseSender) ProtoMessage() {}
+
+func (x *CaseSender) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaseSender.ProtoReflect.Descriptor instead.
+func (*CaseSender) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CaseSender) GetCaseId() []byte {
+	if x != nil {
+		return x.CaseId
+	}
+	return nil
+}
+
+func (x *CaseSender) GetMemberKey() []byte {
+	if x != nil {
+		return x.MemberKey
+	}
+	return nil
+}
+
 // ModerationTotals holds the scalars of moderation's state.
 type ModerationTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -522,7 +585,7 @@ type ModerationTotals struct {
 
 func (x *ModerationTotals) Reset() {
 	*x = ModerationTotals{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +597,7 @@ func (x *ModerationTotals) String() string {
 func (*ModerationTotals) ProtoMessage() {}
 
 func (x *ModerationTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +610,7 @@ func (x *ModerationTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationTotals.ProtoReflect.Descriptor instead.
 func (*ModerationTotals) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ModerationTotals) GetFloorEpoch() uint64 {
@@ -667,7 +730,7 @@ type EpochDirectories struct {
 
 func (x *EpochDirectories) Reset() {
 	*x = EpochDirectories{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +742,7 @@ func (x *EpochDirectories) String() string {
 func (*EpochDirectories) ProtoMessage() {}
 
 func (x *EpochDirectories) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +755,7 @@ func (x *EpochDirectories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochDirectories.ProtoReflect.Descriptor instead.
 func (*EpochDirectories) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EpochDirectories) GetHopKeys() []*Signed {
@@ -720,7 +783,7 @@ type IntakeCursor struct {
 
 func (x *IntakeCursor) Reset() {
 	*x = IntakeCursor{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +795,7 @@ func (x *IntakeCursor) String() string {
 func (*IntakeCursor) ProtoMessage() {}
 
 func (x *IntakeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +808,7 @@ func (x *IntakeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeCursor.ProtoReflect.Descriptor instead.
 func (*IntakeCursor) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IntakeCursor) GetRound() uint64 {
@@ -782,7 +845,7 @@ type FiledReport struct {
 
 func (x *FiledReport) Reset() {
 	*x = FiledReport{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +857,7 @@ func (x *FiledReport) String() string {
 func (*FiledReport) ProtoMessage() {}
 
 func (x *FiledReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +870,7 @@ func (x *FiledReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiledReport.ProtoReflect.Descriptor instead.
 func (*FiledReport) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FiledReport) GetCase() *Case {
@@ -870,7 +933,7 @@ type CaseReporter struct {
 
 func (x *CaseReporter) Reset() {
 	*x = CaseReporter{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +945,7 @@ func (x *CaseReporter) String() string {
 func (*CaseReporter) ProtoMessage() {}
 
 func (x *CaseReporter) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +958,7 @@ func (x *CaseReporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseReporter.ProtoReflect.Descriptor instead.
 func (*CaseReporter) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CaseReporter) GetAnswerSecret() []byte {
@@ -929,7 +992,7 @@ type ResolutionDelivery struct {
 
 func (x *ResolutionDelivery) Reset() {
 	*x = ResolutionDelivery{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1004,7 @@ func (x *ResolutionDelivery) String() string {
 func (*ResolutionDelivery) ProtoMessage() {}
 
 func (x *ResolutionDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1017,7 @@ func (x *ResolutionDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolutionDelivery.ProtoReflect.Descriptor instead.
 func (*ResolutionDelivery) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolutionDelivery) GetCaseId() string {
@@ -1003,7 +1066,7 @@ type SenderQueueEntry struct {
 
 func (x *SenderQueueEntry) Reset() {
 	*x = SenderQueueEntry{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1078,7 @@ func (x *SenderQueueEntry) String() string {
 func (*SenderQueueEntry) ProtoMessage() {}
 
 func (x *SenderQueueEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1091,7 @@ func (x *SenderQueueEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SenderQueueEntry.ProtoReflect.Descriptor instead.
 func (*SenderQueueEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SenderQueueEntry) GetUnresolvedCount() uint64 {
@@ -1056,7 +1119,7 @@ type ModerationCommand_RunTimers struct {
 
 func (x *ModerationCommand_RunTimers) Reset() {
 	*x = ModerationCommand_RunTimers{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1131,7 @@ func (x *ModerationCommand_RunTimers) String() string {
 func (*ModerationCommand_RunTimers) ProtoMessage() {}
 
 func (x *ModerationCommand_RunTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,13 +1158,14 @@ type ModerationCommand_AddRatchets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ratchets      []*Ratchet             `protobuf:"bytes,1,rep,name=ratchets,proto3" json:"ratchets,omitempty"`
 	OnlyIfEmpty   bool                   `protobuf:"varint,2,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
+	CaseSenders   []*CaseSender          `protobuf:"bytes,3,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ModerationCommand_AddRatchets) Reset() {
 	*x = ModerationCommand_AddRatchets{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1177,7 @@ func (x *ModerationCommand_AddRatchets) String() string {
 func (*ModerationCommand_AddRatchets) ProtoMessage() {}
 
 func (x *ModerationCommand_AddRatchets) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,6 +1207,13 @@ func (x *ModerationCommand_AddRatchets) GetOnlyIfEmpty() bool {
 	return false
 }
 
+func (x *ModerationCommand_AddRatchets) GetCaseSenders() []*CaseSender {
+	if x != nil {
+		return x.CaseSenders
+	}
+	return nil
+}
+
 type ModerationCommand_PublishKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hop   Operator               `protobuf:"varint,1,opt,name=hop,proto3,enum=hush.v1.Operator" json:"hop,omitempty"`
@@ -1157,7 +1228,7 @@ type ModerationCommand_PublishKeys struct {
 
 func (x *ModerationCommand_PublishKeys) Reset() {
 	*x = ModerationCommand_PublishKeys{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1240,7 @@ func (x *ModerationCommand_PublishKeys) String() string {
 func (*ModerationCommand_PublishKeys) ProtoMessage() {}
 
 func (x *ModerationCommand_PublishKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1297,7 @@ type ModerationCommand_Expire struct {
 
 func (x *ModerationCommand_Expire) Reset() {
 	*x = ModerationCommand_Expire{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1309,7 @@ func (x *ModerationCommand_Expire) String() string {
 func (*ModerationCommand_Expire) ProtoMessage() {}
 
 func (x *ModerationCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1355,7 @@ type ModerationCommand_Certify struct {
 
 func (x *ModerationCommand_Certify) Reset() {
 	*x = ModerationCommand_Certify{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1367,7 @@ func (x *ModerationCommand_Certify) String() string {
 func (*ModerationCommand_Certify) ProtoMessage() {}
 
 func (x *ModerationCommand_Certify) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1401,7 @@ type ModerationCommand_Join struct {
 
 func (x *ModerationCommand_Join) Reset() {
 	*x = ModerationCommand_Join{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1413,7 @@ func (x *ModerationCommand_Join) String() string {
 func (*ModerationCommand_Join) ProtoMessage() {}
 
 func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1459,7 @@ type ModerationCommand_FileReports struct {
 
 func (x *ModerationCommand_FileReports) Reset() {
 	*x = ModerationCommand_FileReports{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1471,7 @@ func (x *ModerationCommand_FileReports) String() string {
 func (*ModerationCommand_FileReports) ProtoMessage() {}
 
 func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1509,7 @@ type ModerationCommand_AdvanceCursor struct {
 
 func (x *ModerationCommand_AdvanceCursor) Reset() {
 	*x = ModerationCommand_AdvanceCursor{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1521,7 @@ func (x *ModerationCommand_AdvanceCursor) String() string {
 func (*ModerationCommand_AdvanceCursor) ProtoMessage() {}
 
 func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1581,7 @@ type ModerationCommand_Deliveries struct {
 
 func (x *ModerationCommand_Deliveries) Reset() {
 	*x = ModerationCommand_Deliveries{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1593,7 @@ func (x *ModerationCommand_Deliveries) String() string {
 func (*ModerationCommand_Deliveries) ProtoMessage() {}
 
 func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1626,7 @@ type ModerationCommand_AddModerator struct {
 
 func (x *ModerationCommand_AddModerator) Reset() {
 	*x = ModerationCommand_AddModerator{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1638,7 @@ func (x *ModerationCommand_AddModerator) String() string {
 func (*ModerationCommand_AddModerator) ProtoMessage() {}
 
 func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1672,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xa9\x12\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xe2\x12\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1631,10 +1702,11 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x124\n" +
 	"\x15resolve_heartbeat_gap\x18) \x01(\x04H\x00R\x13resolveHeartbeatGap\x1a1\n" +
 	"\tRunTimers\x12$\n" +
-	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a_\n" +
+	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a\x97\x01\n" +
 	"\vAddRatchets\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x12\"\n" +
-	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\x1a\xb0\x01\n" +
+	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\x126\n" +
+	"\fcase_senders\x18\x03 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\x1a\xb0\x01\n" +
 	"\vPublishKeys\x12#\n" +
 	"\x03hop\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\x03hop\x12#\n" +
 	"\x04keys\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04keys\x12.\n" +
@@ -1672,9 +1744,15 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\acommand\"<\n" +
 	"\aRatchet\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"7\n" +
+	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"o\n" +
 	"\aKeyring\x12,\n" +
-	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\x90\x05\n" +
+	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x126\n" +
+	"\fcase_senders\x18\x02 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\"D\n" +
+	"\n" +
+	"CaseSender\x12\x17\n" +
+	"\acase_id\x18\x01 \x01(\fR\x06caseId\x12\x1d\n" +
+	"\n" +
+	"member_key\x18\x02 \x01(\fR\tmemberKey\"\x90\x05\n" +
 	"\x10ModerationTotals\x12\x1f\n" +
 	"\vfloor_epoch\x18\x01 \x01(\x04R\n" +
 	"floorEpoch\x12%\n" +
@@ -1737,80 +1815,83 @@ func file_hush_v1_moderation_state_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_state_proto_rawDescData
 }
 
-var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*ModerationCommand)(nil),               // 0: hush.v1.ModerationCommand
 	(*Ratchet)(nil),                         // 1: hush.v1.Ratchet
 	(*Keyring)(nil),                         // 2: hush.v1.Keyring
-	(*ModerationTotals)(nil),                // 3: hush.v1.ModerationTotals
-	(*EpochDirectories)(nil),                // 4: hush.v1.EpochDirectories
-	(*IntakeCursor)(nil),                    // 5: hush.v1.IntakeCursor
-	(*FiledReport)(nil),                     // 6: hush.v1.FiledReport
-	(*CaseReporter)(nil),                    // 7: hush.v1.CaseReporter
-	(*ResolutionDelivery)(nil),              // 8: hush.v1.ResolutionDelivery
-	(*SenderQueueEntry)(nil),                // 9: hush.v1.SenderQueueEntry
-	(*ModerationCommand_RunTimers)(nil),     // 10: hush.v1.ModerationCommand.RunTimers
-	(*ModerationCommand_AddRatchets)(nil),   // 11: hush.v1.ModerationCommand.AddRatchets
-	(*ModerationCommand_PublishKeys)(nil),   // 12: hush.v1.ModerationCommand.PublishKeys
-	(*ModerationCommand_Expire)(nil),        // 13: hush.v1.ModerationCommand.Expire
-	(*ModerationCommand_Certify)(nil),       // 14: hush.v1.ModerationCommand.Certify
-	(*ModerationCommand_Join)(nil),          // 15: hush.v1.ModerationCommand.Join
-	(*ModerationCommand_FileReports)(nil),   // 16: hush.v1.ModerationCommand.FileReports
-	(*ModerationCommand_AdvanceCursor)(nil), // 17: hush.v1.ModerationCommand.AdvanceCursor
-	(*ModerationCommand_Deliveries)(nil),    // 18: hush.v1.ModerationCommand.Deliveries
-	(*ModerationCommand_AddModerator)(nil),  // 19: hush.v1.ModerationCommand.AddModerator
-	(*Moderator)(nil),                       // 20: hush.v1.Moderator
-	(*SuspensionList)(nil),                  // 21: hush.v1.SuspensionList
-	(*TakeActionRequest)(nil),               // 22: hush.v1.TakeActionRequest
-	(*Invite)(nil),                          // 23: hush.v1.Invite
-	(*AuditEntry)(nil),                      // 24: hush.v1.AuditEntry
-	(*Signed)(nil),                          // 25: hush.v1.Signed
-	(*Case)(nil),                            // 26: hush.v1.Case
-	(*CaseDetail)(nil),                      // 27: hush.v1.CaseDetail
-	(*ReportAnswer)(nil),                    // 28: hush.v1.ReportAnswer
-	(Operator)(0),                           // 29: hush.v1.Operator
-	(*Directory)(nil),                       // 30: hush.v1.Directory
-	(*IntakeInterval)(nil),                  // 31: hush.v1.IntakeInterval
+	(*CaseSender)(nil),                      // 3: hush.v1.CaseSender
+	(*ModerationTotals)(nil),                // 4: hush.v1.ModerationTotals
+	(*EpochDirectories)(nil),                // 5: hush.v1.EpochDirectories
+	(*IntakeCursor)(nil),                    // 6: hush.v1.IntakeCursor
+	(*FiledReport)(nil),                     // 7: hush.v1.FiledReport
+	(*CaseReporter)(nil),                    // 8: hush.v1.CaseReporter
+	(*ResolutionDelivery)(nil),              // 9: hush.v1.ResolutionDelivery
+	(*SenderQueueEntry)(nil),                // 10: hush.v1.SenderQueueEntry
+	(*ModerationCommand_RunTimers)(nil),     // 11: hush.v1.ModerationCommand.RunTimers
+	(*ModerationCommand_AddRatchets)(nil),   // 12: hush.v1.ModerationCommand.AddRatchets
+	(*ModerationCommand_PublishKeys)(nil),   // 13: hush.v1.ModerationCommand.PublishKeys
+	(*ModerationCommand_Expire)(nil),        // 14: hush.v1.ModerationCommand.Expire
+	(*ModerationCommand_Certify)(nil),       // 15: hush.v1.ModerationCommand.Certify
+	(*ModerationCommand_Join)(nil),          // 16: hush.v1.ModerationCommand.Join
+	(*ModerationCommand_FileReports)(nil),   // 17: hush.v1.ModerationCommand.FileReports
+	(*ModerationCommand_AdvanceCursor)(nil), // 18: hush.v1.ModerationCommand.AdvanceCursor
+	(*ModerationCommand_Deliveries)(nil),    // 19: hush.v1.ModerationCommand.Deliveries
+	(*ModerationCommand_AddModerator)(nil),  // 20: hush.v1.ModerationCommand.AddModerator
+	(*Moderator)(nil),                       // 21: hush.v1.Moderator
+	(*SuspensionList)(nil),                  // 22: hush.v1.SuspensionList
+	(*TakeActionRequest)(nil),               // 23: hush.v1.TakeActionRequest
+	(*Invite)(nil),                          // 24: hush.v1.Invite
+	(*AuditEntry)(nil),                      // 25: hush.v1.AuditEntry
+	(*Signed)(nil),                          // 26: hush.v1.Signed
+	(*Case)(nil),                            // 27: hush.v1.Case
+	(*CaseDetail)(nil),                      // 28: hush.v1.CaseDetail
+	(*ReportAnswer)(nil),                    // 29: hush.v1.ReportAnswer
+	(Operator)(0),                           // 30: hush.v1.Operator
+	(*Directory)(nil),                       // 31: hush.v1.Directory
+	(*IntakeInterval)(nil),                  // 32: hush.v1.IntakeInterval
 }
 var file_hush_v1_moderation_state_proto_depIdxs = []int32{
-	20, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
-	11, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
-	12, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
-	13, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
-	14, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
-	21, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
-	16, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
-	17, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
-	18, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
-	22, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
-	23, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
-	19, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
-	24, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
-	10, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
+	21, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
+	12, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
+	13, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
+	14, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
+	15, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
+	22, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
+	17, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
+	18, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
+	19, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
+	23, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
+	24, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
+	20, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
+	25, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
+	11, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
 	1,  // 14: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
-	25, // 15: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
-	25, // 16: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
-	26, // 17: hush.v1.FiledReport.case:type_name -> hush.v1.Case
-	7,  // 18: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
-	27, // 19: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
-	28, // 20: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
-	7,  // 21: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
-	1,  // 22: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
-	29, // 23: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
-	25, // 24: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
-	30, // 25: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
-	25, // 26: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
-	15, // 27: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
-	6,  // 28: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
-	5,  // 29: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
-	31, // 30: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
-	8,  // 31: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
-	20, // 32: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 15: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
+	26, // 16: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
+	26, // 17: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
+	27, // 18: hush.v1.FiledReport.case:type_name -> hush.v1.Case
+	8,  // 19: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
+	28, // 20: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
+	29, // 21: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
+	8,  // 22: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
+	1,  // 23: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
+	3,  // 24: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
+	30, // 25: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
+	26, // 26: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
+	31, // 27: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
+	26, // 28: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
+	16, // 29: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
+	7,  // 30: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
+	6,  // 31: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
+	32, // 32: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
+	9,  // 33: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
+	21, // 34: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_state_proto_init() }
@@ -1841,14 +1922,14 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_RunTimers_)(nil),
 		(*ModerationCommand_ResolveHeartbeatGap)(nil),
 	}
-	file_hush_v1_moderation_state_proto_msgTypes[13].OneofWrappers = []any{}
+	file_hush_v1_moderation_state_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_state_proto_rawDesc), len(file_hush_v1_moderation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

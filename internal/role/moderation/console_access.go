@@ -143,7 +143,10 @@ func (c *console) ExportKeys(ctx context.Context, _ *emptypb.Empty) (*hushpb.Key
 		return nil, err
 	}
 	backup := &hushpb.KeyBackup{IsIncomplete: c.findLostDirectory(cache, math.MaxUint64) != nil}
-	return backup, c.readState(func(view *state.View) { backup.Code = keyring.EncodeBackup(view.ListRatchets()...) })
+	return backup, c.readState(func(view *state.View) {
+		senders := view.ListCaseSenders(view.Totals.FloorEpoch * c.env.Network.Parameters.EpochRounds)
+		backup.Code = keyring.AppendCaseSenders(keyring.EncodeBackup(view.ListRatchets()...), senders)
+	})
 }
 
 func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*emptypb.Empty, error) {
@@ -154,7 +157,11 @@ func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*em
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: c.selectUsedRatchets(ratchets)}
+	senders, err := keyring.ParseCaseSenders(backup.Code)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: c.selectUsedRatchets(ratchets), CaseSenders: senders}
 	if len(command.Ratchets) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "this key backup matches no retained directory: check that it is from this network")
 	}

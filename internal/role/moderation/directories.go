@@ -30,6 +30,7 @@ func (m *Moderation) loadKeys() (*keyring.Cache, error) {
 		loaded.totals = view.Totals
 		if view.Totals.KeyGeneration != held.totals.GetKeyGeneration() || view.Totals.FloorEpoch != held.totals.GetFloorEpoch() {
 			loaded.cache = keyring.NewCache(view.ListRatchets())
+			loaded.cache.CaseSenders = view.ListImportedSenders()
 		}
 		if view.Totals.LastSerial != held.totals.GetLastSerial() {
 			directories = view.ListDirectories()

@@ -2,12 +2,14 @@ package moderation_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/keyring"
 	"hushmarket.example/hush/internal/testutil"
@@ -76,4 +78,35 @@ func TestRollbackToBeforeARecoveryRestoresItsKeys(t *testing.T) {
 
 	c.rollBack(oldDisks)
 	c.expectVerdict(report, franking.VerdictVerified)
+}
+
+func TestBackupFromAfterTheErasureRebuildsAnUnresolvedCase(t *testing.T) {
+	c := startConversation(t)
+	c.advanceClock(29 * day)
+	c.waitForVerdict(c.submitReport(), franking.VerdictVerified)
+	expectedSender := c.listCases()[0].Message.Sender
+	c.advanceClock(34 * day)
+	var backup *hushpb.KeyBackup
+	nodetest.WaitUntil(t, "epoch 0 is erased", func() bool {
+		backup = testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+		return testutil.RequireValue(keyring.ParseBackup(backup.Code))[0].Epoch > 0
+	})
+
+	c.wipeModeration(2)
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	nodetest.WaitUntil(t, "the case is rebuilt", func() bool { return len(c.listCases()) == 1 })
+	if sender := c.listCases()[0].Message.Sender; sender != expectedSender {
+		t.Errorf("the rebuilt case has the sender %q, expected %q", sender, expectedSender)
+	}
+	c.expectVerdict(c.report, franking.VerdictExpired)
+}
+
+func TestStatusNamesLostKeysUntilTheirImport(t *testing.T) {
+	c := startConversation(t)
+	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+	c.wipeModeration(2)
+	node := c.GetNode(c.ListNodes(directory.Moderation)[0])
+	nodetest.WaitUntil(t, "the status names the lost keys", func() bool { return strings.Contains(node.GetStatus().RoleProblem, "import-keys") })
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	nodetest.WaitUntil(t, "the status has no problem", func() bool { return node.GetStatus().RoleProblem == "" })
 }

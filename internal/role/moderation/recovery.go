@@ -249,3 +249,11 @@ func (m *Moderation) importSealedKeys(ctx context.Context) (madeProgress bool, e
 func (m *Moderation) selectUsedRatchets(ratchets []*hushpb.Ratchet) []*hushpb.Ratchet {
 	return keyring.RecoverRatchets(ratchets, m.env.Store.ListAllDirectories())
 }
+
+// DescribeProblem implements role.ProblemReporter. The node stays ready, because an operator may have no backup.
+func (m *Moderation) DescribeProblem() string {
+	if m.findLostDirectory(m.keys.Load().cache, math.MaxUint64) == nil {
+		return ""
+	}
+	return "has lost opening keys, and answers no report or join that needs them: run 'hush operator import-keys'"
+}

@@ -1,6 +1,7 @@
 package moderation
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"slices"
@@ -147,9 +148,33 @@ func (v verifier) concludeVerification(verified *verification, written writtenRe
 	case found.Verdict == franking.VerdictEntryFault &&
 		slices.ContainsFunc(verified.directories, func(d *directory.Directory) bool { return verified.keys.FindIndex(d.ModerationKey) < 0 }):
 		// The entry may have used the envelope key of any directory of the epoch, and one is missing.
+		if rebuilt, ok := v.findImportedSender(verified); ok {
+			return rebuilt
+		}
 		return newBareFinding(franking.VerdictUnavailable)
 	}
 	return found
+}
+
+// findImportedSender decides a report whose envelope key is erased, if its chain is valid and a backup names its case.
+func (v verifier) findImportedSender(verified *verification) (_ finding, ok bool) {
+	if len(v.keys.CaseSenders) == 0 {
+		return finding{}, false
+	}
+	for _, issued := range verified.directories {
+		outcome := franking.VerifyReports(v.store.Network.ID, []franking.ReportInput{{Report: verified.report, HopKeys: issued.FrankingKeys}})[0]
+		index := slices.IndexFunc(v.keys.CaseSenders, func(sender *hushpb.CaseSender) bool {
+			return bytes.Equal(sender.CaseId, outcome.MessageID[:caseIDSize])
+		})
+		if outcome.Verdict != franking.VerdictEntryFault || index < 0 {
+			continue
+		}
+		if key := v.keys.CaseSenders[index].MemberKey; len(key) == len(outcome.Sender) {
+			outcome.Verdict, outcome.Sender = franking.VerdictVerified, [32]byte(key)
+		}
+		return finding{outcome, verified.report.Round, issued}, true
+	}
+	return finding{}, false
 }
 
 // mayLackDirectory reports whether a chain that is valid under no held directory may be valid under a lost one.

@@ -193,6 +193,9 @@ func checkNodeStatus(config *provision.NodeConfig, status *daemon.Status, err er
 func writeNodeStatus(output io.Writer, status *daemon.Status) {
 	fmt.Fprintf(output, "Node\t%s\nVersion\t%s\nReady\t%t\nOpen round\t%d\n", status.Name, status.Version, status.Ready, status.Round)
 	fmt.Fprintf(output, "Free disk\t%d of %d MiB\n", status.DiskFreeBytes>>20, status.DiskSizeBytes>>20)
+	if status.RoleProblem != "" {
+		fmt.Fprintf(output, "Problem\t%s\n", status.RoleProblem)
+	}
 	if len(status.Peers) > 0 {
 		fmt.Fprintf(output, "Unreachable peers\t%s: a group of 3 pauses while another replica restarts, and after a crash needs hush node resume\n", strings.Join(status.Peers, " "))
 	}

@@ -6,8 +6,10 @@ package keyring
 
 import (
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -21,11 +23,15 @@ import (
 const (
 	chainKeySize  = 32
 	backupVersion = 1
+	// caseSendersMarker precedes a Keyring in base64, which can exceed the size of a text code.
+	caseSendersMarker = "\nhush-case-senders-v1:"
 
 	labelNext     = "hush/v1/ratchet-next\x00"
 	labelEnvelope = "hush/v1/ratchet-envelope\x00"
 	labelSealing  = "hush/v1/ratchet-sealing\x00"
 )
+
+var errMalformedBackup = errors.New("this key backup is malformed")
 
 // GenerateRatchet returns a random ratchet at epoch 0.
 func GenerateRatchet() *hushpb.Ratchet {
@@ -53,8 +59,28 @@ func EncodeBackup(ratchets ...*hushpb.Ratchet) string {
 	return textcode.Encode(textcode.KeyBackup, backupVersion, hushpb.Marshal(&hushpb.Keyring{Ratchets: ratchets}))
 }
 
-// ParseBackup is the inverse of EncodeBackup.
+// AppendCaseSenders adds senders to a result of EncodeBackup.
+func AppendCaseSenders(backup string, senders []*hushpb.CaseSender) string {
+	if len(senders) == 0 {
+		return backup
+	}
+	return backup + caseSendersMarker + base64.StdEncoding.EncodeToString(hushpb.Marshal(&hushpb.Keyring{CaseSenders: senders}))
+}
+
+// ParseCaseSenders is the inverse of AppendCaseSenders.
+func ParseCaseSenders(backup string) ([]*hushpb.CaseSender, error) {
+	_, text, _ := strings.Cut(backup, caseSendersMarker)
+	encoded, decodeErr := base64.StdEncoding.DecodeString(strings.TrimSpace(text))
+	parsed, err := hushpb.Unmarshal[hushpb.Keyring](encoded)
+	if decodeErr != nil || err != nil {
+		return nil, errMalformedBackup
+	}
+	return parsed.CaseSenders, nil
+}
+
+// ParseBackup is the inverse of EncodeBackup. It ignores appended case senders.
 func ParseBackup(text string) ([]*hushpb.Ratchet, error) {
+	text, _, _ = strings.Cut(text, caseSendersMarker)
 	payload, err := textcode.Decode(textcode.KeyBackup, backupVersion, text)
 	if err != nil {
 		return nil, err
@@ -62,7 +88,7 @@ func ParseBackup(text string) ([]*hushpb.Ratchet, error) {
 	backup, err := hushpb.Unmarshal[hushpb.Keyring](payload)
 	if err != nil || len(backup.Ratchets) == 0 ||
 		slices.ContainsFunc(backup.Ratchets, func(ratchet *hushpb.Ratchet) bool { return len(ratchet.ChainKey) != chainKeySize }) {
-		return nil, errors.New("this key backup is malformed")
+		return nil, errMalformedBackup
 	}
 	return backup.Ratchets, nil
 }
@@ -84,6 +110,9 @@ func (k EpochKeys) FindIndex(moderationKey [32]byte) int {
 
 // Cache derives and remembers the keys of fixed ratchets. It is safe for concurrent use.
 type Cache struct {
+	// CaseSenders is set before the first use, if at all.
+	CaseSenders []*hushpb.CaseSender
+
 	mutex sync.Mutex
 	// states holds, for each ratchet, the states computed so far, ascending by epoch.
 	states [][]*hushpb.Ratchet

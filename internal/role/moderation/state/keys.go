@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"encoding/hex"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -20,6 +21,32 @@ const maxDirectoriesPerEpoch = 32
 // ListRatchets returns the ratchets, none of which is before Totals.FloorEpoch.
 func (v *View) ListRatchets() []*hushpb.Ratchet {
 	return get[hushpb.Keyring](v, keyringTable.buildKey()).GetRatchets()
+}
+
+// ListImportedSenders returns the case senders of the imported backups.
+func (v *View) ListImportedSenders() []*hushpb.CaseSender {
+	return get[hushpb.Keyring](v, keyringTable.buildKey()).GetCaseSenders()
+}
+
+// maxCaseSenderCount keeps a backup within the size of a console request.
+const maxCaseSenderCount = 3000
+
+// ListCaseSenders returns the senders of the unresolved cases whose messages precede endRound, and the imported ones.
+func (v *View) ListCaseSenders(endRound uint64) (senders []*hushpb.CaseSender) {
+	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen} {
+		for _, value := range v.scanPrefix(caseTable.buildKey([]byte{byte(state)})) {
+			if c := decode[hushpb.Case](v, value); c.Message.GetRound() < endRound && len(senders) < maxCaseSenderCount {
+				id, _ := hex.DecodeString(c.Id) // The verifier formatted it.
+				senders = append(senders, &hushpb.CaseSender{CaseId: id, MemberKey: v.getMemberKey(c.Message.GetSender())})
+			}
+		}
+	}
+	for _, imported := range v.ListImportedSenders() {
+		if len(senders) < maxCaseSenderCount && v.findCase(hex.EncodeToString(imported.CaseId)) == nil {
+			senders = append(senders, imported)
+		}
+	}
+	return senders
 }
 
 // ListDirectories returns the retained signed directories.
@@ -41,6 +68,7 @@ func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets)
 	if command.OnlyIfEmpty && len(ratchets) > 0 {
 		return
 	}
+	senders, addedSenders := t.ListImportedSenders(), command.CaseSenders
 	for _, added := range command.Ratchets {
 		advanced := keyring.Advance(added, floorEpoch)
 		if t.command.Version < 3 {
@@ -53,12 +81,13 @@ func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets)
 		// The floor has passed reports that were unreadable without these keys. It rises again behind the new intake.
 		t.Totals.FloorEpoch = min(t.Totals.FloorEpoch, added.Epoch)
 		ratchets = append(slices.DeleteFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(added, held) }), added)
+		senders, addedSenders = append(senders, addedSenders...), nil
 		t.restartIntake()
 		if !command.OnlyIfEmpty {
 			t.recordLostMembers()
 		}
 	}
-	t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
+	t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets, CaseSenders: senders})
 	if t.command.Moderator != nil {
 		t.appendAudit(&hushpb.AuditEntry{Action: "import_keys"})
 	}
@@ -120,10 +149,14 @@ func (t *transaction) expireEpochs(command *hushpb.ModerationCommand_Expire) {
 	if command.Epoch > t.Totals.FloorEpoch {
 		t.Totals.FloorEpoch = command.Epoch
 		ratchets := t.ListRatchets()
+		var senders []*hushpb.CaseSender
+		if slices.ContainsFunc(ratchets, func(ratchet *hushpb.Ratchet) bool { return ratchet.Epoch >= command.Epoch }) {
+			senders = t.ListImportedSenders() // A backup's ratchet is at its floor.
+		}
 		for index, ratchet := range ratchets {
 			ratchets[index] = keyring.Advance(ratchet, command.Epoch)
 		}
-		t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
+		t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets, CaseSenders: senders})
 		t.deleteRange(epochTable.buildKey(), buildEpochKey(command.Epoch))
 		t.deleteRange(chartTable.buildKey(), buildChartKey(command.StartUnixMs))
 		t.deleteSpentTokens(command.StartUnixMs)
