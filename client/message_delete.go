@@ -50,6 +50,9 @@ func (t *messageTable) trackPostFragments(r *reader, envelope *receivedEnvelope)
 	t.db.LoadValue(key, &stored)
 	for _, digest := range envelope.digests {
 		fragmentKey := r.buildSealedFragmentKey(envelope.head.Fragment, digest)
+		if plaintextKey := r.buildFragmentKey(tableFragments, envelope.head.Fragment, digest); t.db.HasKey(plaintextKey) { // See findFragment.
+			fragmentKey = plaintextKey
+		}
 		if stored.Value.IsDeleted {
 			t.db.Delete(fragmentKey)
 		} else if len(stored.Value.Keys) < channel.MaxEnvelopeSize/t.network.OnionLayout.RecordBodySize { // Any member can write copies.
