@@ -8,7 +8,7 @@
 
 **Fix.** A replica first passes the new topology through its control group, in the order of the names. Each keeps the first one that it receives, and that one is passed on. Only the winner is adopted. The other `publish` fails, and keeps its edit in `topology.toml.old`. So does one that several versions overtake in transit, which a tester of this fix found.
 
-**Cost.** `publish` takes up to 1 s longer while replicas do not answer. `SyncRequest` has an optional field.
+**Cost.** `publish` takes up to 3 s longer for each replica that does not answer. A shorter wait skipped replicas that were 90 ms away (`TestTopologiesOfDistantReplicasConverge`). `SyncRequest` has an optional field.
 
 **Open.** Edits from two directories on both sides of a partition still fork, until the next version is published. Requiring a majority would prevent that, but would also refuse the edit that moves a lost majority to new addresses. Choosing one of the two later could replace two of three replicas at once, and members and shards identify a topology by its version. Neither was built.
 

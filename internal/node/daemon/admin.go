@@ -22,6 +22,8 @@ import (
 const (
 	adminReadTimeout = 30 * time.Second
 	adminCallTimeout = 2 * time.Second
+	// proposalTimeout covers a proposal that waits for each of several unreachable replicas in turn.
+	proposalTimeout = 20 * time.Second
 	// No caller is authenticated, so these limits together bound what any number of callers can hold.
 	maxAdminConnectionCount = 64
 	maxAdminHeaderSize      = 8 << 10
@@ -80,7 +82,7 @@ func (d *daemon) proposeOwnTopology(ctx context.Context, encoded []byte) error {
 	}
 	for _, operator := range directory.Operators {
 		if held, proposed := d.store.Topology(operator), received.Topology(operator); proposed.Version > held.Version && slices.Contains(held.Control, d.config.Name) {
-			return gossip.ProposeTopology(context.WithoutCancel(ctx), d.store, d.certificate, proposed, adminCallTimeout/2)
+			return gossip.ProposeTopology(context.WithoutCancel(ctx), d.store, d.certificate, proposed)
 		}
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 )
 
 // adminClient ignores the proxy variables, and keeps no connection to any of a network's many nodes.
-var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: adminCallTimeout}
+var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // FetchStatus returns the status of the node at adminAddress.
 func FetchStatus(ctx context.Context, adminAddress string) (*Status, error) {
@@ -58,6 +58,12 @@ func exchangeCompatibleTopologies(ctx context.Context, adminAddress string, depl
 }
 
 func callAdmin(ctx context.Context, method, adminAddress, path string, body []byte) ([]byte, error) {
+	timeout := adminCallTimeout
+	if len(body) > 0 {
+		timeout = proposalTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+adminAddress+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"slices"
-	"time"
 
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -14,8 +13,8 @@ import (
 // ProposeTopology passes proposed through its operator's control replicas in the order of their names, and adds the
 // result to store. Each replica keeps the first topology of a version that it receives, and that
 // one is passed on. So concurrent proposals end with the same topology, unless they reach different replicas.
-// The replicas share timeout equally, and one that does not answer is skipped.
-func ProposeTopology(ctx context.Context, store *directory.Store, certificate tls.Certificate, proposed *directory.Topology, timeout time.Duration) error {
+// A replica that does not answer within syncTimeout is skipped.
+func ProposeTopology(ctx context.Context, store *directory.Store, certificate tls.Certificate, proposed *directory.Topology) error {
 	control := slices.Sorted(slices.Values(store.Topology(proposed.Operator).Control))
 	// The replicas keep their current addresses until they have the proposal.
 	current := directory.NewStore(store.Network)
@@ -23,13 +22,14 @@ func ProposeTopology(ctx context.Context, store *directory.Store, certificate tl
 		return err
 	}
 	pool := transport.NewPool(current, certificate)
+	pool.Dialer = transport.GetDialer(ctx)
 	defer pool.Close()
 	request := store.Summarize()
 	for _, name := range control {
 		// Merge keeps the first topology of a version, so the replica's precedes the proposal.
 		held := directory.NewStore(store.Network)
 		request.Proposed = wrapTopology(proposed)
-		callContext, cancel := context.WithTimeout(ctx, timeout/time.Duration(len(control)))
+		callContext, cancel := context.WithTimeout(ctx, syncTimeout)
 		syncStore(callContext, pool, name, request, held)
 		cancel()
 		if err := held.Merge(wrapTopology(proposed)); err != nil {

@@ -1,11 +1,16 @@
 package server_test
 
 import (
+	"context"
 	"errors"
+	"net"
+	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -13,23 +18,39 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-func TestTopologiesOfPartitionedReplicasConverge(t *testing.T) {
-	t.Parallel()
+// checkConflictingProposals proposes two topologies of one version through two replicas, which connect with dial.
+func checkConflictingProposals(t *testing.T, dial transport.Dialer) error {
 	const hop = directory.Entry + 1
 	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{hop}})
+	// Gossip must not carry the first proposal to the second proposer.
 	n.partitionNode("hop2-1", n.ListNodes(directory.Operators...)...)
+	var proposers sync.WaitGroup
 	for index, name := range []string{"hop2-1", "hop2-2"} {
 		proposed := n.signMemberCount(hop, uint64(100+index))
-		// With a timeout of 0, no other replica receives the proposal.
-		testutil.RequireNoError(t, gossip.ProposeTopology(t.Context(), n.GetNodeStore(name), n.getEnvironment(name).Certificate, proposed, 0))
+		proposers.Go(func() {
+			testutil.PanicOnError(gossip.ProposeTopology(transport.WithDialer(t.Context(), dial), n.GetNodeStore(name), n.getEnvironment(name).Certificate, proposed))
+		})
 	}
+	proposers.Wait()
 	gossip.RefreshStore(t.Context(), n.GetNodeStore("hop2-1"), n.getEnvironment("hop2-1").Certificate, []string{"hop2-2"})
 	gossip.RefreshStore(t.Context(), n.GetNodeStore("hop2-2"), n.getEnvironment("hop2-2").Certificate, []string{"hop2-1"})
-
-	var checkErr error
 	if !proto.Equal(n.GetNodeStore("hop2-1").Topology(hop).Topology, n.GetNodeStore("hop2-2").Topology(hop).Topology) {
-		checkErr = errors.New("two replicas keep different topologies of one version after a sync")
+		return errors.New("two replicas keep different topologies of one version after a sync")
 	}
+	return nil
+}
+
+func TestTopologiesOfDistantReplicasConverge(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, checkConflictingProposals(t, func(ctx context.Context, address string) (net.Conn, error) {
+		time.Sleep(500 * time.Millisecond)
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}))
+}
+
+func TestTopologiesOfPartitionedReplicasConverge(t *testing.T) {
+	t.Parallel()
+	checkErr := checkConflictingProposals(t, func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed })
 	testutil.ExpectFailure(t, "edits that are published on both sides of a partition fork the topology", checkErr)
 }
 

@@ -1,6 +1,7 @@
 package moderation_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -107,6 +108,17 @@ func TestStatusNamesLostKeysUntilTheirImport(t *testing.T) {
 	c.wipeModeration(2)
 	node := c.GetNode(c.ListNodes(directory.Moderation)[0])
 	nodetest.WaitUntil(t, "the status names the lost keys", func() bool { return strings.Contains(node.GetStatus().RoleProblem, "import-keys") })
+	c.submitReport()
+	reportTime := time.Now()
+	nodetest.WaitUntil(t, "the intake has passed the report", func() bool {
+		summary, _ := c.admin.GetSummary(c.ctx, nil)
+		return summary.GetIntakeUnixMs() > uint64(reportTime.UnixMilli()) || time.Since(reportTime) > 100*time.Second
+	})
+	var checkErr error
+	if summary := testutil.RequireValue(c.admin.GetSummary(c.ctx, nil)); summary.IntakeUnixMs > uint64(reportTime.UnixMilli()) && summary.OpenCount == 0 {
+		checkErr = errors.New("the summary counts a report without a case as answered")
+	}
+	testutil.ExpectFailure(t, "before import-keys, hush mod status counts unreadable reports as answered", checkErr)
 	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
 	nodetest.WaitUntil(t, "the status has no problem", func() bool { return node.GetStatus().RoleProblem == "" })
 }

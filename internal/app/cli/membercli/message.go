@@ -128,7 +128,7 @@ func (i *invocation) deliverMessage(message client.Message, err error) error {
 }
 
 func explainHeld(message client.Message) error {
-	return fmt.Errorf("the message is held: it is no longer being sent, but the recipient may have it; to send it, run 'hush message retry %s'", message.ID)
+	return fmt.Errorf("the message is held: it is no longer being sent, but the recipient may have it; to send it to the same chat, even if its nickname has changed, run 'hush message retry %s'", message.ID)
 }
 
 func newReadCommand() *cobra.Command {
