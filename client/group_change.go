@@ -25,7 +25,6 @@ type groupChanges struct {
 	outcomes   *groupOutcomes
 	versions   *groupVersions
 	intents    *groupIntents
-	requester  *groupRequester
 }
 
 // applyChange takes a change from the channel of the current version.
@@ -109,8 +108,6 @@ type removalRecord struct {
 	Deadline postDeadline
 	// IsDeparture means that this member has left, and only reads the posts up to Deadline.
 	IsDeparture bool `cbor:",omitzero"`
-	// IsChecked is set by checkRemoval.
-	IsChecked bool `cbor:",omitzero"`
 }
 
 func (g *groupRecord) isReadingBacklog() bool { return g.Removal != nil && g.Removal.IsDeparture }
@@ -121,7 +118,6 @@ func (c *groupChanges) finishRemoval(conversation *conversationRecord) {
 	case removal.IsDeparture:
 		c.versions.closeAfterBacklog(conversation, removal.Deadline.Round)
 	case conversation.State == ConversationLeft || c.groupOrder.hasReadPosts(conversation, removal.Deadline.Round):
-		c.requester.checkRemoval(conversation)
 		c.applyRemoval(conversation, removal.Admin, removal.Deadline)
 	}
 }
@@ -147,9 +143,6 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 // After a loss, an admin's statement that it has left counts too, if another admin remains.
 func (c *groupChanges) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
-	if removerKey := post.payload.RemoverKey; len(removerKey) > 0 && !g.isAdminKey(removerKey) {
-		return false
-	}
 	isOtherAdmin := func(member group.Member) bool { return member.IsAdmin && member.MemberKey != author.MemberKey }
 	// Release 1, which proves no author key, does not demote an admin before it leaves.
 	isFromRelease1 := !g.state.IsGuarded() && author.MemberKey != c.profile.MemberKey && !c.authors.hasProvenKey(conversation, author)

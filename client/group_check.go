@@ -86,7 +86,7 @@ type groupChecks struct {
 	versions      *groupVersions
 	intents       *groupIntents
 	changes       *groupChanges
-	requester     *groupRequester
+	joins         *groupJoins
 }
 
 // recordGap notes that the member did not follow the broadcast index from firstRound to lastRound.
@@ -150,23 +150,15 @@ func (c *groupChecks) checkVersion(conversation *conversationRecord) {
 		return
 	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.clock.BroadcastRound, g.GapRound), 0, false, false
-	c.requester.sendChecks(conversation)
-}
-
-// sendChecks sends a version check to some of the other admins, except one who has removed this member.
-func (r *groupRequester) sendChecks(conversation *conversationRecord) {
-	g := conversation.Group
-	admins := slices.DeleteFunc(g.listMembers(), func(member group.Member) bool {
-		return !member.IsAdmin || member.MemberKey == r.profile.MemberKey || string(member.MemberKey[:]) == string(g.findRemoverKey())
-	})
+	admins := slices.DeleteFunc(g.listMembers(), func(member group.Member) bool { return !member.IsAdmin || member.MemberKey == c.profile.MemberKey })
 	random.Shuffle(admins)
 	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
 		header := linkHeader{MemberKey: admin.MemberKey, SealingKey: deniable.ConvertPublicKey(admin.AuthorKey)}
 		// It fails only for a key of small order, which no roster has.
-		_ = r.sendGroupRequest(conversation, g, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, new(hushpb.Payload))
+		_ = c.joins.sendGroupRequest(conversation, g, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, new(hushpb.Payload))
 	}
-	r.db.SaveRecord(conversation)
-	r.readers.updateReaders(conversation)
+	c.db.SaveRecord(conversation)
+	c.readers.updateReaders(conversation)
 }
 
 // maintainGroups takes the steps that wait for the index or for reads.

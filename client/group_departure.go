@@ -74,7 +74,7 @@ func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round 
 // may have a lost successor that still lists this member, so the statement is written to its fork channel. If this member has the
 // lost successor, a rival may list it. Only a departure is written then, because readers would take a removal for one.
 func (gi *groupIntents) announceMembershipEnd(conversation *conversationRecord, round uint64) (envelope []byte) {
-	envelope = gi.composer.sealPayload(conversation, &hushpb.Payload{RemoverKey: conversation.Group.findRemoverKey(), Control: &hushpb.Payload_HasLeft{HasLeft: true}})
+	envelope = gi.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_HasLeft{HasLeft: true}})
 	for _, w := range conversation.Group.ForkWatches {
 		if !w.IsLost || conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
 			gi.outbox.resendEnvelope(gi.forks.newRepetition(conversation, w.Key, round, envelope))

@@ -368,3 +368,10 @@ func (f *groupForks) reconcileForks(conversation *conversationRecord) {
 		f.readers.updateReaders(conversation)
 	}
 }
+
+// isAdminKey reports whether memberKey, which may be malformed, is that of an admin of the current version.
+func (g *groupRecord) isAdminKey(memberKey []byte) bool {
+	return slices.ContainsFunc(g.state.Roster, func(member group.Member) bool {
+		return member.IsAdmin && string(member.MemberKey[:]) == string(memberKey)
+	})
+}

@@ -119,7 +119,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 		g = new(groupRecord)
 		g.AuthorSeed, _ = franking.GenerateKey()
 	}
-	if err := j.changes.requester.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
+	if err := j.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
 		return nil, err
 	}
 	if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
@@ -130,46 +130,36 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 	return conversation, nil
 }
 
-// groupRequester sends this member's requests to a group's admins.
-type groupRequester struct {
-	*environment
-	readers    *readerTable
-	groupOrder *groupOrder
-	outbox     *outbox
-	composer   *composer
-	forks      *groupForks
-}
-
 // sendGroupRequest queues payload as a request to the owner of header, and adds it to g. It changes nothing if it fails.
-func (r *groupRequester) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
+func (j *groupJoins) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
 	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
 	joining := &joiningRecord{AdminKey: header.MemberKey, WelcomeKey: symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:])}
-	joining.RequestRound = r.network.RoundAt(r.clock.getLocalTime())
+	joining.RequestRound = j.network.RoundAt(j.clock.getLocalTime())
 	if destination.Kind == routeRequest {
 		joining.ApprovalKey = deriveApprovalKey(header.deriveChannelKey())
 	}
 	authorKey := g.getAuthorKeyPair()
 	request := &hushpb.GroupRequest{
-		MemberKey: r.profile.MemberKey[:], BucketValue: r.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
+		MemberKey: j.profile.MemberKey[:], BucketValue: j.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
 	}
 	if g.state != nil {
 		keyID := cmp.Or(g.PreviousKeyID, deriveIdentifier(g.state.Key[:]))
-		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(r.groupOrder.findUnreadChangeRound(conversation), 1)-1
+		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(j.groupOrder.findUnreadChangeRound(conversation), 1)-1
 		if g.Removal != nil { // It ends this request, as an unread change would.
-			request.ReadRound, request.RemoverKey = min(request.ReadRound, g.Removal.Deadline.Round-1), g.findRemoverKey()
+			request.ReadRound = min(request.ReadRound, g.Removal.Deadline.Round-1)
 		}
-		r.forks.describeFork(conversation, request)
+		j.forks.describeFork(conversation, request)
 		// An answer holds only for the version and the fork that its request names.
-		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], keyID[:], request.ClaimedKeyId, request.RemoverKey)
+		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], keyID[:], request.ClaimedKeyId)
 		request.WelcomeKey = joining.WelcomeKey[:]
 	}
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}
-	envelope, err := header.sealRequest(r.profile.appendRequestMACs(r.composer.encodePayload(conversation, payload), authorKey, header, conversation.ID))
+	envelope, err := header.sealRequest(j.profile.appendRequestMACs(j.composer.encodePayload(conversation, payload), authorKey, header, conversation.ID))
 	if err != nil {
 		return err
 	}
 	g.setJoinings(append(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other.getWatch() == joining.getWatch() }), joining))
-	r.outbox.enqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
+	j.outbox.enqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
 	return nil
 }
 
@@ -228,13 +218,9 @@ func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joi
 		j.applyCheckRefusal(conversation, joining, refusal, round)
 		return
 	}
-	state := conversation.State
-	if state != ConversationRemoved {
-		state = ConversationReturned
-		j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
-	}
+	j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
 	if g.Joining == nil {
-		j.versions.closeGroup(conversation, state)
+		j.versions.closeGroup(conversation, ConversationReturned)
 	}
 }
 
@@ -257,7 +243,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		j.deleteJoining(conversation, joining)
 		return false
 	}
-	if previous == nil {
+	if conversation.State == ConversationPending {
 		conversation.State = ConversationActive
 		j.notices.removeNotice(NoticeRemoved, conversation.ID)
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
@@ -286,7 +272,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	})
 	firstMissedRound := joining.Round
 	if joining.SkipsVersions {
-		firstMissedRound = min(cmp.Or(joining.MissedRound, firstRequestRound), joining.Round)
+		firstMissedRound = min(firstRequestRound, joining.Round)
 		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, firstMissedRound, joining.Round})
 	}
 	j.resender.requestMissedPosts(conversation, firstMissedRound, j.clock.getFirstTimelyRound(max(envelope.completionRound, g.WelcomeRound)))

@@ -71,35 +71,3 @@ func TestLateRefusalAfterAMergeLeavesNoNotice(t *testing.T) {
 	s.runUntilIdle()
 	s.expectRoster(id, "First* Second*", first)
 }
-
-func TestMemberWhoReadADiscardedRemovalStays(t *testing.T) {
-	s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
-		return first.SetGroupAdmin(id, second.GetProfile().Member, false)
-	})
-	first, target := s.members[0], s.members[3]
-	backup := target.takeBackup()
-	s.runOnly(target)
-	expectEqual(t, "state", target.findConversation(id).State, ConversationRemoved)
-	s.restartMember(target)
-	first.sendText(id, "before the merge")
-	s.runOnly(s.members...)
-	target.sendText(id, "after the merge")
-	s.runOnly(s.members...)
-	for _, m := range append(s.members[:4:4], s.replaceProfile(target, backup)) {
-		s.runOnly(first, s.members[4])
-		expectEqual(t, "roster of "+m.profile.Name, m.describeRoster(id), "First* Follower Second Target")
-		s.expectTexts(m, id, "before the merge", "after the merge")
-	}
-	expectEqual(t, "notice", target.hasNoticeKind(NoticeRemoved), false)
-}
-
-func TestRemovalByAnAdminOfBothBranchesHoldsWithoutThatAdmin(t *testing.T) {
-	s, id := forkWithRemoval(t, 2, func(id string, first, _ *member) error { return first.SetAnnouncementOnly(id, false) })
-	first, target := s.members[0], s.members[3]
-	s.runOnly(target)
-	s.runOnly(first, target)
-	expectEqual(t, "state", target.findConversation(id).State, ConversationRemoved)
-	expectEqual(t, "roster", first.describeRoster(id), "First* Follower Second*")
-	s.skipDaysWithExpiry(31)
-	expectEqual(t, "author seed", target.getGroup(id).AuthorSeed, [32]byte{})
-}

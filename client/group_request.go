@@ -144,10 +144,6 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 	a.recordCheckedVersion(conversation, request)
 	switch state, keyID := conversation.Group.state, identifier(request.KeyId); {
 	case a.isLagging(conversation, request):
-	case len(request.RemoverKey) > 0:
-		if g := conversation.Group; state.FindRole(request.member) != group.RoleNone && !slices.Contains(g.Departed, request.member.MemberKey) && !g.isAdminKey(request.RemoverKey) {
-			a.welcomeAgain(conversation, request, envelope.completionRound)
-		}
 	case a.findMissedRound(conversation, request) != 0:
 		a.welcomeAgain(conversation, request, envelope.completionRound)
 	case keyID != deriveIdentifier(state.Key[:]) && state.FindRole(request.member) != group.RoleNone:

@@ -105,16 +105,12 @@ func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord)
 // closeGroup erases the group's keys, and stops all reading and writing but the answers to requests.
 func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
 	v.forks.sendFinalForkClaims(conversation)
-	previous := conversation.Group
-	g := &groupRecord{VersionRound: previous.VersionRound, Intents: previous.Intents, Rewrites: previous.Rewrites, NameRound: previous.NameRound}
-	if conversation.State, conversation.Group = state, g; previous.findRemoverKey() != nil {
-		g.AuthorSeed = previous.AuthorSeed
-		g.setJoinings(previous.listJoinings())
-	}
+	intents, isDeleted := conversation.Group.Intents, conversation.Group.IsDeleted
+	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents, Rewrites: conversation.Group.Rewrites, NameRound: conversation.Group.NameRound}
 	v.db.DeletePrefix(tableGroupStates.buildKey(conversation.ID[:]))
 	v.db.DeletePrefix(tableGroupVersions.buildKey(conversation.ID[:]))
 	v.forks.clearSuccessions(conversation)
-	if v.stopWriting(conversation); previous.IsDeleted {
+	if v.stopWriting(conversation); isDeleted {
 		v.hideGroup(conversation)
 	}
 }
@@ -139,7 +135,7 @@ func (v *groupVersions) stopWriting(conversation *conversationRecord) {
 	v.readers.updateReaders(conversation)
 	v.dropAdminState(conversation)
 	for _, entry := range v.outbox.listEntries(conversation) {
-		if kind := entry.Route.Kind; kind != routeWelcome && kind != routeSnapshot && kind != routeFork && kind != routeAbandoned && (kind != routeCheck || conversation.Group.Joining == nil) {
+		if kind := entry.Route.Kind; kind != routeWelcome && kind != routeSnapshot && kind != routeFork && kind != routeAbandoned {
 			v.outbox.abandonEntry(entry, MessageFailed)
 		}
 	}

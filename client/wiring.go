@@ -135,7 +135,6 @@ type groupLayer struct {
 	outcomes     groupOutcomes
 	versions     groupVersions
 	intents      groupIntents
-	requester    groupRequester
 	changes      groupChanges
 	admissions   groupAdmissions
 	joins        groupJoins
@@ -171,14 +170,10 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 		links: &channels.links, groupOrder: &channels.groupOrder, outbox: &channels.outbox, composer: &channels.composer,
 		announcer: &l.announcer, welcomer: &l.welcomer, forks: &l.forks, resender: &l.postResender, outcomes: &l.outcomes, versions: &l.versions,
 	}
-	l.requester = groupRequester{
-		environment: env, readers: &channels.readers, groupOrder: &channels.groupOrder, outbox: &channels.outbox, composer: &channels.composer, forks: &l.forks,
-	}
 	l.changes = groupChanges{
 		environment: env, notices: &tables.notices, authors: &tables.authors, timeline: &tables.timeline, requests: &tables.requests,
 		readers: &channels.readers, groupOrder: &channels.groupOrder, outbox: &channels.outbox, announcer: &l.announcer,
 		welcomer: &l.welcomer, forks: &l.forks, resender: &l.postResender, outcomes: &l.outcomes, versions: &l.versions, intents: &l.intents,
-		requester: &l.requester,
 	}
 	l.admissions = groupAdmissions{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, messages: &tables.messages,
@@ -193,7 +188,7 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 	l.groupChecks = groupChecks{
 		environment: env, conversations: &tables.conversations, readers: &channels.readers, groupOrder: &channels.groupOrder,
 		outbox: &channels.outbox, composer: &channels.composer, announcer: &l.announcer, forks: &l.forks, outcomes: &l.outcomes,
-		versions: &l.versions, intents: &l.intents, changes: &l.changes, requester: &l.requester,
+		versions: &l.versions, intents: &l.intents, changes: &l.changes, joins: &l.joins,
 	}
 	l.posts = groupPosts{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, timeline: &tables.timeline,

@@ -1,20 +1,13 @@
-# A member who read a discarded removal stayed out
+# A member who read a discarded removal stays out (open)
 
 **Found by** a model that wrote none of the code, testing the fixes of forked groups.
 
 **Symptom.** The servers lost an admin's demotion, and that admin then removed a member, who read the removal. The merge discarded it, but the member stayed out, and the others saw that it had left.
 
-**Cause.** A member erases a group's keys when it reads its removal, and ended its membership on every branch.
+**Cause.** A member erases a group's keys when it reads its removal, and ends its membership on every branch.
 
-**Fix.** After an interruption, the member's statement names its remover, and counts only where that member is an admin. The member also sends the other admins a version check with that name.
-An admin who lists the member, and not the remover as an admin, welcomes it again. It then asks for the posts that it has missed.
+**Failed attempt.** The member sent the other admins a check that named its remover. An admin who still listed the member, and not the remover as an admin, welcomed it again.
+A tester showed that this also readmits a validly removed member, if the remover leaves or is demoted afterwards, and that a restore then lost the group. That is worse, so it was undone.
+Still to try: readmitting only if a lost change by another author had demoted the remover. Meanwhile, the member asks to join again.
 
-| Option | Result |
-| --- | --- |
-| Keep the group's key, and follow any repeated change | Not built: a valid removal would be undone until its admin returns, and removed members would keep keys |
-| **Keep only the author key, and let an admin decide** | A removal by an admin of both branches holds at once |
-
-**Cost.** Such a member keeps its author key for 30 days, and up to three admins learn that it read its removal. It sees `removed` until one of them answers. An admin with an earlier release welcomes any member whom its own branch lists.
-`Payload` and `GroupRequest` each have a new field.
-
-**Test.** `client.TestMemberWhoReadADiscardedRemovalStays`, which fails without the fix, and `TestRemovalByAnAdminOfBothBranchesHoldsWithoutThatAdmin`.
+**Test.** `client.TestMemberWhoReadADiscardedRemovalStays`, which is expected to fail.

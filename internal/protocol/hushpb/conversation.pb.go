@@ -98,8 +98,6 @@ type Payload struct {
 	ReadsPairs bool `protobuf:"varint,13,opt,name=reads_pairs,json=readsPairs,proto3" json:"reads_pairs,omitempty"`
 	// In a text or a request: the author's clock agreed with the entry's, so sequence gives the round in which it was written.
 	IsDated bool `protobuf:"varint,19,opt,name=is_dated,json=isDated,proto3" json:"is_dated,omitempty"`
-	// With has_left: the member key of the admin who removed the author. The statement counts only where that member is an admin.
-	RemoverKey []byte `protobuf:"bytes,26,opt,name=remover_key,json=removerKey,proto3" json:"remover_key,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
 	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
 	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
@@ -218,13 +216,6 @@ func (x *Payload) GetIsDated() bool {
 		return x.IsDated
 	}
 	return false
-}
-
-func (x *Payload) GetRemoverKey() []byte {
-	if x != nil {
-		return x.RemoverKey
-	}
-	return nil
 }
 
 func (x *Payload) GetAuthorProof() []byte {
@@ -731,10 +722,8 @@ type GroupRequest struct {
 	ReadRound uint64 `protobuf:"varint,7,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
 	// In a version check: the author applied a change in fork_round, and another member claims that the same version
 	// led to the key with claimed_key_id instead.
-	ForkRound    uint64 `protobuf:"varint,8,opt,name=fork_round,json=forkRound,proto3" json:"fork_round,omitempty"`
-	ClaimedKeyId []byte `protobuf:"bytes,9,opt,name=claimed_key_id,json=claimedKeyId,proto3" json:"claimed_key_id,omitempty"`
-	// In a version check: the member key of the admin whose change of that version has removed the author.
-	RemoverKey    []byte `protobuf:"bytes,10,opt,name=remover_key,json=removerKey,proto3" json:"remover_key,omitempty"`
+	ForkRound     uint64 `protobuf:"varint,8,opt,name=fork_round,json=forkRound,proto3" json:"fork_round,omitempty"`
+	ClaimedKeyId  []byte `protobuf:"bytes,9,opt,name=claimed_key_id,json=claimedKeyId,proto3" json:"claimed_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,13 +817,6 @@ func (x *GroupRequest) GetForkRound() uint64 {
 func (x *GroupRequest) GetClaimedKeyId() []byte {
 	if x != nil {
 		return x.ClaimedKeyId
-	}
-	return nil
-}
-
-func (x *GroupRequest) GetRemoverKey() []byte {
-	if x != nil {
-		return x.RemoverKey
 	}
 	return nil
 }
@@ -1256,7 +1238,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xfb\b\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xda\b\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1269,9 +1251,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x1f\n" +
 	"\vreads_pairs\x18\r \x01(\bR\n" +
 	"readsPairs\x12\x19\n" +
-	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12\x1f\n" +
-	"\vremover_key\x18\x1a \x01(\fR\n" +
-	"removerKey\x12!\n" +
+	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
@@ -1314,7 +1294,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
 	"firstRound\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12*\n" +
-	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xc6\x02\n" +
+	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xa5\x02\n" +
 	"\fGroupRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -1329,10 +1309,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"read_round\x18\a \x01(\x04R\treadRound\x12\x1d\n" +
 	"\n" +
 	"fork_round\x18\b \x01(\x04R\tforkRound\x12$\n" +
-	"\x0eclaimed_key_id\x18\t \x01(\fR\fclaimedKeyId\x12\x1f\n" +
-	"\vremover_key\x18\n" +
-	" \x01(\fR\n" +
-	"removerKey\"\xb8\x01\n" +
+	"\x0eclaimed_key_id\x18\t \x01(\fR\fclaimedKeyId\"\xb8\x01\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12%\n" +
