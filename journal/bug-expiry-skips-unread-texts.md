@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `browsertest.TestDeletionOfAllVisibleMessagesSkipsNoUnreadMessage`, which fails without the fix.
+
+A tester found that the first fix skipped unread permanent texts. The page now shows the first unread text of either kind (`TestDeletionOfAllVisibleMessagesSkipsNoPermanentMessage`).

@@ -142,14 +142,20 @@ func TestTabsShareADraft(t *testing.T) {
 	chat.expectTexts("Shared")
 }
 
-// openDisappearingBacklog opens a chat at the first of messageCount unread disappearing texts.
-func openDisappearingBacklog(t *testing.T, messageCount int) (*tab, *client.Client, string) {
+// openDisappearingBacklog opens a chat at the first of messageCount unread texts. All but the first permanentCount disappear.
+func openDisappearingBacklog(t *testing.T, messageCount int, permanentCount int) (*tab, *client.Client, string) {
 	_, console := startNetwork(t)
 	steward, treasurer := joinMember(t, console, "Steward"), joinMember(t, console, "Treasurer")
 	conversationID := testutil.RequireValue(harness.Introduce(steward, treasurer))
 	testutil.PanicOnError(steward.SetLocalName(conversationID, "Treasurer"))
 	runMember(t, func() *client.Client { return treasurer })
 	page := openMemberTab(t, t.TempDir(), steward)
+	sendTexts := func(start, end int) {
+		for index := start; index < end; index++ {
+			testutil.RequireValue(treasurer.Send(conversationID, fmt.Sprintf("Text %d.", index)))
+		}
+	}
+	sendTexts(0, permanentCount)
 	for _, member := range []*client.Client{steward, treasurer} {
 		member.Boost(stepTimeout)
 		testutil.PanicOnError(member.SetTimer(conversationID, time.Hour))
@@ -157,9 +163,7 @@ func openDisappearingBacklog(t *testing.T, messageCount int) (*tab, *client.Clie
 	nodetest.WaitUntil(t, "the timer is agreed", func() bool {
 		return testutil.RequireValue(treasurer.FindConversation(conversationID)).PeerTimerSeconds > 0
 	})
-	for index := range messageCount {
-		testutil.RequireValue(treasurer.Send(conversationID, fmt.Sprintf("Text %d.", index)))
-	}
+	sendTexts(permanentCount, messageCount)
 	page.waitUntil("document.title === '(%d) Hush'", messageCount)
 	page.openChat("Treasurer")
 	page.waitUntil("isMessageInView('Text 0.')")
@@ -167,8 +171,16 @@ func openDisappearingBacklog(t *testing.T, messageCount int) (*tab, *client.Clie
 }
 
 func TestDeletionOfAllVisibleMessagesSkipsNoUnreadMessage(t *testing.T) {
+	checkDeletionOfVisibleMessages(t, 0)
+}
+
+func TestDeletionOfAllVisibleMessagesSkipsNoPermanentMessage(t *testing.T) {
+	checkDeletionOfVisibleMessages(t, 60)
+}
+
+func checkDeletionOfVisibleMessages(t *testing.T, permanentCount int) {
 	const messageCount, deletedCount = 150, 25
-	page, steward, conversationID := openDisappearingBacklog(t, messageCount)
+	page, steward, conversationID := openDisappearingBacklog(t, messageCount, permanentCount)
 	// No history is loaded between the deletions, as if the texts had expired together.
 	evaluateScript[chromedp.Void](page, `{
 		const originalFetch = fetch, gate = Promise.withResolvers();
@@ -185,7 +197,7 @@ func TestDeletionOfAllVisibleMessagesSkipsNoUnreadMessage(t *testing.T) {
 
 func TestReplyStartsNoTimerOfAnUnseenMessage(t *testing.T) {
 	const messageCount = 50
-	page, steward, conversationID := openDisappearingBacklog(t, messageCount)
+	page, steward, conversationID := openDisappearingBacklog(t, messageCount, 0)
 	page.sendMessage("Answer")
 	page.waitForText(".message:last-child .metadata", "Delivered")
 	if unreadCount := testutil.RequireValue(steward.FindConversation(conversationID)).UnreadCount; unreadCount < messageCount/2 {

@@ -90,7 +90,7 @@ function renderMessage(chat, conversation, message, { startsRun, isActive }) {
   const deleteMessage = () => confirmAction(strings.deleteMessage, strings.deleteMessageHint, () => applyChange('deleteMessage', { id }));
   return html.li({
     key: id, class: `message ${direction} ${message.state}`, tabindex, onfocus,
-    'data-message': id, 'data-starts-run': startsRun, 'data-timer-pending': Boolean(message.is_unread && message.timer_seconds),
+    'data-message': id, 'data-starts-run': startsRun, 'data-is-unread': Boolean(message.is_unread), 'data-timer-pending': Boolean(message.is_unread && message.timer_seconds),
   },
   html.div({ class: 'bubble' },
     conversation.is_group && direction === 'in' && startsRun

@@ -51,14 +51,14 @@ export function listVisibleMessageIds() {
   return listVisibleMessages().map((element) => element.getAttribute('data-message') ?? '');
 }
 
-/** Returns a function that puts the visible messages back at their offsets, after a render. If all are gone, it shows the first unread disappearing one. */
+/** Returns a function that puts the visible messages back at their offsets, after a render. If all are gone, it shows the first unread one. */
 export function captureScroll() {
   const anchors = isFollowingNewest() ? [] : listVisibleMessages().map((element) => ({ element, top: element.getBoundingClientRect().top }));
   return () => {
     const anchor = anchors.find(({ element }) => element.isConnected);
     const distance = anchor ? anchor.element.getBoundingClientRect().top - anchor.top : 0;
     if (distance) getScroller()?.scrollBy(0, distance);
-    if (!anchor && anchors.length > 0) document.querySelector('[data-timer-pending]')?.scrollIntoView({ block: 'start' });
+    if (!anchor && anchors.length > 0) document.querySelector('[data-is-unread]')?.scrollIntoView({ block: 'start' });
   };
 }
 
