@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestRevertingAFailedApplyStopsItsNewNodes` in `internal/app/cli/operatorcli`.
+
+A tester found that the revert failed if the change had replaced the first control replica, through which it tried to publish. It now skips that replica (`TestRevertingAFailedReplacementOfTheFirstReplica`).

@@ -176,6 +176,9 @@ func (c *Cluster) findControlReplica(ctx context.Context, topology *directory.To
 		return "", err
 	}
 	for _, name := range retained {
+		if !slices.Contains(c.Store.Topology(topology.Operator).Control, name) {
+			continue // A failed change since topology has removed it.
+		}
 		status, err := c.GetNodeStatus(ctx, name)
 		if err != nil || status.State == StateReady {
 			return status.AdminAddress, err

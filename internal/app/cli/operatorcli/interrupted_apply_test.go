@@ -66,7 +66,11 @@ func TestFailedApplyBlocksNoOtherNode(t *testing.T) {
 	f.runCommand("cluster", "start", "hop2-1", directoryFlag)
 }
 
-func TestRevertingAFailedApplyStopsItsNewNodes(t *testing.T) {
+func TestRevertingAFailedApplyStopsItsNewNodes(t *testing.T) { checkRevertedApply(t, 2) }
+
+func TestRevertingAFailedReplacementOfTheFirstReplica(t *testing.T) { checkRevertedApply(t, 0) }
+
+func checkRevertedApply(t *testing.T, replicaIndex int) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
 	original := proto.CloneOf(cluster.Store.Topology(directory.Hops[2]).Topology)
@@ -89,11 +93,11 @@ func TestRevertingAFailedApplyStopsItsNewNodes(t *testing.T) {
 	}
 
 	// This change stops a replica, and cannot start its replacement.
-	replaced := original.Nodes[2].Name
+	replaced := original.Nodes[replicaIndex].Name
 	testutil.PanicOnError(os.WriteFile(cluster.GetDataDirectory("hop3-new"), nil, 0o600))
 	err = cluster.ChangeTopology(f.ctx, original.Operator, func(topology *hushpb.Topology) {
-		topology.Nodes[2].Name, topology.Control[2], topology.Workers[2] = "hop3-new", "hop3-new", "hop3-new"
-		topology.Nodes[2].Address = ""
+		topology.Nodes[replicaIndex].Name, topology.Control[replicaIndex], topology.Workers[replicaIndex] = "hop3-new", "hop3-new", "hop3-new"
+		topology.Nodes[replicaIndex].Address = ""
 	})
 	if err == nil || testutil.RequireValue(cluster.FindProcess(replaced)) != 0 {
 		t.Fatalf("ChangeTopology returned %v, expected a failed start and a stop of %s", err, replaced)
