@@ -18,4 +18,6 @@
 
 **Limits.** A copy expires after 30 days, and earlier releases wrote none. Copied files search only once the log shows that they are old, and a report of theirs before then can share a copy's mailbox.
 
+**Open.** A tester found that a one-shot report just after a restore exits before that probe, and so writes no copy. No fix was tried. `TestSecondRestoreRecoversAReportFromJustAfterTheFirst` is expected to fail.
+
 **Tests.** `client/report_copy_test.go`, `cmd/hush/testdata/restore_reports.txtar`, `browsertest.TestRestoredPageRecoversALaterReport`.
