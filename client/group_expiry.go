@@ -8,14 +8,14 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-// A change expires like any record, and its version's channel then looks current. So admins renew their group's newest
+// A change expires like any record, and its version's channel then looks current. So admins renew their group's
 // changes as repetitions (group_repeat.go), which a member reads after an absence of over directory.MessageLifetime.
 
 const (
 	// changeRenewalInterval is the age from which a change's newest copy is renewed.
 	changeRenewalInterval = directory.MessageLifetime / 2
-	// maxRenewedChangeCount bounds an admin's writes. It also keeps a member's probes, about 90 for each version, within one catch-up.
-	maxRenewedChangeCount = 32
+	// maxQueuedRenewalCount bounds the renewals in the outbox, which precede a later welcome or repetition. The others wait in DueRenewals.
+	maxQueuedRenewalCount = 32
 )
 
 // renewChanges precedes each sweep of the retained repetitions.
@@ -33,11 +33,29 @@ func (c *groupChecks) renewChanges() {
 		slices.SortFunc(changes, func(a, b *database.Transient[sentEnvelope]) int {
 			return cmp.Compare(a.Value.OriginalRound, b.Value.OriginalRound)
 		})
-		for _, sent := range changes[max(len(changes)-maxRenewedChangeCount, 0):] {
-			if sent.Round+c.network.CountRounds(changeRenewalInterval) <= round {
-				c.forks.retainRepetition(sent.Value, round, true)
+		for _, sent := range changes {
+			if sent.Round+c.network.CountRounds(changeRenewalInterval) > round {
+				continue
+			}
+			c.forks.retainRepetition(sent.Value, round, false)
+			if id := deriveIdentifier(sent.Value.joinFragments()); !slices.Contains(g.DueRenewals, id) {
+				g.DueRenewals = append(g.DueRenewals, id)
+				c.db.SaveRecord(conversation)
 			}
 		}
+		c.forks.enqueueRenewals(conversation)
+	}
+}
+
+// enqueueRenewals moves forkRecord.DueRenewals to the outbox, up to maxQueuedRenewalCount.
+func (f *groupForks) enqueueRenewals(conversation *conversationRecord) {
+	g := conversation.Group
+	for len(g.DueRenewals) > 0 && len(f.outbox.listEntries(conversation, routeFork)) < maxQueuedRenewalCount {
+		if sent := database.FindTransient[sentEnvelope](&f.db, buildSentEnvelopeKey(conversation.ID, g.DueRenewals[0])); sent != nil {
+			f.outbox.resendEnvelope(*sent)
+		}
+		g.DueRenewals = g.DueRenewals[1:]
+		f.db.SaveRecord(conversation)
 	}
 }
 

@@ -3,9 +3,20 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
+
+// deleteRetainedChanges leaves nobody able to renew the group's changes, as if an earlier release had applied them.
+func (s *simulation) deleteRetainedChanges(groupID string) {
+	for _, m := range s.members {
+		testutil.PanicOnError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
+			m.forks.deleteRepetitions(conversation, 0)
+			return nil
+		}))
+	}
+}
 
 func TestMemberWhoMissedAnExpiredChangeReadsTheRetainedPosts(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader", "Removed")
@@ -67,4 +78,30 @@ func TestReturningMemberAppliesExpiredChangesAlone(t *testing.T) {
 			expectEqual(t, "notice of a fork", reader.hasNoticeKind(NoticeGroupDiverged), false)
 		})
 	}
+}
+
+func TestReturningMemberAppliesAnyNumberOfExpiredChanges(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader", "Removed")
+	admin, reader, removed := s.members[0], s.members[1], s.members[2]
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(admin)
+	for range 70 {
+		testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
+		s.runUntilIdle()
+	}
+	s.skipDaysWithExpiry(17)
+	admin.sendText(id, "day 17")
+	s.runUntilIdle()
+	s.skipTime(17 * 24 * time.Hour)
+	s.runUntil(admin.outbox.hasRepetition)
+	expectEqual(t, "queued renewals", len(admin.outbox.listEntries(admin.conversations.byID[parseIdentifier(id)], routeFork)), 32)
+	s.restartMember(admin)
+	s.skipDaysWithExpiry(0)
+	removed.clock.IndexRound, removed.clock.BroadcastRound = s.round, s.round
+	removed.sendText(id, "after the removal")
+	s.runOnly(removed)
+	reader.clock.IndexRound, reader.slotCount = s.round, 256 // The indexes would show the skipped days as interruptions.
+	s.runOnly(reader)
+	s.expectTexts(reader, id, "day 17")
+	expectEqual(t, "roster", reader.describeRoster(id), "Admin* Reader")
 }

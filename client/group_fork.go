@@ -53,6 +53,8 @@ type forkRecord struct {
 	ReturnRound uint64 `cbor:",omitzero"`
 	// DetectionRound is when this member last learned of an interruption in the background.
 	DetectionRound uint64 `cbor:",omitzero"`
+	// DueRenewals identifies the retained repetitions that this admin has yet to queue for their renewal.
+	DueRenewals []identifier `cbor:",omitempty"`
 	// PendingClaims follow the intents that repeat the changes of an abandoned branch.
 	PendingClaims []pendingClaim `cbor:",omitempty"`
 }

@@ -233,6 +233,9 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 		if entry.Route.Kind == routeWelcome && state == MessageDelivered {
 			gi.resender.finishWelcome(conversation, entry)
 		}
+		if entry.Route.Kind == routeFork {
+			gi.forks.enqueueRenewals(conversation)
+		}
 		gi.outcomes.recordCopy(conversation, entry, state)
 		gi.outcomes.deleteRewrite(conversation, entry)
 		gi.recordDeparture(conversation, entry)

@@ -286,10 +286,11 @@ func TestLinkOfALaterAdminReadmitsAfterAMissedRemoval(t *testing.T) {
 	s.runUntilIdle()
 	testutil.PanicOnError(first.RemoveGroupMember(id, removed.GetProfile().Member))
 	s.runUntilIdle()
-	for index := range 32 { // The admins renew only these changes.
+	for index := range 32 {
 		testutil.PanicOnError(first.SetAnnouncementOnly(id, index%2 == 0))
 		s.runUntilIdle()
 	}
+	s.deleteRetainedChanges(id)
 	first.isOffline, later.isOffline = true, true
 	s.skipTime(40 * 24 * time.Hour)
 	later.isOffline, removed.isOffline = false, false

@@ -15,7 +15,7 @@
 | **Admins renew the changes** | The member needs no answer |
 
 **Limit.** A change stays readable while an upgraded admin who applied it is online at least every 15 days. If none has renewed it, no record of it exists, and the member depends on a version check as before: `TestExpiredRemovalHoldsWhileNoAdminRenewsIt` is expected to fail.
-So does a member who is over 32 changes behind, which bounds the writes.
+The bound of 32 changes was [removed later](bug-over-32-expired-changes.md).
 
 **Cost.** Up to 16 admins each write up to 32 changes in 15 days, and keep them. A former member can see those writes. The returning member probes 30 more mailboxes for each version, and reads the fork channel for 30 days. Earlier releases ignore the repetitions.
 
