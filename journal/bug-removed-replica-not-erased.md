@@ -8,7 +8,7 @@
 
 **Fix.** Package `internal/node/removal` deletes it. The node's own topology is no proof: it can come from an old bundle, or be newer than restored disks. So every current replica of the group must confirm, after a read barrier, that it holds the same topology, is ready and scrubbed, and no longer counts the node as a member. For a removed shard every control replica confirms, and the mailbox tier's must show that the shard owns no address. Directories that earlier releases left are erased in the same way.
 
-A node that has left the topology altogether is refused by its peers, and cannot learn that. Its operator deletes its disk. Letting it ask for the confirmation was rejected: servers refuse a revoked node before they read its request, and an exception would let a stolen worker send them large ones. `TestNodeThatLeftTheTopologyErasesItsReplica` shows this case, and is expected to fail.
+A node that has left the topology altogether needed [another fix](bug-departed-node-keeps-keys.md).
 
 **Cost.** A new service between one operator's nodes. While one confirming replica is down, the files stay.
 

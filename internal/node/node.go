@@ -124,11 +124,32 @@ func (n *Node) waitForRestart(ctx context.Context) {
 	<-ctx.Done()
 }
 
+// runDeparted erases the replicas of a node that has left the topology. It returns when ctx ends or the node is listed again.
+func (n *Node) runDeparted(ctx context.Context) error {
+	config, lastCause := n.config, ""
+	departed := removal.DepartedNode{Operator: n.operator, Store: config.Store, Certificate: config.Certificate, DataDirectory: config.DataDirectory}
+	// The cache keeps the next process from starting empty replicas. Without it, that process erases them again.
+	_ = gossip.SaveCache(config.Store, config.DataDirectory)
+	for ctx.Err() == nil && config.Store.Topology(n.operator).FindNode(config.Name) == nil {
+		cause := fmt.Errorf("node %s was removed from the topology, and holds no replica: stop it, and delete its bundle", config.Name)
+		if err := departed.EraseReplicas(ctx); err != nil {
+			cause = fmt.Errorf("node %s was removed from the topology, and cannot erase its replicas yet: %w", config.Name, err)
+		}
+		n.lastFailure.Store(&failure{cause, time.Now()})
+		if cause.Error() != lastCause && ctx.Err() == nil {
+			config.Logger.Warn("the roles have stopped", "cause", cause)
+			lastCause = cause.Error()
+		}
+		n.waitForRestart(ctx)
+	}
+	return errRolesChanged
+}
+
 func (n *Node) runGeneration(ctx context.Context) error {
 	config, topology := n.config, n.config.Store.Topology(n.operator)
 	self := topology.FindNode(config.Name)
 	if self == nil {
-		return fmt.Errorf("node %s was removed from the topology", config.Name)
+		return n.runDeparted(ctx)
 	}
 	if config.IdentityKey == nil && len(role.ListGroups(topology, config.Name)) > 0 {
 		return fmt.Errorf("node %s hosts a replica, and so needs its operator's identity key", config.Name)
@@ -179,7 +200,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, env.Replicas.Close())
 	}
-	sharedRoles = append(sharedRoles, removal.NewEraser(env, roles))
+	sharedRoles = append(sharedRoles, removal.NewEraser(env, roles), removal.DepartureWatcher{Env: env, Gossip: documents})
 
 	// The server outlives the replicas, which transfer their leadership as they close.
 	serverContext, stopServer := context.WithCancel(context.WithoutCancel(ctx))

@@ -134,4 +134,6 @@ type Status struct {
 	Learners     []string // node names, sorted
 	// IncompatiblePeers names the members that last called with another GroupConfig.Version, sorted.
 	IncompatiblePeers []string
+	// IncarnationID differs between the bootstraps of a group. It is 0 while the replica is empty.
+	IncarnationID uint64
 }

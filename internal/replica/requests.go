@@ -101,7 +101,7 @@ func (g *Group) Status() Status {
 	status := Status{
 		Name: g.name, Ready: current.IsReady, Scrubbed: g.isScrubbed.Load(), IsLeader: current.IsLeader, Leader: current.Leader,
 		Term: current.Term, CommitIndex: current.CommitIndex, AppliedIndex: current.AppliedIndex, IncompatiblePeers: g.listIncompatiblePeers(),
-		HasRecovered: current.HasRecovered,
+		HasRecovered: current.HasRecovered, IncarnationID: current.IncarnationID,
 	}
 	for _, member := range current.Membership.GetMembers() {
 		if member.IsLearner {

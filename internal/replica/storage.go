@@ -218,3 +218,20 @@ func removeDirectory(directory string) error {
 	}
 	return errors.Join(os.RemoveAll(directory), durable.SyncDirectory(filepath.Dir(directory)))
 }
+
+// EraseDirectory is Host.EraseGroup for a process that runs no Host.
+func EraseDirectory(directory string) error { return removeDirectory(directory) }
+
+// ReadIncarnationID returns Status.IncarnationID of the stopped replica in directory, or 0 if a start would find no state.
+func ReadIncarnationID(directory string) (uint64, error) {
+	if errors.Is(checkCorruptMarker(directory), ErrCorrupt) {
+		return 0, nil
+	}
+	log, stored, err := wal.Open(filepath.Join(directory, logDirectoryName))
+	if errors.Is(err, ErrCorrupt) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return stored.GetIncarnationId(), log.Close()
+}

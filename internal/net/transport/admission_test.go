@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +16,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -54,4 +59,28 @@ func TestRemovedNodeCannotAllocateBulkRequests(t *testing.T) {
 	if size := after.TotalAlloc - before.TotalAlloc; size > 256<<20 {
 		t.Errorf("%d frame headers allocated %d MiB, expected at most 256", connectionCount, size>>20)
 	}
+}
+
+func TestRemovedNodeMakesOnlySmallAndRareRemovalCalls(t *testing.T) {
+	cluster := startEchoNetwork(t)
+	dialRemoval := func() hushpb.RemovalClient {
+		return hushpb.NewRemovalClient(testutil.RequireValue(newPool(t, cluster, directory.Entry, "hop1-removed").Dial("hop1-1")))
+	}
+	if _, err := dialRemoval().ConfirmRemoval(t.Context(), &hushpb.ConfirmRemovalRequest{Group: strings.Repeat("x", 1<<20)}); status.Code(err) != codes.Unavailable {
+		t.Errorf("a request of 1 MiB returned code %v, expected Unavailable from a closed connection", status.Code(err))
+	}
+	var isAnswered, isRefused atomic.Bool
+	nodetest.WaitUntil(t, "one call is answered and another exceeds the rate", func() bool {
+		client := dialRemoval()
+		var calls sync.WaitGroup
+		for range 100 {
+			calls.Go(func() {
+				_, err := client.GetOwnTopology(t.Context(), new(hushpb.GetOwnTopologyRequest))
+				isAnswered.CompareAndSwap(false, err == nil)
+				isRefused.CompareAndSwap(false, status.Code(err) == codes.Unauthenticated)
+			})
+		}
+		calls.Wait()
+		return isAnswered.Load() && isRefused.Load()
+	})
 }

@@ -16,6 +16,8 @@ const (
 	writeBufferSize      = 128 << 10
 	// maxIdleConnCount bounds the unused bulk connections to one node.
 	maxIdleConnCount = 64
+	// unlistedCallsPerSecond is the rate and the burst that a service allows all unlisted nodes of one operator.
+	unlistedCallsPerSecond = 50
 
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -30,12 +31,15 @@ type Server struct {
 	stopBulk   context.CancelFunc
 	// callers maps a service name to its allowed operators. It does not change after Serve.
 	callers map[string][]directory.Operator
+	// unlistedLimiters has an entry for each service that unlisted nodes may call, with a limiter for each operator.
+	unlistedLimiters map[string]map[directory.Operator]*rate.Limiter
 }
 
 // NewServer returns a server that presents certificate and admits the nodes listed in store.
 func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	bulkContext, stopBulk := context.WithCancel(context.Background())
 	s := &Server{store: store, health: health.NewServer(), stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
+	s.unlistedLimiters = map[string]map[directory.Operator]*rate.Limiter{}
 	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
 	gated := gatedCredentials{newCredentials(newMutualTLSConfig(store.Network, certificate)), connlimit.NewGate(unauthenticatedLimits), s}
 	s.server = grpc.NewServer(
@@ -65,16 +69,30 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 // AllowCallers returns a registrar whose services only the given operators' nodes may call.
 // Use it before Serve.
 func (s *Server) AllowCallers(operators ...directory.Operator) grpc.ServiceRegistrar {
-	return registrar{s, operators}
+	return registrar{owner: s, operators: operators}
+}
+
+// AllowUnlistedCallers returns a registrar whose unary services every certified node may call, even if its topology
+// does not list it. Such a node's calls are rate-limited, and its connection stays under unauthenticatedLimits.
+func (s *Server) AllowUnlistedCallers() grpc.ServiceRegistrar {
+	return registrar{owner: s, operators: directory.Operators, allowsUnlisted: true}
 }
 
 type registrar struct {
-	owner     *Server
-	operators []directory.Operator
+	owner          *Server
+	operators      []directory.Operator
+	allowsUnlisted bool
 }
 
 func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	r.owner.callers[description.ServiceName] = r.operators
+	if r.allowsUnlisted {
+		limiters := map[directory.Operator]*rate.Limiter{}
+		for _, operator := range r.operators {
+			limiters[operator] = rate.NewLimiter(unlistedCallsPerSecond, unlistedCallsPerSecond)
+		}
+		r.owner.unlistedLimiters[description.ServiceName] = limiters
+	}
 	r.owner.server.RegisterService(description, implementation)
 }
 
@@ -103,6 +121,9 @@ func (s *Server) authorizeCall(ctx context.Context, method string) error {
 		return status.Errorf(codes.PermissionDenied, "node %s may not call %s", nodeName, method)
 	}
 	if err := s.checkMembership(operator, nodeName); err != nil {
+		if limiter := s.unlistedLimiters[parseServiceName(method)][operator]; limiter != nil && limiter.Allow() {
+			return nil
+		}
 		return err
 	}
 	caller, _ := peer.FromContext(ctx)
@@ -118,8 +139,8 @@ func (s *Server) checkMembership(operator directory.Operator, nodeName string) e
 	return nil
 }
 
-// revocableStream passes no message once its caller has left the topology. A removed node cannot fetch
-// the topology that removes it, so over its open streams it would remain a Raft leader.
+// revocableStream passes no message once its caller has left the topology. A removed node keeps
+// its roles until its removal is committed, so over its open streams it would remain a Raft leader.
 type revocableStream struct {
 	grpc.ServerStream
 	server   *Server

@@ -48,7 +48,7 @@ type Gossip struct {
 	env *role.Environment
 	// inFlight holds the names of the nodes that have an outstanding call.
 	inFlight sync.Map
-	// failedNodes holds the names of the nodes whose last call failed.
+	// failedNodes maps the name of each node whose last call failed to the codes.Code of that call.
 	failedNodes sync.Map
 	// answerTimes maps a node's name to the time.Time of its last answer.
 	answerTimes sync.Map
@@ -90,11 +90,11 @@ func (g *Gossip) Run(ctx context.Context) error {
 			if _, isBusy := g.inFlight.LoadOrStore(nodeName, true); !isBusy {
 				workers.Go(func() {
 					defer g.inFlight.Delete(nodeName)
-					if g.pullFrom(ctx, nodeName) == nil {
+					if err := g.pullFrom(ctx, nodeName); err == nil {
 						g.failedNodes.Delete(nodeName)
 						g.answerTimes.Store(nodeName, time.Now())
 					} else {
-						g.failedNodes.Store(nodeName, true)
+						g.failedNodes.Store(nodeName, status.Code(err))
 					}
 				})
 			}
@@ -169,12 +169,16 @@ func LoadCache(store *directory.Store, dataDirectory string) error {
 	return store.Merge(documents)
 }
 
+// SaveCache writes the documents of store for LoadCache.
+func SaveCache(store *directory.Store, dataDirectory string) error {
+	return durable.WriteFile(filepath.Join(dataDirectory, cacheFileName), append([]byte{cacheVersion}, hushpb.Marshal(store.Export(nil))...))
+}
+
 func (g *Gossip) saveChanges(ctx context.Context) {
 	for {
 		changed := g.env.Store.Changed()
 		var retry <-chan time.Time
-		data := append([]byte{cacheVersion}, hushpb.Marshal(g.env.Store.Export(nil))...)
-		if err := durable.WriteFile(filepath.Join(g.env.DataDirectory, cacheFileName), data); err != nil {
+		if err := SaveCache(g.env.Store, g.env.DataDirectory); err != nil {
 			g.env.Logger.Warn("cannot save public state", "error", err)
 			retry = time.After(syncTimeout)
 		}

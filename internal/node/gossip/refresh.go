@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/transport"
@@ -48,16 +51,28 @@ func (g *Gossip) IsIsolated() bool {
 	return 2*answerCount <= len(control) && time.Since(g.startTime) >= isolationTimeout
 }
 
+// IsRefused reports whether the topology of one of this node's own peers lacked the node at the last pull.
+func (g *Gossip) IsRefused() bool {
+	return slices.ContainsFunc(g.listOwnPeers(), func(nodeName string) bool {
+		code, _ := g.failedNodes.Load(nodeName)
+		return code == codes.Unauthenticated
+	})
+}
+
+// ChooseFallbackPeers returns a random node of this operator, and a random control replica of each other one.
+func (g *Gossip) ChooseFallbackPeers() []string {
+	ownNodes := g.env.Topology().Nodes
+	return append(g.chooseOtherOperators(), ownNodes[rand.IntN(len(ownNodes))].Name)
+}
+
 // refreshWhileIsolated asks one node of each operator, because this operator's control replicas may all have moved.
 func (g *Gossip) refreshWhileIsolated(ctx context.Context) {
 	for notify.Sleep(ctx, syncTimeout) == nil {
 		if !g.IsIsolated() {
 			continue
 		}
-		ownNodes := g.env.Topology().Nodes
-		nodeNames := append(g.chooseOtherOperators(), ownNodes[rand.IntN(len(ownNodes))].Name)
 		callContext, cancel := context.WithTimeout(ctx, syncTimeout)
-		RefreshStore(callContext, g.env.Store, g.env.Certificate, nodeNames)
+		RefreshStore(callContext, g.env.Store, g.env.Certificate, g.ChooseFallbackPeers())
 		cancel()
 	}
 }

@@ -1,10 +1,12 @@
 package removal_test
 
 import (
-	"errors"
+	"os"
 	"slices"
+	"strings"
 	"testing"
-	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -13,22 +15,66 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-func TestNodeThatLeftTheTopologyErasesItsReplica(t *testing.T) {
-	t.Parallel()
-	const hop = directory.Entry + 2
-	cluster := startCluster(t, hop, 1)
-	cluster.ChangeTopology(hop, func(topology *hushpb.Topology) {
+const departureHop = directory.Entry + 2
+
+// replaceThirdNode replaces hop3-3 by hop3-4, which it does not start.
+func replaceThirdNode(cluster *nodetest.Cluster) {
+	cluster.ChangeTopology(departureHop, func(topology *hushpb.Topology) {
 		topology.Control = []string{"hop3-1", "hop3-2", cluster.AddNodes(topology, 1)[0]}
 		topology.Workers, topology.Nodes = topology.Control, slices.Delete(topology.Nodes, 2, 3)
 	})
+}
+
+func waitForFailure(t *testing.T, cluster *nodetest.Cluster, nodeName, expected string) {
+	t.Helper()
+	nodetest.WaitUntil(t, nodeName+" says that it "+expected, func() bool { return strings.Contains(cluster.GetNode(nodeName).GetStatus().Failure, expected) })
+}
+
+func TestNodeThatLeftTheTopologyErasesItsReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, departureHop, 1)
+	replaceThirdNode(cluster)
+	requireKept(t, cluster, "hop3-3", role.ControlGroup)
 	cluster.StartNode("hop3-4")
-	nodetest.WaitUntil(t, "the successor is a scrubbed voter", func() bool {
-		groups := cluster.GetNode("hop3-4").GetStatus().Groups
-		return len(groups) == 1 && groups[0].Scrubbed && slices.Contains(groups[0].Voters, "hop3-4")
-	})
-	var err error
-	if !testutil.PollUntil(4*observationTime, 50*time.Millisecond, func() bool { return !hasReplica(cluster, "hop3-3", role.ControlGroup) }) {
-		err = errors.New("hop3-3 still holds its replica")
+	waitUntilErased(t, cluster, "hop3-3", role.ControlGroup)
+	waitForFailure(t, cluster, "hop3-3", "holds no replica")
+}
+
+func TestOutdatedRemovalErasesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, departureHop, 1)
+	removal := proto.CloneOf(cluster.Store.Topology(departureHop).Topology)
+	removal.Version++
+	removal.Control, removal.Workers, removal.Nodes = removal.Control[:2], removal.Workers[:2], removal.Nodes[:2]
+	signed := cluster.Network.Sign(cluster.IdentityKeys[departureHop], removal)
+	testutil.RequireNoError(t, cluster.GetNodeStore("hop3-3").Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{signed}}))
+	waitForFailure(t, cluster, "hop3-3", "cannot erase its replicas yet")
+	requireKept(t, cluster, "hop3-3", role.ControlGroup)
+	cluster.ChangeTopology(departureHop, func(topology *hushpb.Topology) { topology.Version++ })
+	cluster.WaitReady()
+}
+
+func TestDepartedNodeKeepsTheStateOfAnEarlierIncarnation(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, departureHop, 1)
+	cluster.StopNode("hop3-1")
+	cluster.StopNode("hop3-2")
+	replaceThirdNode(cluster)
+	for _, nodeName := range cluster.ListNodes(departureHop) {
+		testutil.RequireNoError(t, os.RemoveAll(cluster.GetDataDirectory(nodeName)))
+		testutil.RequireNoError(t, role.ControlGroup.Bootstrap(cluster.Store.Topology(departureHop), nodeName, cluster.GetDataDirectory(nodeName), 2))
+		cluster.StartNode(nodeName)
 	}
-	testutil.ExpectFailure(t, "a node that has left the topology keeps its keys and records", err)
+	cluster.WaitReady()
+	requireKept(t, cluster, "hop3-3", role.ControlGroup)
+}
+
+func TestDepartedNodesKeepAShardThatOwnsAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, directory.Mailbox, 2)
+	waitForOwnerCount(t, cluster, 2)
+	cluster.ChangeTopology(directory.Mailbox, func(topology *hushpb.Topology) {
+		topology.Shards, topology.Nodes = topology.Shards[:1], topology.Nodes[:3]
+	})
+	requireKept(t, cluster, "mailbox-4", role.ShardGroup(2))
 }

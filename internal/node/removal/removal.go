@@ -34,19 +34,19 @@ type Eraser struct {
 // NewEraser registers the removal service. roles are the node's other roles.
 func NewEraser(env *role.Environment, roles []role.Role) *Eraser {
 	e := &Eraser{env: env, roles: roles}
-	hushpb.RegisterRemovalServer(env.Server.AllowCallers(env.Operator), e)
+	hushpb.RegisterRemovalServer(env.Server.AllowUnlistedCallers(), e)
 	return e
 }
 
 // Run implements role.Role. It returns once no removed replica is left: another removal restarts the node's roles.
 func (e *Eraser) Run(ctx context.Context) error {
-	entries, err := os.ReadDir(e.env.DataDirectory)
+	groups, err := listStoredGroups(e.env.DataDirectory)
 	if err != nil {
 		return err
 	}
 	lastCauses := map[role.Group]string{}
-	for _, entry := range entries {
-		if group, isGroup := role.ParseGroup(entry.Name()); isGroup && !slices.Contains(role.ListGroups(e.env.Topology(), e.env.NodeName), group) {
+	for _, group := range groups {
+		if !slices.Contains(role.ListGroups(e.env.Topology(), e.env.NodeName), group) {
 			lastCauses[group] = ""
 		}
 	}
@@ -64,6 +64,16 @@ func (e *Eraser) Run(ctx context.Context) error {
 	return nil
 }
 
+func listStoredGroups(dataDirectory string) (groups []role.Group, err error) {
+	entries, err := os.ReadDir(dataDirectory)
+	for _, entry := range entries {
+		if group, isGroup := role.ParseGroup(entry.Name()); isGroup {
+			groups = append(groups, group)
+		}
+	}
+	return groups, err
+}
+
 // findConfirmingGroup returns the group whose replicas must confirm the removal of one of group's.
 func findConfirmingGroup(topology *directory.Topology, group role.Group) role.Group {
 	if len(group.ListMembers(topology)) == 0 {
@@ -73,18 +83,25 @@ func findConfirmingGroup(topology *directory.Topology, group role.Group) role.Gr
 }
 
 func (e *Eraser) eraseIfConfirmed(ctx context.Context, group role.Group) error {
-	topology := e.env.Topology()
-	request := &hushpb.ConfirmRemovalRequest{Group: group.Name, TopologyVersion: topology.Version}
-	for _, nodeName := range findConfirmingGroup(topology, group).ListMembers(topology) {
-		if err := e.requestConfirmation(ctx, nodeName, request); err != nil {
-			return fmt.Errorf("node %s: %w", nodeName, err)
-		}
+	if err := confirmRemoval(ctx, e.env.Pool, e.env.Topology(), group, 0); err != nil {
+		return err
 	}
 	return e.env.Replicas.EraseGroup(group.Name, filepath.Join(e.env.DataDirectory, group.Name))
 }
 
-func (e *Eraser) requestConfirmation(ctx context.Context, nodeName string, request *hushpb.ConfirmRemovalRequest) error {
-	connection, err := e.env.Pool.Dial(nodeName)
+// confirmRemoval succeeds if every confirming replica allows the erasure of the caller's replica of group.
+func confirmRemoval(ctx context.Context, pool *transport.Pool, topology *directory.Topology, group role.Group, incarnationID uint64) error {
+	request := &hushpb.ConfirmRemovalRequest{Group: group.Name, TopologyVersion: topology.Version, IncarnationId: incarnationID}
+	for _, nodeName := range findConfirmingGroup(topology, group).ListMembers(topology) {
+		if err := requestConfirmation(ctx, pool, nodeName, request); err != nil {
+			return fmt.Errorf("node %s: %w", nodeName, err)
+		}
+	}
+	return nil
+}
+
+func requestConfirmation(ctx context.Context, pool *transport.Pool, nodeName string, request *hushpb.ConfirmRemovalRequest) error {
+	connection, err := pool.Dial(nodeName)
 	if err != nil {
 		return err
 	}
@@ -96,7 +113,10 @@ func (e *Eraser) requestConfirmation(ctx context.Context, nodeName string, reque
 
 // ConfirmRemoval implements hushpb.RemovalServer.
 func (e *Eraser) ConfirmRemoval(ctx context.Context, request *hushpb.ConfirmRemovalRequest) (*hushpb.ConfirmRemovalResponse, error) {
-	_, callerName := transport.GetCaller(ctx)
+	callerOperator, callerName := transport.GetCaller(ctx)
+	if callerOperator != e.env.Operator {
+		return nil, fmt.Errorf("node %s belongs to another operator", callerName)
+	}
 	topology := e.env.Topology()
 	if topology.Version != request.TopologyVersion {
 		return nil, fmt.Errorf("the topology has version %d, and the caller's has %d", topology.Version, request.TopologyVersion)
@@ -114,6 +134,8 @@ func (e *Eraser) ConfirmRemoval(ctx context.Context, request *hushpb.ConfirmRemo
 		return nil, fmt.Errorf("the replica of group %q is not ready and scrubbed", confirming.Name)
 	case confirming == group && slices.Contains(slices.Concat(status.Voters, status.Learners), callerName):
 		return nil, fmt.Errorf("group %q has not committed the removal of node %s", group.Name, callerName)
+	case confirming == group && request.IncarnationId != 0 && request.IncarnationId != status.IncarnationID:
+		return nil, fmt.Errorf("group %q was bootstrapped again, so node %s may hold the only copy of its earlier state", group.Name, callerName)
 	case confirming != group && e.needsShard(group.Shard):
 		return nil, fmt.Errorf("shard %d may hold the only copy of some records", group.Shard)
 	}

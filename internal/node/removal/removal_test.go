@@ -1,6 +1,7 @@
 package removal_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -42,6 +43,18 @@ func waitUntilErased(t *testing.T, cluster *nodetest.Cluster, nodeName string, g
 	nodetest.WaitUntil(t, nodeName+" has erased its replica of "+group.Name, func() bool { return !hasReplica(cluster, nodeName, group) })
 }
 
+func waitForOwnerCount(t *testing.T, cluster *nodetest.Cluster, expected int) {
+	t.Helper()
+	nodetest.WaitUntil(t, fmt.Sprint(expected, " shards own addresses"), func() bool {
+		for _, family := range testutil.RequireValue(cluster.GetNode("mailbox-1").Gather()) {
+			if family.GetName() == "hush_mailbox_shard_partitions" {
+				return len(family.Metric) == expected
+			}
+		}
+		return false
+	})
+}
+
 func TestMovedReplicaIsErasedOnceItsSuccessorHasTheState(t *testing.T) {
 	t.Parallel()
 	const hop = directory.Entry + 2
@@ -58,15 +71,7 @@ func TestMovedReplicaIsErasedOnceItsSuccessorHasTheState(t *testing.T) {
 func TestRemovedMailboxShardIsErasedOnlyWithoutAddresses(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, directory.Mailbox, 2)
-	countOwners := func() int {
-		for _, family := range testutil.RequireValue(cluster.GetNode("mailbox-1").Gather()) {
-			if family.GetName() == "hush_mailbox_shard_partitions" {
-				return len(family.Metric)
-			}
-		}
-		return 0
-	}
-	nodetest.WaitUntil(t, "both shards own addresses", func() bool { return countOwners() == 2 })
+	waitForOwnerCount(t, cluster, 2)
 	shard := proto.CloneOf(cluster.Store.Topology(directory.Mailbox).Shards[1])
 	removeShard := func(topology *hushpb.Topology) { topology.Shards = topology.Shards[:1] }
 
@@ -76,7 +81,7 @@ func TestRemovedMailboxShardIsErasedOnlyWithoutAddresses(t *testing.T) {
 
 	shard.Draining = true
 	cluster.ChangeTopology(directory.Mailbox, func(topology *hushpb.Topology) { topology.Shards = append(topology.Shards, shard) })
-	nodetest.WaitUntil(t, "shard 2 has drained", func() bool { return countOwners() == 1 })
+	waitForOwnerCount(t, cluster, 1)
 	cluster.ChangeTopology(directory.Mailbox, removeShard)
 	for _, nodeName := range shard.Replicas {
 		waitUntilErased(t, cluster, nodeName, role.ShardGroup(2))

@@ -21,18 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetOwnTopologyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOwnTopologyRequest) Reset() {
+	*x = GetOwnTopologyRequest{}
+	mi := &file_hush_v1_removal_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOwnTopologyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOwnTopologyRequest) ProtoMessage() {}
+
+func (x *GetOwnTopologyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_removal_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOwnTopologyRequest.ProtoReflect.Descriptor instead.
+func (*GetOwnTopologyRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_removal_proto_rawDescGZIP(), []int{0}
+}
+
 type ConfirmRemovalRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The version of the operator's topology that the caller holds.
 	TopologyVersion uint64 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, the callee's replica of the group must be of this incarnation.
+	IncarnationId uint64 `protobuf:"varint,3,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmRemovalRequest) Reset() {
 	*x = ConfirmRemovalRequest{}
-	mi := &file_hush_v1_removal_proto_msgTypes[0]
+	mi := &file_hush_v1_removal_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +82,7 @@ func (x *ConfirmRemovalRequest) String() string {
 func (*ConfirmRemovalRequest) ProtoMessage() {}
 
 func (x *ConfirmRemovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_removal_proto_msgTypes[0]
+	mi := &file_hush_v1_removal_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +95,7 @@ func (x *ConfirmRemovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRemovalRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRemovalRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_removal_proto_rawDescGZIP(), []int{0}
+	return file_hush_v1_removal_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ConfirmRemovalRequest) GetGroup() string {
@@ -74,6 +112,13 @@ func (x *ConfirmRemovalRequest) GetTopologyVersion() uint64 {
 	return 0
 }
 
+func (x *ConfirmRemovalRequest) GetIncarnationId() uint64 {
+	if x != nil {
+		return x.IncarnationId
+	}
+	return 0
+}
+
 type ConfirmRemovalResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -82,7 +127,7 @@ type ConfirmRemovalResponse struct {
 
 func (x *ConfirmRemovalResponse) Reset() {
 	*x = ConfirmRemovalResponse{}
-	mi := &file_hush_v1_removal_proto_msgTypes[1]
+	mi := &file_hush_v1_removal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -94,7 +139,7 @@ func (x *ConfirmRemovalResponse) String() string {
 func (*ConfirmRemovalResponse) ProtoMessage() {}
 
 func (x *ConfirmRemovalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_removal_proto_msgTypes[1]
+	mi := &file_hush_v1_removal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -107,20 +152,23 @@ func (x *ConfirmRemovalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRemovalResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmRemovalResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_removal_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_removal_proto_rawDescGZIP(), []int{2}
 }
 
 var File_hush_v1_removal_proto protoreflect.FileDescriptor
 
 const file_hush_v1_removal_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/removal.proto\x12\ahush.v1\"X\n" +
+	"\x15hush/v1/removal.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\x17\n" +
+	"\x15GetOwnTopologyRequest\"\x7f\n" +
 	"\x15ConfirmRemovalRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\x18\n" +
-	"\x16ConfirmRemovalResponse2\\\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12%\n" +
+	"\x0eincarnation_id\x18\x03 \x01(\x04R\rincarnationId\"\x18\n" +
+	"\x16ConfirmRemovalResponse2\xa4\x01\n" +
 	"\aRemoval\x12Q\n" +
-	"\x0eConfirmRemoval\x12\x1e.hush.v1.ConfirmRemovalRequest\x1a\x1f.hush.v1.ConfirmRemovalResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\x0eConfirmRemoval\x12\x1e.hush.v1.ConfirmRemovalRequest\x1a\x1f.hush.v1.ConfirmRemovalResponse\x12F\n" +
+	"\x0eGetOwnTopology\x12\x1e.hush.v1.GetOwnTopologyRequest\x1a\x14.hush.v1.PublicStateB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_removal_proto_rawDescOnce sync.Once
@@ -134,16 +182,20 @@ func file_hush_v1_removal_proto_rawDescGZIP() []byte {
 	return file_hush_v1_removal_proto_rawDescData
 }
 
-var file_hush_v1_removal_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_hush_v1_removal_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_hush_v1_removal_proto_goTypes = []any{
-	(*ConfirmRemovalRequest)(nil),  // 0: hush.v1.ConfirmRemovalRequest
-	(*ConfirmRemovalResponse)(nil), // 1: hush.v1.ConfirmRemovalResponse
+	(*GetOwnTopologyRequest)(nil),  // 0: hush.v1.GetOwnTopologyRequest
+	(*ConfirmRemovalRequest)(nil),  // 1: hush.v1.ConfirmRemovalRequest
+	(*ConfirmRemovalResponse)(nil), // 2: hush.v1.ConfirmRemovalResponse
+	(*PublicState)(nil),            // 3: hush.v1.PublicState
 }
 var file_hush_v1_removal_proto_depIdxs = []int32{
-	0, // 0: hush.v1.Removal.ConfirmRemoval:input_type -> hush.v1.ConfirmRemovalRequest
-	1, // 1: hush.v1.Removal.ConfirmRemoval:output_type -> hush.v1.ConfirmRemovalResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	1, // 0: hush.v1.Removal.ConfirmRemoval:input_type -> hush.v1.ConfirmRemovalRequest
+	0, // 1: hush.v1.Removal.GetOwnTopology:input_type -> hush.v1.GetOwnTopologyRequest
+	2, // 2: hush.v1.Removal.ConfirmRemoval:output_type -> hush.v1.ConfirmRemovalResponse
+	3, // 3: hush.v1.Removal.GetOwnTopology:output_type -> hush.v1.PublicState
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -154,13 +206,14 @@ func file_hush_v1_removal_proto_init() {
 	if File_hush_v1_removal_proto != nil {
 		return
 	}
+	file_hush_v1_directory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_removal_proto_rawDesc), len(file_hush_v1_removal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,16 +20,20 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Removal_ConfirmRemoval_FullMethodName = "/hush.v1.Removal/ConfirmRemoval"
+	Removal_GetOwnTopology_FullMethodName = "/hush.v1.Removal/GetOwnTopology"
 )
 
 // RemovalClient is the client API for Removal service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Removal tells a node of the same operator whether it may erase a replica that its topology no longer lists.
+// Removal tells a node whether it may erase a replica that its topology no longer lists. A node that has left
+// the topology may call it too.
 type RemovalClient interface {
 	// ConfirmRemoval succeeds only if the callee has no use for the caller's replica.
 	ConfirmRemoval(ctx context.Context, in *ConfirmRemovalRequest, opts ...grpc.CallOption) (*ConfirmRemovalResponse, error)
+	// GetOwnTopology returns the topology of the caller's operator.
+	GetOwnTopology(ctx context.Context, in *GetOwnTopologyRequest, opts ...grpc.CallOption) (*PublicState, error)
 }
 
 type removalClient struct {
@@ -50,14 +54,27 @@ func (c *removalClient) ConfirmRemoval(ctx context.Context, in *ConfirmRemovalRe
 	return out, nil
 }
 
+func (c *removalClient) GetOwnTopology(ctx context.Context, in *GetOwnTopologyRequest, opts ...grpc.CallOption) (*PublicState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PublicState)
+	err := c.cc.Invoke(ctx, Removal_GetOwnTopology_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RemovalServer is the server API for Removal service.
 // All implementations must embed UnimplementedRemovalServer
 // for forward compatibility.
 //
-// Removal tells a node of the same operator whether it may erase a replica that its topology no longer lists.
+// Removal tells a node whether it may erase a replica that its topology no longer lists. A node that has left
+// the topology may call it too.
 type RemovalServer interface {
 	// ConfirmRemoval succeeds only if the callee has no use for the caller's replica.
 	ConfirmRemoval(context.Context, *ConfirmRemovalRequest) (*ConfirmRemovalResponse, error)
+	// GetOwnTopology returns the topology of the caller's operator.
+	GetOwnTopology(context.Context, *GetOwnTopologyRequest) (*PublicState, error)
 	mustEmbedUnimplementedRemovalServer()
 }
 
@@ -70,6 +87,9 @@ type UnimplementedRemovalServer struct{}
 
 func (UnimplementedRemovalServer) ConfirmRemoval(context.Context, *ConfirmRemovalRequest) (*ConfirmRemovalResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmRemoval not implemented")
+}
+func (UnimplementedRemovalServer) GetOwnTopology(context.Context, *GetOwnTopologyRequest) (*PublicState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOwnTopology not implemented")
 }
 func (UnimplementedRemovalServer) mustEmbedUnimplementedRemovalServer() {}
 func (UnimplementedRemovalServer) testEmbeddedByValue()                 {}
@@ -110,6 +130,24 @@ func _Removal_ConfirmRemoval_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Removal_GetOwnTopology_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOwnTopologyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RemovalServer).GetOwnTopology(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Removal_GetOwnTopology_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RemovalServer).GetOwnTopology(ctx, req.(*GetOwnTopologyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Removal_ServiceDesc is the grpc.ServiceDesc for Removal service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +158,10 @@ var Removal_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmRemoval",
 			Handler:    _Removal_ConfirmRemoval_Handler,
+		},
+		{
+			MethodName: "GetOwnTopology",
+			Handler:    _Removal_GetOwnTopology_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -328,6 +328,7 @@ type Status struct {
 	CompactedIndex                  uint64 // the log has no entry up to it
 	RetainedSize                    uint64 // bytes of the entries from there to the checkpoint
 	CheckpointIndex                 uint64
+	IncarnationID                   uint64
 	Membership                      *hushpb.ReplicaMembership
 }
 
@@ -351,6 +352,7 @@ func (n *Node) Status() Status {
 		CheckpointIndex: n.checkpoint.GetIndex(),
 		ReplaySize:      n.log.getSize(n.checkpoint.GetIndex(), n.applied.index),
 		Membership:      n.log.membership,
+		IncarnationID:   n.incarnationID,
 	}
 	if status.IsLeader && n.applied.term == status.Term {
 		status.LeaderTerm = status.Term
