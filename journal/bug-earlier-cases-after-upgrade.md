@@ -8,6 +8,6 @@
 
 **Fix.** The migration indexes the existing cases by their evidence, and records the least intake cursor. A report up to that round, of a case that an earlier version closed, has been filed, and changes nothing.
 
-**Cost.** The migration reads each case's evidence once. A shard that was removed before the upgrade keeps its cursor, so the reports between that removal and the upgrade can still be counted again, or reopen a case. A higher bound could skip a report that was never filed.
+**Cost.** The migration reads each case's evidence once. A shard that was removed before the upgrade needed [another fix](bug-removed-shard-cursor.md).
 
-**Test.** `TestCopyJoinsACaseOfVersion2` and `TestMovedReportChangesNoCaseOfAnEarlierVersion` in `internal/role/moderation/state`. Both failed before the fix. `TestMovedReportAfterAnEarlierShardRemoval` is expected to fail.
+**Test.** `TestCopyJoinsACaseOfVersion2` and `TestMovedReportChangesNoCaseOfAnEarlierVersion` in `internal/role/moderation/state`. Both failed before the fix.

@@ -13,4 +13,4 @@ The round is that of the newest shard's cursor. With the oldest, as a tester fou
 
 **Test.** `moderation.TestInviteFromAClockThatWasAheadExpiresInTime` and `state.TestFallbackExpiryAppliesOnlyAfterAClockCorrection`.
 
-**Open.** If the clocks stay ahead for longer than their error, they never return to before the creation, and the invite keeps its expiry. So does one from before the network's first round. `state.TestInviteExpiresInTimeAfterALateClockCorrection` is expected to fail. Asking other operators for their time at the creation was not tried.
+[Asking the hops for their time](bug-invite-without-reference-time.md) later fixed the cases that this left.

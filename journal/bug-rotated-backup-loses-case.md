@@ -8,6 +8,6 @@
 
 **Fix.** A backup holds the case ID and sender of each unresolved case whose key is erased. After the import, a timely report with a valid chain and that ID gets that sender. Delaying the erasure instead would keep a whole epoch's senders recoverable for one case.
 
-**Cost.** The backup names those senders, without any text. It has room for 3,000, the escalated and then the earliest due. An earlier release cannot import a backup that has any. A closed case of such a message is not rebuilt.
+**Cost.** The backup names those senders, without any text. At first it had [room for only 3,000](bug-backup-case-limit.md). An earlier release cannot import a backup that has any. A closed case of such a message is not rebuilt.
 
 **Test.** `moderation.TestBackupFromAfterTheErasureRebuildsAnUnresolvedCase`.

@@ -8,6 +8,6 @@
 
 **Fix.** `hush node status` and `hush cluster status` name the problem and the command. The node stays ready: an operator without a backup could otherwise not wait for a restart for a month.
 
-**Cost.** None. `hush mod status` still counts the unreadable reports as answered.
+**Cost.** None.
 
-**Test.** `moderation.TestStatusNamesLostKeysUntilTheirImport`.
+**Test.** `moderation.TestStatusNamesLostKeysUntilTheirImport` and `localcluster.TestDiagnosisNamesLostKeysOnce`.

@@ -8,4 +8,6 @@
 
 **Fix.** The report's record stores it, in an optional field. It is compared with the stored round of the last probe, so a wait that has ended stays ended.
 
+**Cost.** A few bytes in such a report's record. After a restart, `WaitVerdict` can block for the rest of the 32 s.
+
 **Test.** `client.TestWaitForAnEarlierVerdictSurvivesARestart`.

@@ -38,3 +38,12 @@ func TestFindLateTask(t *testing.T) {
 		}
 	}
 }
+
+func TestDiagnosisNamesLostKeysOnce(t *testing.T) {
+	expected := Problem{"moderation", "has lost opening keys"}
+	status := NodeStatus{Group: expected.Group, Detail: &daemon.Status{Ready: true, RoleProblem: expected.Description}}
+	problems := Diagnose(directory.NewStore(&directory.Network{RoundInterval: time.Second}), []NodeStatus{status, status}).Problems
+	if count := len(slices.DeleteFunc(problems, func(problem Problem) bool { return problem != expected })); count != 1 {
+		t.Errorf("the diagnosis names the lost keys %d times, expected once", count)
+	}
+}

@@ -2514,7 +2514,9 @@ type KeyBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// Set by ExportKeys if moderation has lost the keys of a retained directory, which an earlier backup may hold.
-	IsIncomplete  bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// Set for ImportKeys if code may hold only some of the backup's case senders.
+	Batch         *ImportBatch `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2559,6 +2561,74 @@ func (x *KeyBackup) GetCode() string {
 func (x *KeyBackup) GetIsIncomplete() bool {
 	if x != nil {
 		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *KeyBackup) GetBatch() *ImportBatch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+// ImportBatch numbers the calls of one import, from 0.
+type ImportBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ImportId      uint64                 `protobuf:"fixed64,1,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	IsLast        bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportBatch) Reset() {
+	*x = ImportBatch{}
+	mi := &file_hush_v1_console_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportBatch) ProtoMessage() {}
+
+func (x *ImportBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportBatch.ProtoReflect.Descriptor instead.
+func (*ImportBatch) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ImportBatch) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
+func (x *ImportBatch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ImportBatch) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
 	}
 	return false
 }
@@ -2752,10 +2822,15 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"moderators\x18\x01 \x03(\v2\x12.hush.v1.ModeratorR\n" +
 	"moderators\"'\n" +
 	"\x11SetContactRequest\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"D\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"p\n" +
 	"\tKeyBackup\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12#\n" +
-	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete*m\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12*\n" +
+	"\x05batch\x18\x03 \x01(\v2\x14.hush.v1.ImportBatchR\x05batch\"Y\n" +
+	"\vImportBatch\x12\x1b\n" +
+	"\timport_id\x18\x01 \x01(\x06R\bimportId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast*m\n" +
 	"\tCaseState\x12\x1a\n" +
 	"\x16CASE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14CASE_STATE_ESCALATED\x10\x01\x12\x13\n" +
@@ -2806,7 +2881,7 @@ func file_hush_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_hush_v1_console_proto_goTypes = []any{
 	(CaseState)(0),                 // 0: hush.v1.CaseState
 	(Action)(0),                    // 1: hush.v1.Action
@@ -2845,15 +2920,16 @@ var file_hush_v1_console_proto_goTypes = []any{
 	(*ListModeratorsResponse)(nil), // 34: hush.v1.ListModeratorsResponse
 	(*SetContactRequest)(nil),      // 35: hush.v1.SetContactRequest
 	(*KeyBackup)(nil),              // 36: hush.v1.KeyBackup
-	(*MemberStanding)(nil),         // 37: hush.v1.MemberStanding
-	(*emptypb.Empty)(nil),          // 38: google.protobuf.Empty
+	(*ImportBatch)(nil),            // 37: hush.v1.ImportBatch
+	(*MemberStanding)(nil),         // 38: hush.v1.MemberStanding
+	(*emptypb.Empty)(nil),          // 39: google.protobuf.Empty
 }
 var file_hush_v1_console_proto_depIdxs = []int32{
 	31, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
 	4,  // 1: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
 	0,  // 2: hush.v1.Case.state:type_name -> hush.v1.CaseState
 	5,  // 3: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
-	37, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
+	38, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
 	5,  // 5: hush.v1.SenderGroup.first_open_case:type_name -> hush.v1.Case
 	7,  // 6: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
 	2,  // 7: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
@@ -2861,17 +2937,17 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	5,  // 9: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
 	5,  // 10: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
 	6,  // 11: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
-	37, // 12: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
+	38, // 12: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
 	18, // 13: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
 	25, // 14: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
 	2,  // 15: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
-	37, // 16: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	38, // 16: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
 	18, // 17: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
 	25, // 18: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
 	14, // 19: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
 	1,  // 20: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
 	17, // 21: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
-	37, // 22: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
+	38, // 22: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
 	0,  // 23: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
 	18, // 24: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
 	22, // 25: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
@@ -2880,47 +2956,48 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	25, // 28: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
 	25, // 29: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
 	31, // 30: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	38, // 31: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	2,  // 32: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
-	9,  // 33: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	11, // 34: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	16, // 35: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	13, // 36: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 37: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	20, // 38: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	23, // 39: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	26, // 40: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	28, // 41: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	29, // 42: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	31, // 43: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	33, // 44: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	35, // 45: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	38, // 46: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	38, // 47: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	36, // 48: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 49: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	8,  // 50: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	10, // 51: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	12, // 52: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	38, // 53: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	15, // 54: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	19, // 55: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	21, // 56: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	24, // 57: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	27, // 58: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	38, // 59: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	30, // 60: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	32, // 61: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	38, // 62: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	38, // 63: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	34, // 64: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	36, // 65: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	38, // 66: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	49, // [49:67] is the sub-list for method output_type
-	31, // [31:49] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	37, // 31: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
+	39, // 32: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	2,  // 33: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
+	9,  // 34: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	11, // 35: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	16, // 36: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	13, // 37: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 38: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	20, // 39: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	23, // 40: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	26, // 41: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	28, // 42: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	29, // 43: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	31, // 44: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	33, // 45: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	35, // 46: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	39, // 47: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	39, // 48: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	36, // 49: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 50: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	8,  // 51: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	10, // 52: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	12, // 53: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	39, // 54: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	15, // 55: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	19, // 56: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	21, // 57: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	24, // 58: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	27, // 59: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	39, // 60: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	30, // 61: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	32, // 62: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	39, // 63: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	39, // 64: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	34, // 65: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	36, // 66: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	39, // 67: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	50, // [50:68] is the sub-list for method output_type
+	32, // [32:50] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }
@@ -2936,7 +3013,7 @@ func file_hush_v1_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_console_proto_rawDesc), len(file_hush_v1_console_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,8 +31,10 @@ type ModerationCommand struct {
 	Moderator *Moderator `protobuf:"bytes,3,opt,name=moderator,proto3" json:"moderator,omitempty"`
 	RequestId []byte     `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Set with take_action and confirm_deliveries: every report that was written up to this time has been filed.
-	// With create_invite, it is the time of the newest intake cursor, or 0.
+	// With create_invite, certify and run_timers, it is the time of the newest intake cursor, or 0.
 	IntakeUnixMs uint64 `protobuf:"varint,5,opt,name=intake_unix_ms,json=intakeUnixMs,proto3" json:"intake_unix_ms,omitempty"`
+	// Set with a create_invite that is ahead of the intake: the hops' time, or 0 if no majority of them answered.
+	HopUnixMs uint64 `protobuf:"varint,6,opt,name=hop_unix_ms,json=hopUnixMs,proto3" json:"hop_unix_ms,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//
 	//	*ModerationCommand_AddRatchets_
@@ -118,6 +120,13 @@ func (x *ModerationCommand) GetRequestId() []byte {
 func (x *ModerationCommand) GetIntakeUnixMs() uint64 {
 	if x != nil {
 		return x.IntakeUnixMs
+	}
+	return 0
+}
+
+func (x *ModerationCommand) GetHopUnixMs() uint64 {
+	if x != nil {
+		return x.HopUnixMs
 	}
 	return 0
 }
@@ -498,6 +507,59 @@ func (x *Keyring) GetCaseSenders() []*CaseSender {
 	return nil
 }
 
+// StagedSenders is one batch of an import that has not ended.
+type StagedSenders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        uint64                 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	CaseSenders   []*CaseSender          `protobuf:"bytes,2,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedSenders) Reset() {
+	*x = StagedSenders{}
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedSenders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedSenders) ProtoMessage() {}
+
+func (x *StagedSenders) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedSenders.ProtoReflect.Descriptor instead.
+func (*StagedSenders) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StagedSenders) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *StagedSenders) GetCaseSenders() []*CaseSender {
+	if x != nil {
+		return x.CaseSenders
+	}
+	return nil
+}
+
 // CaseSender replaces the erased envelope key for the message of one unresolved case.
 type CaseSender struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -510,7 +572,7 @@ type CaseSender struct {
 
 func (x *CaseSender) Reset() {
 	*x = CaseSender{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +584,7 @@ func (x *CaseSender) String() string {
 func (*CaseSender) ProtoMessage() {}
 
 func (x *CaseSender) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +597,7 @@ func (x *CaseSender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseSender.ProtoReflect.Descriptor instead.
 func (*CaseSender) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CaseSender) GetCaseId() []byte {
@@ -585,7 +647,7 @@ type ModerationTotals struct {
 
 func (x *ModerationTotals) Reset() {
 	*x = ModerationTotals{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +659,7 @@ func (x *ModerationTotals) String() string {
 func (*ModerationTotals) ProtoMessage() {}
 
 func (x *ModerationTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +672,7 @@ func (x *ModerationTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationTotals.ProtoReflect.Descriptor instead.
 func (*ModerationTotals) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ModerationTotals) GetFloorEpoch() uint64 {
@@ -730,7 +792,7 @@ type EpochDirectories struct {
 
 func (x *EpochDirectories) Reset() {
 	*x = EpochDirectories{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +804,7 @@ func (x *EpochDirectories) String() string {
 func (*EpochDirectories) ProtoMessage() {}
 
 func (x *EpochDirectories) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +817,7 @@ func (x *EpochDirectories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochDirectories.ProtoReflect.Descriptor instead.
 func (*EpochDirectories) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EpochDirectories) GetHopKeys() []*Signed {
@@ -783,7 +845,7 @@ type IntakeCursor struct {
 
 func (x *IntakeCursor) Reset() {
 	*x = IntakeCursor{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +857,7 @@ func (x *IntakeCursor) String() string {
 func (*IntakeCursor) ProtoMessage() {}
 
 func (x *IntakeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +870,7 @@ func (x *IntakeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeCursor.ProtoReflect.Descriptor instead.
 func (*IntakeCursor) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IntakeCursor) GetRound() uint64 {
@@ -839,13 +901,15 @@ type FiledReport struct {
 	// Set with case.priority.
 	TokenTag           []byte `protobuf:"bytes,6,opt,name=token_tag,json=tokenTag,proto3" json:"token_tag,omitempty"`
 	TokenExpiresUnixMs uint64 `protobuf:"varint,7,opt,name=token_expires_unix_ms,json=tokenExpiresUnixMs,proto3" json:"token_expires_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in ReportRecord.
+	OriginShard   uint32 `protobuf:"varint,8,opt,name=origin_shard,json=originShard,proto3" json:"origin_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FiledReport) Reset() {
 	*x = FiledReport{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +921,7 @@ func (x *FiledReport) String() string {
 func (*FiledReport) ProtoMessage() {}
 
 func (x *FiledReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +934,7 @@ func (x *FiledReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiledReport.ProtoReflect.Descriptor instead.
 func (*FiledReport) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FiledReport) GetCase() *Case {
@@ -922,6 +986,13 @@ func (x *FiledReport) GetTokenExpiresUnixMs() uint64 {
 	return 0
 }
 
+func (x *FiledReport) GetOriginShard() uint32 {
+	if x != nil {
+		return x.OriginShard
+	}
+	return 0
+}
+
 // CaseReporter is an anonymous reporter who awaits a resolution.
 type CaseReporter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -933,7 +1004,7 @@ type CaseReporter struct {
 
 func (x *CaseReporter) Reset() {
 	*x = CaseReporter{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1016,7 @@ func (x *CaseReporter) String() string {
 func (*CaseReporter) ProtoMessage() {}
 
 func (x *CaseReporter) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1029,7 @@ func (x *CaseReporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseReporter.ProtoReflect.Descriptor instead.
 func (*CaseReporter) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CaseReporter) GetAnswerSecret() []byte {
@@ -992,7 +1063,7 @@ type ResolutionDelivery struct {
 
 func (x *ResolutionDelivery) Reset() {
 	*x = ResolutionDelivery{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1075,7 @@ func (x *ResolutionDelivery) String() string {
 func (*ResolutionDelivery) ProtoMessage() {}
 
 func (x *ResolutionDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1088,7 @@ func (x *ResolutionDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolutionDelivery.ProtoReflect.Descriptor instead.
 func (*ResolutionDelivery) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolutionDelivery) GetCaseId() string {
@@ -1066,7 +1137,7 @@ type SenderQueueEntry struct {
 
 func (x *SenderQueueEntry) Reset() {
 	*x = SenderQueueEntry{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1149,7 @@ func (x *SenderQueueEntry) String() string {
 func (*SenderQueueEntry) ProtoMessage() {}
 
 func (x *SenderQueueEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1162,7 @@ func (x *SenderQueueEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SenderQueueEntry.ProtoReflect.Descriptor instead.
 func (*SenderQueueEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SenderQueueEntry) GetUnresolvedCount() uint64 {
@@ -1119,7 +1190,7 @@ type ModerationCommand_RunTimers struct {
 
 func (x *ModerationCommand_RunTimers) Reset() {
 	*x = ModerationCommand_RunTimers{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1202,7 @@ func (x *ModerationCommand_RunTimers) String() string {
 func (*ModerationCommand_RunTimers) ProtoMessage() {}
 
 func (x *ModerationCommand_RunTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,13 +1230,14 @@ type ModerationCommand_AddRatchets struct {
 	Ratchets      []*Ratchet             `protobuf:"bytes,1,rep,name=ratchets,proto3" json:"ratchets,omitempty"`
 	OnlyIfEmpty   bool                   `protobuf:"varint,2,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
 	CaseSenders   []*CaseSender          `protobuf:"bytes,3,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
+	Batch         *ImportBatch           `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ModerationCommand_AddRatchets) Reset() {
 	*x = ModerationCommand_AddRatchets{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1249,7 @@ func (x *ModerationCommand_AddRatchets) String() string {
 func (*ModerationCommand_AddRatchets) ProtoMessage() {}
 
 func (x *ModerationCommand_AddRatchets) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,6 +1286,13 @@ func (x *ModerationCommand_AddRatchets) GetCaseSenders() []*CaseSender {
 	return nil
 }
 
+func (x *ModerationCommand_AddRatchets) GetBatch() *ImportBatch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
 type ModerationCommand_PublishKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hop   Operator               `protobuf:"varint,1,opt,name=hop,proto3,enum=hush.v1.Operator" json:"hop,omitempty"`
@@ -1228,7 +1307,7 @@ type ModerationCommand_PublishKeys struct {
 
 func (x *ModerationCommand_PublishKeys) Reset() {
 	*x = ModerationCommand_PublishKeys{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1319,7 @@ func (x *ModerationCommand_PublishKeys) String() string {
 func (*ModerationCommand_PublishKeys) ProtoMessage() {}
 
 func (x *ModerationCommand_PublishKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1376,7 @@ type ModerationCommand_Expire struct {
 
 func (x *ModerationCommand_Expire) Reset() {
 	*x = ModerationCommand_Expire{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1388,7 @@ func (x *ModerationCommand_Expire) String() string {
 func (*ModerationCommand_Expire) ProtoMessage() {}
 
 func (x *ModerationCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1434,7 @@ type ModerationCommand_Certify struct {
 
 func (x *ModerationCommand_Certify) Reset() {
 	*x = ModerationCommand_Certify{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1446,7 @@ func (x *ModerationCommand_Certify) String() string {
 func (*ModerationCommand_Certify) ProtoMessage() {}
 
 func (x *ModerationCommand_Certify) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1480,7 @@ type ModerationCommand_Join struct {
 
 func (x *ModerationCommand_Join) Reset() {
 	*x = ModerationCommand_Join{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1492,7 @@ func (x *ModerationCommand_Join) String() string {
 func (*ModerationCommand_Join) ProtoMessage() {}
 
 func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1538,7 @@ type ModerationCommand_FileReports struct {
 
 func (x *ModerationCommand_FileReports) Reset() {
 	*x = ModerationCommand_FileReports{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1550,7 @@ func (x *ModerationCommand_FileReports) String() string {
 func (*ModerationCommand_FileReports) ProtoMessage() {}
 
 func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1588,7 @@ type ModerationCommand_AdvanceCursor struct {
 
 func (x *ModerationCommand_AdvanceCursor) Reset() {
 	*x = ModerationCommand_AdvanceCursor{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1600,7 @@ func (x *ModerationCommand_AdvanceCursor) String() string {
 func (*ModerationCommand_AdvanceCursor) ProtoMessage() {}
 
 func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1660,7 @@ type ModerationCommand_Deliveries struct {
 
 func (x *ModerationCommand_Deliveries) Reset() {
 	*x = ModerationCommand_Deliveries{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1672,7 @@ func (x *ModerationCommand_Deliveries) String() string {
 func (*ModerationCommand_Deliveries) ProtoMessage() {}
 
 func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1705,7 @@ type ModerationCommand_AddModerator struct {
 
 func (x *ModerationCommand_AddModerator) Reset() {
 	*x = ModerationCommand_AddModerator{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1717,7 @@ func (x *ModerationCommand_AddModerator) String() string {
 func (*ModerationCommand_AddModerator) ProtoMessage() {}
 
 func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,14 +1751,15 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xe2\x12\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xae\x13\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
 	"\tmoderator\x18\x03 \x01(\v2\x12.hush.v1.ModeratorR\tmoderator\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\fR\trequestId\x12$\n" +
-	"\x0eintake_unix_ms\x18\x05 \x01(\x04R\fintakeUnixMs\x12K\n" +
+	"\x0eintake_unix_ms\x18\x05 \x01(\x04R\fintakeUnixMs\x12\x1e\n" +
+	"\vhop_unix_ms\x18\x06 \x01(\x04R\thopUnixMs\x12K\n" +
 	"\fadd_ratchets\x18\n" +
 	" \x01(\v2&.hush.v1.ModerationCommand.AddRatchetsH\x00R\vaddRatchets\x12K\n" +
 	"\fpublish_keys\x18\v \x01(\v2&.hush.v1.ModerationCommand.PublishKeysH\x00R\vpublishKeys\x12;\n" +
@@ -1702,11 +1782,12 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x124\n" +
 	"\x15resolve_heartbeat_gap\x18) \x01(\x04H\x00R\x13resolveHeartbeatGap\x1a1\n" +
 	"\tRunTimers\x12$\n" +
-	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a\x97\x01\n" +
+	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a\xc3\x01\n" +
 	"\vAddRatchets\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x12\"\n" +
 	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\x126\n" +
-	"\fcase_senders\x18\x03 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\x1a\xb0\x01\n" +
+	"\fcase_senders\x18\x03 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\x12*\n" +
+	"\x05batch\x18\x04 \x01(\v2\x14.hush.v1.ImportBatchR\x05batch\x1a\xb0\x01\n" +
 	"\vPublishKeys\x12#\n" +
 	"\x03hop\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\x03hop\x12#\n" +
 	"\x04keys\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04keys\x12.\n" +
@@ -1747,6 +1828,9 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"o\n" +
 	"\aKeyring\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x126\n" +
+	"\fcase_senders\x18\x02 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\"`\n" +
+	"\rStagedSenders\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x126\n" +
 	"\fcase_senders\x18\x02 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\"D\n" +
 	"\n" +
 	"CaseSender\x12\x17\n" +
@@ -1778,7 +1862,7 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"K\n" +
 	"\fIntakeCursor\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
-	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\"\xab\x02\n" +
+	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\"\xce\x02\n" +
 	"\vFiledReport\x12!\n" +
 	"\x04case\x18\x01 \x01(\v2\r.hush.v1.CaseR\x04case\x121\n" +
 	"\breporter\x18\x02 \x01(\v2\x15.hush.v1.CaseReporterR\breporter\x12/\n" +
@@ -1787,7 +1871,8 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"sender_key\x18\x04 \x01(\fR\tsenderKey\x12&\n" +
 	"\x0fwritten_unix_ms\x18\x05 \x01(\x04R\rwrittenUnixMs\x12\x1b\n" +
 	"\ttoken_tag\x18\x06 \x01(\fR\btokenTag\x121\n" +
-	"\x15token_expires_unix_ms\x18\a \x01(\x04R\x12tokenExpiresUnixMs\"b\n" +
+	"\x15token_expires_unix_ms\x18\a \x01(\x04R\x12tokenExpiresUnixMs\x12!\n" +
+	"\forigin_shard\x18\b \x01(\rR\voriginShard\"b\n" +
 	"\fCaseReporter\x12#\n" +
 	"\ranswer_secret\x18\x01 \x01(\fR\fanswerSecret\x12-\n" +
 	"\x06answer\x18\x02 \x01(\v2\x15.hush.v1.ReportAnswerR\x06answer\"\xcf\x01\n" +
@@ -1815,83 +1900,87 @@ func file_hush_v1_moderation_state_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_state_proto_rawDescData
 }
 
-var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*ModerationCommand)(nil),               // 0: hush.v1.ModerationCommand
 	(*Ratchet)(nil),                         // 1: hush.v1.Ratchet
 	(*Keyring)(nil),                         // 2: hush.v1.Keyring
-	(*CaseSender)(nil),                      // 3: hush.v1.CaseSender
-	(*ModerationTotals)(nil),                // 4: hush.v1.ModerationTotals
-	(*EpochDirectories)(nil),                // 5: hush.v1.EpochDirectories
-	(*IntakeCursor)(nil),                    // 6: hush.v1.IntakeCursor
-	(*FiledReport)(nil),                     // 7: hush.v1.FiledReport
-	(*CaseReporter)(nil),                    // 8: hush.v1.CaseReporter
-	(*ResolutionDelivery)(nil),              // 9: hush.v1.ResolutionDelivery
-	(*SenderQueueEntry)(nil),                // 10: hush.v1.SenderQueueEntry
-	(*ModerationCommand_RunTimers)(nil),     // 11: hush.v1.ModerationCommand.RunTimers
-	(*ModerationCommand_AddRatchets)(nil),   // 12: hush.v1.ModerationCommand.AddRatchets
-	(*ModerationCommand_PublishKeys)(nil),   // 13: hush.v1.ModerationCommand.PublishKeys
-	(*ModerationCommand_Expire)(nil),        // 14: hush.v1.ModerationCommand.Expire
-	(*ModerationCommand_Certify)(nil),       // 15: hush.v1.ModerationCommand.Certify
-	(*ModerationCommand_Join)(nil),          // 16: hush.v1.ModerationCommand.Join
-	(*ModerationCommand_FileReports)(nil),   // 17: hush.v1.ModerationCommand.FileReports
-	(*ModerationCommand_AdvanceCursor)(nil), // 18: hush.v1.ModerationCommand.AdvanceCursor
-	(*ModerationCommand_Deliveries)(nil),    // 19: hush.v1.ModerationCommand.Deliveries
-	(*ModerationCommand_AddModerator)(nil),  // 20: hush.v1.ModerationCommand.AddModerator
-	(*Moderator)(nil),                       // 21: hush.v1.Moderator
-	(*SuspensionList)(nil),                  // 22: hush.v1.SuspensionList
-	(*TakeActionRequest)(nil),               // 23: hush.v1.TakeActionRequest
-	(*Invite)(nil),                          // 24: hush.v1.Invite
-	(*AuditEntry)(nil),                      // 25: hush.v1.AuditEntry
-	(*Signed)(nil),                          // 26: hush.v1.Signed
-	(*Case)(nil),                            // 27: hush.v1.Case
-	(*CaseDetail)(nil),                      // 28: hush.v1.CaseDetail
-	(*ReportAnswer)(nil),                    // 29: hush.v1.ReportAnswer
-	(Operator)(0),                           // 30: hush.v1.Operator
-	(*Directory)(nil),                       // 31: hush.v1.Directory
-	(*IntakeInterval)(nil),                  // 32: hush.v1.IntakeInterval
+	(*StagedSenders)(nil),                   // 3: hush.v1.StagedSenders
+	(*CaseSender)(nil),                      // 4: hush.v1.CaseSender
+	(*ModerationTotals)(nil),                // 5: hush.v1.ModerationTotals
+	(*EpochDirectories)(nil),                // 6: hush.v1.EpochDirectories
+	(*IntakeCursor)(nil),                    // 7: hush.v1.IntakeCursor
+	(*FiledReport)(nil),                     // 8: hush.v1.FiledReport
+	(*CaseReporter)(nil),                    // 9: hush.v1.CaseReporter
+	(*ResolutionDelivery)(nil),              // 10: hush.v1.ResolutionDelivery
+	(*SenderQueueEntry)(nil),                // 11: hush.v1.SenderQueueEntry
+	(*ModerationCommand_RunTimers)(nil),     // 12: hush.v1.ModerationCommand.RunTimers
+	(*ModerationCommand_AddRatchets)(nil),   // 13: hush.v1.ModerationCommand.AddRatchets
+	(*ModerationCommand_PublishKeys)(nil),   // 14: hush.v1.ModerationCommand.PublishKeys
+	(*ModerationCommand_Expire)(nil),        // 15: hush.v1.ModerationCommand.Expire
+	(*ModerationCommand_Certify)(nil),       // 16: hush.v1.ModerationCommand.Certify
+	(*ModerationCommand_Join)(nil),          // 17: hush.v1.ModerationCommand.Join
+	(*ModerationCommand_FileReports)(nil),   // 18: hush.v1.ModerationCommand.FileReports
+	(*ModerationCommand_AdvanceCursor)(nil), // 19: hush.v1.ModerationCommand.AdvanceCursor
+	(*ModerationCommand_Deliveries)(nil),    // 20: hush.v1.ModerationCommand.Deliveries
+	(*ModerationCommand_AddModerator)(nil),  // 21: hush.v1.ModerationCommand.AddModerator
+	(*Moderator)(nil),                       // 22: hush.v1.Moderator
+	(*SuspensionList)(nil),                  // 23: hush.v1.SuspensionList
+	(*TakeActionRequest)(nil),               // 24: hush.v1.TakeActionRequest
+	(*Invite)(nil),                          // 25: hush.v1.Invite
+	(*AuditEntry)(nil),                      // 26: hush.v1.AuditEntry
+	(*Signed)(nil),                          // 27: hush.v1.Signed
+	(*Case)(nil),                            // 28: hush.v1.Case
+	(*CaseDetail)(nil),                      // 29: hush.v1.CaseDetail
+	(*ReportAnswer)(nil),                    // 30: hush.v1.ReportAnswer
+	(*ImportBatch)(nil),                     // 31: hush.v1.ImportBatch
+	(Operator)(0),                           // 32: hush.v1.Operator
+	(*Directory)(nil),                       // 33: hush.v1.Directory
+	(*IntakeInterval)(nil),                  // 34: hush.v1.IntakeInterval
 }
 var file_hush_v1_moderation_state_proto_depIdxs = []int32{
-	21, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
-	12, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
-	13, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
-	14, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
-	15, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
-	22, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
-	17, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
-	18, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
-	19, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
-	23, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
-	24, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
-	20, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
-	25, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
-	11, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
+	22, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
+	13, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
+	14, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
+	15, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
+	16, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
+	23, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
+	18, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
+	19, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
+	20, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
+	24, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
+	25, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
+	21, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
+	26, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
+	12, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
 	1,  // 14: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
-	3,  // 15: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
-	26, // 16: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
-	26, // 17: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
-	27, // 18: hush.v1.FiledReport.case:type_name -> hush.v1.Case
-	8,  // 19: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
-	28, // 20: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
-	29, // 21: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
-	8,  // 22: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
-	1,  // 23: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
-	3,  // 24: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
-	30, // 25: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
-	26, // 26: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
-	31, // 27: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
-	26, // 28: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
-	16, // 29: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
-	7,  // 30: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
-	6,  // 31: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
-	32, // 32: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
-	9,  // 33: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
-	21, // 34: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	4,  // 15: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
+	4,  // 16: hush.v1.StagedSenders.case_senders:type_name -> hush.v1.CaseSender
+	27, // 17: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
+	27, // 18: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
+	28, // 19: hush.v1.FiledReport.case:type_name -> hush.v1.Case
+	9,  // 20: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
+	29, // 21: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
+	30, // 22: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
+	9,  // 23: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
+	1,  // 24: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
+	4,  // 25: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
+	31, // 26: hush.v1.ModerationCommand.AddRatchets.batch:type_name -> hush.v1.ImportBatch
+	32, // 27: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
+	27, // 28: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
+	33, // 29: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
+	27, // 30: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
+	17, // 31: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
+	8,  // 32: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
+	7,  // 33: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
+	34, // 34: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
+	10, // 35: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
+	22, // 36: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_state_proto_init() }
@@ -1922,14 +2011,14 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_RunTimers_)(nil),
 		(*ModerationCommand_ResolveHeartbeatGap)(nil),
 	}
-	file_hush_v1_moderation_state_proto_msgTypes[14].OneofWrappers = []any{}
+	file_hush_v1_moderation_state_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_state_proto_rawDesc), len(file_hush_v1_moderation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -161,7 +161,7 @@ func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*em
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: c.selectUsedRatchets(ratchets), CaseSenders: senders}
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: c.selectUsedRatchets(ratchets), CaseSenders: senders, Batch: backup.Batch}
 	if len(command.Ratchets) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "this key backup matches no retained directory: check that it is from this network")
 	}

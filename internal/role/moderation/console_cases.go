@@ -18,9 +18,14 @@ const (
 )
 
 func (c *console) GetSummary(ctx context.Context, _ *emptypb.Empty) (summary *hushpb.ConsoleSummary, err error) {
+	cache, err := c.loadKeys()
+	if err != nil {
+		return nil, err
+	}
+	unreadableRound := c.findFirstUnreadableRound(cache)
 	err = c.readState(func(view *state.View) {
 		summary = view.Summarize(getCaller(ctx).moderator, c.getNowUnixMs())
-		summary.Moderator, summary.IntakeUnixMs = getCaller(ctx).moderator, convertRoundToUnixMs(c.env.Network, c.findDrainedRound(view))
+		summary.Moderator, summary.IntakeUnixMs = getCaller(ctx).moderator, convertRoundToUnixMs(c.env.Network, min(c.findDrainedRound(view), unreadableRound))
 	})
 	return summary, err
 }

@@ -3,6 +3,7 @@ package moderation
 import (
 	"context"
 	"crypto/rand"
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -30,7 +31,10 @@ func (m *Moderation) loadKeys() (*keyring.Cache, error) {
 		loaded.totals = view.Totals
 		if view.Totals.KeyGeneration != held.totals.GetKeyGeneration() || view.Totals.FloorEpoch != held.totals.GetFloorEpoch() {
 			loaded.cache = keyring.NewCache(view.ListRatchets())
-			loaded.cache.CaseSenders = view.ListImportedSenders()
+			loaded.cache.CaseSenders = map[string][]byte{}
+			for _, sender := range view.ListImportedSenders() {
+				loaded.cache.CaseSenders[string(sender.CaseId)] = sender.MemberKey
+			}
 		}
 		if view.Totals.LastSerial != held.totals.GetLastSerial() {
 			directories = view.ListDirectories()
@@ -116,11 +120,27 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 func (m *Moderation) findLostDirectory(cache *keyring.Cache, maxEpoch uint64) (lost *directory.Directory) {
 	for _, issued := range m.env.Store.ListAllDirectories() {
 		isNewest := issued.Epoch <= maxEpoch && (lost == nil || issued.Epoch >= lost.Epoch)
-		if isNewest && len(cache.DeriveKeys(issued.Epoch).Sealing) > 0 && !cache.HasKeys(issued) {
+		if isNewest && areKeysLost(cache, issued) {
 			lost = issued
 		}
 	}
 	return lost
+}
+
+// areKeysLost reports whether cache lacks the keys of issued, although their epoch is not erased.
+func areKeysLost(cache *keyring.Cache, issued *directory.Directory) bool {
+	return len(cache.DeriveKeys(issued.Epoch).Sealing) > 0 && !cache.HasKeys(issued)
+}
+
+// findFirstUnreadableRound returns the first round whose reports may need a lost key, or math.MaxUint64.
+func (m *Moderation) findFirstUnreadableRound(cache *keyring.Cache) uint64 {
+	round := uint64(math.MaxUint64)
+	for _, issued := range m.env.Store.ListAllDirectories() {
+		if areKeysLost(cache, issued) {
+			round = min(round, issued.Epoch*m.env.Network.Parameters.EpochRounds)
+		}
+	}
+	return round
 }
 
 // releaseEnvelopeKey answers the entry only once a directory records which ratchet the key is from.

@@ -187,6 +187,7 @@ func (m *Moderation) answerBatch(ctx context.Context, reports []*decidedReport) 
 type decidedReport struct {
 	finding
 	opened       *reportwire.Opened
+	originShard  uint32
 	token        verifiedToken
 	answer       *hushpb.ReportAnswer
 	sealedAnswer *hushpb.AnswerRecord
@@ -201,7 +202,7 @@ func (m *Moderation) decideRecords(verifier verifier, records []*hushpb.ReportRe
 	var answerable []*decidedReport
 	var written []writtenReport
 	for index, opened := range reportwire.OpenRecords(network, verifier.findSealingKeys, records) {
-		if reports[index] = (&decidedReport{opened: opened}); opened != nil {
+		if reports[index] = (&decidedReport{opened: opened, originShard: records[index].OriginShard}); opened != nil {
 			m.mergeSuppliedDirectory(opened.Attachments)
 			answerable = append(answerable, reports[index])
 			written = append(written, writtenReport{encoded: opened.Report, round: records[index].Round, keysID: opened.Attachments.GetKeysId()})
@@ -265,6 +266,7 @@ func (r *decidedReport) buildFiledReport(network *directory.Network, withEvidenc
 		WrittenUnixMs:      uint64(network.CloseTime(r.answer.ReportRound).UnixMilli()),
 		TokenTag:           r.token.tag,
 		TokenExpiresUnixMs: r.token.expiresUnixMs,
+		OriginShard:        r.originShard,
 	}
 	if withEvidence {
 		filed.Case.Message, filed.SenderKey = r.describeMessage(network), r.Sender[:]

@@ -1,8 +1,9 @@
 package moderation_test
 
 import (
-	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -93,6 +94,13 @@ func TestBackupFromAfterTheErasureRebuildsAnUnresolvedCase(t *testing.T) {
 		return testutil.RequireValue(keyring.ParseBackup(backup.Code))[0].Epoch > 0
 	})
 
+	// These senders exceed one console request.
+	senders := testutil.RequireValue(keyring.ParseCaseSenders(backup.Code))
+	for index := range 5000 {
+		senders = append(senders, &hushpb.CaseSender{CaseId: fmt.Appendf(nil, "%016d", index), MemberKey: make([]byte, 32)})
+	}
+	backup.Code = keyring.AppendCaseSenders(keyring.EncodeBackup(testutil.RequireValue(keyring.ParseBackup(backup.Code))...), senders)
+
 	c.wipeModeration(2)
 	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
 	nodetest.WaitUntil(t, "the case is rebuilt", func() bool { return len(c.listCases()) == 1 })
@@ -108,17 +116,17 @@ func TestStatusNamesLostKeysUntilTheirImport(t *testing.T) {
 	c.wipeModeration(2)
 	node := c.GetNode(c.ListNodes(directory.Moderation)[0])
 	nodetest.WaitUntil(t, "the status names the lost keys", func() bool { return strings.Contains(node.GetStatus().RoleProblem, "import-keys") })
+	reportUnixMs := uint64(time.Now().UnixMilli())
 	c.submitReport()
-	reportTime := time.Now()
-	nodetest.WaitUntil(t, "the intake has passed the report", func() bool {
-		summary, _ := c.admin.GetSummary(c.ctx, nil)
-		return summary.GetIntakeUnixMs() > uint64(reportTime.UnixMilli()) || time.Since(reportTime) > 100*time.Second
+	nodetest.WaitUntil(t, "the intake has passed the unreadable report", func() bool {
+		chart, _ := c.admin.GetIntakeChart(c.ctx, new(hushpb.GetIntakeChartRequest))
+		return slices.ContainsFunc(chart.GetIntervals(), func(interval *hushpb.IntakeInterval) bool { return interval.Counts[0] > 0 })
 	})
-	var checkErr error
-	if summary := testutil.RequireValue(c.admin.GetSummary(c.ctx, nil)); summary.IntakeUnixMs > uint64(reportTime.UnixMilli()) && summary.OpenCount == 0 {
-		checkErr = errors.New("the summary counts a report without a case as answered")
+	isAnswered := func() bool { return testutil.RequireValue(c.admin.GetSummary(c.ctx, nil)).IntakeUnixMs > reportUnixMs }
+	if isAnswered() {
+		t.Error("the summary counts a report without a case as answered")
 	}
-	testutil.ExpectFailure(t, "before import-keys, hush mod status counts unreadable reports as answered", checkErr)
 	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
 	nodetest.WaitUntil(t, "the status has no problem", func() bool { return node.GetStatus().RoleProblem == "" })
+	nodetest.WaitUntil(t, "the summary counts the report as answered", isAnswered)
 }

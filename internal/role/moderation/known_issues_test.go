@@ -3,6 +3,7 @@ package moderation_test
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -25,18 +27,65 @@ func (c *conversation) setModerationOffset(offset time.Duration) {
 	}
 }
 
-func TestInviteFromAClockThatWasAheadExpiresInTime(t *testing.T) {
-	c := startConversation(t)
-	c.waitForFirstIntake()
-	c.setModerationOffset(day)
-	code := testutil.RequireValue(c.admin.CreateInvite(c.ctx, &hushpb.CreateInviteRequest{UseLimit: 2, LifetimeSeconds: 600})).Code
-	c.setModerationOffset(0)
-	nodetest.WaitUntil(t, "the leader's timer has corrected the expiry", func() bool {
+func (c *testCluster) createShortInvite() *hushpb.CreateInviteResponse {
+	return testutil.RequireValue(c.admin.CreateInvite(c.ctx, &hushpb.CreateInviteRequest{UseLimit: 2, LifetimeSeconds: 600}))
+}
+
+func (c *testCluster) waitForCorrectedExpiry() {
+	nodetest.WaitUntil(c.t, "the leader's timer has corrected the expiry", func() bool {
 		invites := testutil.RequireValue(c.admin.ListInvites(c.ctx, new(hushpb.ListInvitesRequest))).Invites
 		return time.Until(time.UnixMilli(int64(invites[0].ExpiresUnixMs))) < time.Hour
 	})
-	c.advanceClock(time.Hour)
+}
 
+// startWithoutMailbox starts a network that has no members, and commits no round until startMailbox is called.
+func startWithoutMailbox(t *testing.T) (c *conversation, startMailbox func()) {
+	var hasMailbox atomic.Bool
+	c = &conversation{testCluster: startCluster(t, nodetest.Options{IsUnreplicated: true, BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		if env.Operator == directory.Mailbox && !hasMailbox.Load() {
+			return nil, nil
+		}
+		return server.BuildRoles(env)
+	}})}
+	testutil.RequireValue(c.admin.GetSummary(c.ctx, nil))
+	return c, func() {
+		c.stopOperator(directory.Mailbox)
+		hasMailbox.Store(true)
+		c.startOperator(directory.Mailbox)
+	}
+}
+
+func TestInviteFromBeforeTheFirstRoundExpiresInTime(t *testing.T) {
+	c, startMailbox := startWithoutMailbox(t)
+	c.setModerationOffset(day)
+	code := c.createShortInvite().Code
+	c.setModerationOffset(0)
+	startMailbox()
+	c.advanceClock(time.Hour)
+	c.requireExpiredInvite(code)
+}
+
+func TestInviteExpiresInTimeWhileTheClockStaysAhead(t *testing.T) {
+	c := startConversation(t)
+	c.setModerationOffset(2 * time.Hour)
+	code := c.createShortInvite().Code
+	c.advanceClock(2 * time.Hour) // Moderation's clock never returns to before the creation.
+	c.waitForCorrectedExpiry()
+	c.requireExpiredInvite(code)
+}
+
+func TestInviteFromAClockThatWasAheadExpiresInTime(t *testing.T) {
+	c := startConversation(t)
+	c.setModerationOffset(day)
+	code := c.createShortInvite().Code
+	c.setModerationOffset(0)
+	c.advanceClock(time.Hour)
+	c.requireExpiredInvite(code)
+}
+
+func (c *testCluster) requireExpiredInvite(code string) {
+	t := c.t
+	t.Helper()
 	if member, err := client.Join(c.ctx, client.Options{}, code, "late"); err == nil {
 		member.Close()
 		t.Error("an invite with a lifetime of 10 minutes admitted a member after 1 hour")

@@ -178,6 +178,11 @@ func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.Moder
 		}
 	}
 	if command.GetCreateInvite() != nil {
+		if err := m.addReferenceTimes(ctx, command); err != nil {
+			return nil, err
+		}
+	}
+	if command.GetCertify() != nil || command.GetRunTimers() != nil {
 		if err := m.readState(func(view *state.View) { command.IntakeUnixMs = m.findNewestCursorUnixMs(view) }); err != nil {
 			return nil, err
 		}

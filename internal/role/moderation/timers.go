@@ -13,7 +13,9 @@ const timerInterval = 250 * time.Millisecond
 // runTimers gives the state machine, which reads no clock, the time whenever a change is due.
 func (m *Moderation) runTimers(ctx context.Context) (madeProgress bool, err error) {
 	var isDue bool
-	if err := m.readState(func(view *state.View) { isDue = view.HasDueTimers(m.getNowUnixMs()) }); err != nil || !isDue {
+	if err := m.readState(func(view *state.View) {
+		isDue = view.HasDueTimers(m.getNowUnixMs()) || view.HasReachedFallback(m.findNewestCursorUnixMs(view))
+	}); err != nil || !isDue {
 		return false, err
 	}
 	// It reports no progress, so that a flood of replays shares one command for each timerInterval.

@@ -1,7 +1,6 @@
 package moderation
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"slices"
@@ -163,13 +162,11 @@ func (v verifier) findImportedSender(verified *verification) (_ finding, ok bool
 	}
 	for _, issued := range verified.directories {
 		outcome := franking.VerifyReports(v.store.Network.ID, []franking.ReportInput{{Report: verified.report, HopKeys: issued.FrankingKeys}})[0]
-		index := slices.IndexFunc(v.keys.CaseSenders, func(sender *hushpb.CaseSender) bool {
-			return bytes.Equal(sender.CaseId, outcome.MessageID[:caseIDSize])
-		})
-		if outcome.Verdict != franking.VerdictEntryFault || index < 0 {
+		key, isNamed := v.keys.CaseSenders[string(outcome.MessageID[:caseIDSize])]
+		if outcome.Verdict != franking.VerdictEntryFault || !isNamed {
 			continue
 		}
-		if key := v.keys.CaseSenders[index].MemberKey; len(key) == len(outcome.Sender) {
+		if len(key) == len(outcome.Sender) {
 			outcome.Verdict, outcome.Sender = franking.VerdictVerified, [32]byte(key)
 		}
 		return finding{outcome, verified.report.Round, issued}, true

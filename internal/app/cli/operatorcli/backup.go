@@ -124,9 +124,8 @@ func newImportKeysCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(command.Context(), moderationTimeout)
-		defer cancel()
-		if _, err := client.ImportKeys(ctx, &hushpb.KeyBackup{Code: string(secret)}); err != nil {
+		// Without a deadline, each batch has the client's default timeout.
+		if _, err := client.ImportKeys(command.Context(), &hushpb.KeyBackup{Code: string(secret)}); err != nil {
 			return err
 		}
 		fmt.Fprintln(command.OutOrStdout(), "Restored the opening keys.")

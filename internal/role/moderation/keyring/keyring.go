@@ -78,6 +78,20 @@ func ParseCaseSenders(backup string) ([]*hushpb.CaseSender, error) {
 	return parsed.CaseSenders, nil
 }
 
+// SplitBackup returns backups that each hold the ratchets of backup, and at most batchSize of its case senders.
+// A malformed backup is returned whole.
+func SplitBackup(backup string, batchSize int) (parts []string) {
+	senders, _ := ParseCaseSenders(backup)
+	if len(senders) == 0 {
+		return []string{backup}
+	}
+	ratchets, _, _ := strings.Cut(backup, caseSendersMarker)
+	for batch := range slices.Chunk(senders, batchSize) {
+		parts = append(parts, AppendCaseSenders(ratchets, batch))
+	}
+	return parts
+}
+
 // ParseBackup is the inverse of EncodeBackup. It ignores appended case senders.
 func ParseBackup(text string) ([]*hushpb.Ratchet, error) {
 	text, _, _ = strings.Cut(text, caseSendersMarker)
@@ -110,8 +124,8 @@ func (k EpochKeys) FindIndex(moderationKey [32]byte) int {
 
 // Cache derives and remembers the keys of fixed ratchets. It is safe for concurrent use.
 type Cache struct {
-	// CaseSenders is set before the first use, if at all.
-	CaseSenders []*hushpb.CaseSender
+	// CaseSenders maps CaseSender.CaseId to CaseSender.MemberKey. It is set before the first use, if at all.
+	CaseSenders map[string][]byte
 
 	mutex sync.Mutex
 	// states holds, for each ratchet, the states computed so far, ascending by epoch.

@@ -1,13 +1,11 @@
 package state
 
 import (
-	"fmt"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/testutil"
 )
 
 func (m *testMachine) applyAtVersion(version uint32, command *hushpb.ModerationCommand) {
@@ -66,10 +64,17 @@ func TestMovedReportAfterAnEarlierShardRemoval(t *testing.T) {
 		cursor := &hushpb.ModerationCommand_AdvanceCursor{Shard: shard, Previous: queryView(m, func(view *View) *hushpb.IntakeCursor { return view.GetCursor(shard) }), Round: round}
 		m.applyAtVersion(2, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AdvanceCursor_{AdvanceCursor: cursor}})
 	}
-	m.expectCode(codes.OK, buildFileCommand(m.buildAttempt(20)))
-	var err error
+	moved := m.buildAttempt(20)
+	moved.OriginShard = 2
+	m.expectCode(codes.OK, buildFileCommand(moved))
 	if count := m.getCase(1).ReportCount; count != 1 {
-		err = fmt.Errorf("the report count is %d, expected 1", count)
+		t.Errorf("the report count is %d, expected 1", count)
 	}
-	testutil.ExpectFailure(t, "if a mailbox shard was removed before the upgrade, resharding can count an earlier report again", err)
+	// An earlier release moved this one out of shard 1 before the intake had read it.
+	unread := m.buildReport(1, 1, 99, spam, "text")
+	unread.Reporter.Answer.ReportRound = 20
+	m.expectCode(codes.OK, buildFileCommand(unread))
+	if count := m.getCase(1).ReportCount; count != 2 {
+		t.Errorf("the count after an unread report is %d, expected 2", count)
+	}
 }

@@ -1,7 +1,8 @@
 package state
 
-// The intake's time at an invite's creation is a lower bound on the true time, and gives the invite a fallback expiry.
-// That applies once moderation's clock has returned to before the creation. A lagging intake alone shortens no invite.
+// An invite that is created ahead of the other operators' time gets a fallback expiry, counted from that time. It applies
+// once moderation's clock has returned to before the creation, or the intake has reached it. If the hops did not answer,
+// their time is the intake's. That is only a lower bound, so then only the first condition applies.
 
 import (
 	"encoding/binary"
@@ -13,10 +14,20 @@ import (
 // inviteClockToleranceMs exceeds the difference between the replicas' clocks, and the delay of a command.
 const inviteClockToleranceMs = minuteMs
 
+// IsCreatedAhead reports whether invite's creation time exceeds referenceUnixMs by more than correct clocks differ.
+func IsCreatedAhead(invite *hushpb.Invite, referenceUnixMs uint64) bool {
+	return invite.CreatedUnixMs > referenceUnixMs+inviteClockToleranceMs
+}
+
 func (t *transaction) recordFallbackExpiry(invite *hushpb.Invite) {
-	if intakeUnixMs := t.command.IntakeUnixMs; intakeUnixMs != 0 && invite.CreatedUnixMs > intakeUnixMs+inviteClockToleranceMs {
-		key := fallbackTable.buildKey(encodeUint64(invite.CreatedUnixMs), []byte(invite.Id))
-		t.putBytes(key, encodeUint64(intakeUnixMs+invite.ExpiresUnixMs-invite.CreatedUnixMs))
+	referenceUnixMs := max(t.command.IntakeUnixMs, t.command.HopUnixMs)
+	if referenceUnixMs == 0 || !IsCreatedAhead(invite, referenceUnixMs) {
+		return
+	}
+	expiry := encodeUint64(referenceUnixMs + invite.ExpiresUnixMs - invite.CreatedUnixMs)
+	t.putBytes(fallbackTable.buildKey(encodeUint64(invite.CreatedUnixMs), []byte(invite.Id)), expiry)
+	if t.command.HopUnixMs != 0 {
+		t.putBytes(hopExpiryTable.buildKey(expiry, []byte(invite.Id)), expiry)
 	}
 }
 
@@ -24,13 +35,25 @@ func (v *View) scanDueFallbacks(nowUnixMs uint64) iter.Seq2[[]byte, []byte] {
 	return v.scanRange(fallbackTable.buildKey(encodeUint64(nowUnixMs+inviteClockToleranceMs)), computePrefixEnd(fallbackTable.buildKey()))
 }
 
+func (v *View) scanReachedFallbacks(intakeUnixMs uint64) iter.Seq2[[]byte, []byte] {
+	return v.scanRange(hopExpiryTable.buildKey(), hopExpiryTable.buildKey(encodeUint64(intakeUnixMs+1)))
+}
+
+// HasReachedFallback reports whether a RunTimers command with intakeUnixMs would end an invite.
+func (v *View) HasReachedFallback(intakeUnixMs uint64) bool {
+	key, _ := findFirst(v.scanReachedFallbacks(intakeUnixMs))
+	return key != nil
+}
+
 // applyFallbackExpiries keeps CreatedUnixMs, by which mayPrecede recognizes these invites.
 func (t *transaction) applyFallbackExpiries() {
 	idOffset := len(fallbackTable.buildKey(encodeUint64(0)))
-	for key, value := range t.scanDueFallbacks(t.command.UnixMs) {
-		invite := t.GetInvite(string(key[idOffset:]))
-		invite.ExpiresUnixMs = binary.BigEndian.Uint64(value)
-		t.putInvite(invite)
-		t.deleteKey(key)
+	for _, rows := range []iter.Seq2[[]byte, []byte]{t.scanDueFallbacks(t.command.UnixMs), t.scanReachedFallbacks(t.command.IntakeUnixMs)} {
+		for key, value := range rows {
+			invite := t.GetInvite(string(key[idOffset:]))
+			invite.ExpiresUnixMs = binary.BigEndian.Uint64(value)
+			t.putInvite(invite)
+			t.deleteKey(key)
+		}
 	}
 }

@@ -45,5 +45,25 @@ func TestInviteExpiresInTimeAfterALateClockCorrection(t *testing.T) {
 	if m.isInviteActiveAt(intakeUnixMs+3*dayMs) && m.isInviteActiveAt(intakeUnixMs+2*dayMs) && m.isInviteActiveAt(intakeUnixMs+3*dayMs) {
 		err = errors.New("the invite is active after its lifetime")
 	}
-	testutil.ExpectFailure(t, "an invite lives longer if moderation's clocks stay ahead for longer than their error", err)
+	testutil.ExpectFailure(t, "an invite that was made while most hops were unreachable lives longer if moderation's clocks stay ahead for longer than their error", err)
+}
+
+func TestSlowClockDoesNotShortenAnInviteFromAMailboxOutage(t *testing.T) {
+	m := newTestMachine(t)
+	intakeUnixMs, createdUnixMs := m.nowUnixMs, m.nowUnixMs+dayMs
+	invite := &hushpb.Invite{Id: "invite", UseLimit: 9, CreatedUnixMs: createdUnixMs, ExpiresUnixMs: createdUnixMs + dayMs}
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{IntakeUnixMs: intakeUnixMs, HopUnixMs: createdUnixMs, Command: &hushpb.ModerationCommand_CreateInvite{CreateInvite: invite}})
+	if !m.isInviteActiveAt(createdUnixMs-10*minuteMs) || !m.isInviteActiveAt(createdUnixMs+dayMs-minuteMs) {
+		t.Error("the invite expired early")
+	}
+}
+
+func TestJoinAppliesAFallbackExpiryBeforeTheTimer(t *testing.T) {
+	m := newTestMachine(t)
+	intakeUnixMs := m.createInviteAheadOfIntake()
+	m.nowUnixMs = intakeUnixMs
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Certify_{Certify: new(hushpb.ModerationCommand_Certify)}})
+	if queryView(m, func(view *View) bool { return view.GetInvite("invite").IsActive(intakeUnixMs + 3*dayMs) }) {
+		t.Error("the invite is active after its lifetime")
+	}
 }

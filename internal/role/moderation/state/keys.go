@@ -28,21 +28,18 @@ func (v *View) ListImportedSenders() []*hushpb.CaseSender {
 	return get[hushpb.Keyring](v, keyringTable.buildKey()).GetCaseSenders()
 }
 
-// maxCaseSenderCount keeps a backup within the size of a console request.
-const maxCaseSenderCount = 3000
-
 // ListCaseSenders returns the senders of the unresolved cases whose messages precede endRound, and the imported ones.
 func (v *View) ListCaseSenders(endRound uint64) (senders []*hushpb.CaseSender) {
 	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen} {
 		for _, value := range v.scanPrefix(caseTable.buildKey([]byte{byte(state)})) {
-			if c := decode[hushpb.Case](v, value); c.Message.GetRound() < endRound && len(senders) < maxCaseSenderCount {
+			if c := decode[hushpb.Case](v, value); c.Message.GetRound() < endRound {
 				id, _ := hex.DecodeString(c.Id) // The verifier formatted it.
 				senders = append(senders, &hushpb.CaseSender{CaseId: id, MemberKey: v.getMemberKey(c.Message.GetSender())})
 			}
 		}
 	}
 	for _, imported := range v.ListImportedSenders() {
-		if len(senders) < maxCaseSenderCount && v.findCase(hex.EncodeToString(imported.CaseId)) == nil {
+		if v.findCase(hex.EncodeToString(imported.CaseId)) == nil {
 			senders = append(senders, imported)
 		}
 	}
@@ -159,6 +156,7 @@ func (t *transaction) expireEpochs(command *hushpb.ModerationCommand_Expire) {
 		t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets, CaseSenders: senders})
 		t.deleteRange(epochTable.buildKey(), buildEpochKey(command.Epoch))
 		t.deleteRange(chartTable.buildKey(), buildChartKey(command.StartUnixMs))
+		t.deleteInterruptedImports()
 		t.deleteSpentTokens(command.StartUnixMs)
 		t.deleteAdmissions(command.StartUnixMs)
 	}

@@ -53,12 +53,15 @@ func (t *transaction) indexCopies() {
 }
 
 // filedRoundKey holds the round up to which versions 1 and 2 had filed the reports of every shard.
+// Followed by a key of cursorTable, it holds that round for one shard.
 var filedRoundKey = versionTable.buildKey([]byte("filed"))
 
 func (t *transaction) recordFiledRound() {
 	var rounds []uint64
-	for _, value := range t.scanPrefix(cursorTable.buildKey()) {
-		rounds = append(rounds, decode[hushpb.IntakeCursor](t.View, value).Round)
+	for key, value := range t.scanPrefix(cursorTable.buildKey()) {
+		round := decode[hushpb.IntakeCursor](t.View, value).Round
+		rounds = append(rounds, round)
+		t.putBytes(slices.Concat(filedRoundKey, key), encodeUint64(round))
 	}
 	if len(rounds) > 0 {
 		t.putBytes(filedRoundKey, encodeUint64(slices.Min(rounds)))
@@ -68,7 +71,11 @@ func (t *transaction) recordFiledRound() {
 // wasFiledByEarlierVersion reports whether version 1 or 2 has filed report, and closed its case. They kept nothing
 // of such a reporter, whose report would look new when a mailbox shard that has imported it streams it again.
 func (v *View) wasFiledByEarlierVersion(report *hushpb.FiledReport) bool {
-	if stored := v.getBytes(filedRoundKey); stored == nil || report.Reporter.Answer.ReportRound > binary.BigEndian.Uint64(stored) {
+	stored := v.getBytes(slices.Concat(filedRoundKey, buildCursorKey(report.OriginShard)))
+	if stored == nil {
+		stored = v.getBytes(filedRoundKey)
+	}
+	if stored == nil || report.Reporter.Answer.ReportRound > binary.BigEndian.Uint64(stored) {
 		return false
 	}
 	closureKey, _ := findFirst(v.scanPrefix(closureTable.buildKey([]byte(report.Case.Id))))

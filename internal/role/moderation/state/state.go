@@ -76,12 +76,13 @@ func ParseResult(result []byte) (output []byte, err error) {
 func (t *transaction) executeCommand() error {
 	switch command := t.command.Command.(type) {
 	case *hushpb.ModerationCommand_AddRatchets_:
-		t.addRatchets(command.AddRatchets)
+		return t.importBatch(command.AddRatchets)
 	case *hushpb.ModerationCommand_PublishKeys_:
 		return t.publishKeys(command.PublishKeys)
 	case *hushpb.ModerationCommand_Expire_:
 		t.expireEpochs(command.Expire)
 	case *hushpb.ModerationCommand_Certify_:
+		t.applyFallbackExpiries() // A join can precede the leader's timer.
 		t.output = t.certifyMembers(command.Certify.Joins)
 	case *hushpb.ModerationCommand_MergeStandings:
 		t.mergeStandings(command.MergeStandings)

@@ -25,6 +25,8 @@ const (
 	inviteTable      table = 'I' // invite ID -> Invite
 	inviteTimeTable  table = 'J' // ^creation time, invite ID -> invite ID
 	fallbackTable    table = 'Y' // creation time, invite ID -> fallback expiry
+	hopExpiryTable   table = 'W' // fallback expiry that is counted from the hops' time, invite ID -> that expiry
+	stagingTable     table = 'B' // import ID, batch index -> StagedSenders
 	admissionTable   table = 'K' // day of the invite's expiry, fingerprint -> invite ID
 	memberTable      table = 'M' // fingerprint -> member key
 	holderTable      table = 'P' // fingerprint -> priority key
