@@ -10,6 +10,6 @@
 
 **Cost.** `publish` takes up to 3 s longer for each replica that does not answer. A shorter wait skipped replicas that were 90 ms away (`TestTopologiesOfDistantReplicasConverge`). `SyncRequest` has an optional field.
 
-**Open.** Edits from two directories on both sides of a partition still fork, until the next version is published. Requiring a majority would prevent that, but would also refuse the edit that moves a lost majority to new addresses. Choosing one of the two later could replace two of three replicas at once, and members and shards identify a topology by its version. Neither was built.
+Edits on both sides of a partition needed [another fix](bug-partition-forks-topology.md).
 
-**Test.** `TestOnlyOneOfConflictingEditsSucceeds` and `TestEditThatIsSupersededInTransitFails` in `internal/app/cli/operatorcli`, and `TestReplicaReturnsItsFirstProposalWithoutAdoptingIt` in `internal/node/server`, which failed before the fix. `TestTopologiesOfPartitionedReplicasConverge` in `internal/node/server` is expected to fail.
+**Test.** `TestOnlyOneOfConflictingEditsSucceeds` and `TestEditThatIsSupersededInTransitFails` in `internal/app/cli/operatorcli`, and `TestReplicaReturnsItsFirstProposalWithoutAdoptingIt` in `internal/node/server`, which failed before the fix.

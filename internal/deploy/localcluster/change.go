@@ -104,7 +104,7 @@ func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator
 	}
 	adminAddress, err := c.findControlReplica(ctx, previous)
 	if err == nil {
-		err = daemon.PublishTopology(ctx, adminAddress, c.Deployment, c.Store, operator)
+		err = daemon.PublishTopology(ctx, adminAddress, c.Deployment, c.Store, operator, false) // The lock orders a cluster's edits.
 	}
 	if err != nil {
 		if c.Reload() == nil && c.Store.Topology(operator).Version == previous.Version {

@@ -95,7 +95,7 @@ func (c *Cluster) completeChange(ctx context.Context, operator directory.Operato
 		}
 		status, err := c.GetNodeStatus(ctx, node.Name)
 		if err == nil && status.Detail != nil {
-			err = daemon.SyncTopologies(ctx, status.AdminAddress, c.Deployment, c.Store)
+			err = daemon.SyncTopologies(ctx, status.AdminAddress, c.Deployment, c.Store, false)
 		}
 		if err != nil {
 			return err

@@ -57,6 +57,14 @@ func (d Deployment) getUnpublishedPath(operator directory.Operator) string {
 	return d.joinPath(directory.FormatOperator(operator), signedFileName)
 }
 
+// ListUnpublishedOperators returns the operators of which the deployment has signed a version that no node is known to hold.
+func (d Deployment) ListUnpublishedOperators() []directory.Operator {
+	return slices.DeleteFunc(slices.Clone(directory.Operators), func(operator directory.Operator) bool {
+		_, err := os.Stat(d.getUnpublishedPath(operator))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
 func (d Deployment) loadUnpublished(operator directory.Operator) (*hushpb.PublicState, error) {
 	unpublished, err := parseFile(d.getUnpublishedPath(operator), hushpb.Unmarshal[hushpb.PublicState])
 	if errors.Is(err, fs.ErrNotExist) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,13 +18,16 @@ import (
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
 )
 
 const (
 	adminReadTimeout = 30 * time.Second
 	adminCallTimeout = 2 * time.Second
-	// proposalTimeout covers a proposal that waits for each of several unreachable replicas in turn.
-	proposalTimeout = 20 * time.Second
+	// proposalTimeout covers a proposal that waits for a majority, and for each of several unreachable replicas in turn.
+	proposalTimeout = 40 * time.Second
+	// majorityParameter of POST /topologies names each operator whose topology needs a majority of its control replicas.
+	majorityParameter = "majority"
 	// No caller is authenticated, so these limits together bound what any number of callers can hold.
 	maxAdminConnectionCount = 64
 	maxAdminHeaderSize      = 8 << 10
@@ -54,10 +58,13 @@ func (d *daemon) newAdminHandler() http.Handler {
 	mux.HandleFunc("POST /topologies", func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxAdminRequestSize))
 		if err == nil {
-			err = d.proposeOwnTopology(request.Context(), body)
+			err = d.proposeOwnTopology(request.Context(), body, request.URL.Query()[majorityParameter])
 		}
 		if err == nil {
 			err = mergeTopologies(d.store, body)
+		}
+		if errors.Is(err, gossip.ErrNoMajority) {
+			err = fmt.Errorf("%w\nrepeat the command once they answer; if they need this edit, and nobody else publishes one, use 'hush operator publish --force'", err)
 		}
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -75,17 +82,37 @@ func (d *daemon) newAdminHandler() http.Handler {
 }
 
 // proposeOwnTopology proposes a new version of a control replica's topology, if encoded holds one.
-func (d *daemon) proposeOwnTopology(ctx context.Context, encoded []byte) error {
+func (d *daemon) proposeOwnTopology(ctx context.Context, encoded []byte, majorityOperators []string) error {
 	received := directory.NewStore(d.store.Network)
 	if err := mergeTopologies(received, encoded); err != nil {
 		return err
 	}
-	for _, operator := range directory.Operators {
-		if held, proposed := d.store.Topology(operator), received.Topology(operator); proposed.Version > held.Version && slices.Contains(held.Control, d.config.Name) {
-			return gossip.ProposeTopology(context.WithoutCancel(ctx), d.store, d.certificate, proposed)
+	operator, _ := directory.ParseNodeOperator(d.config.Name) // node.New has validated it.
+	held, proposed := d.store.Topology(operator), received.Topology(operator)
+	if !slices.Contains(held.Control, d.config.Name) {
+		return nil
+	}
+	var voters []string
+	if slices.Contains(majorityOperators, directory.FormatOperator(operator)) {
+		if voters = d.listControlVoters(held); proposed.Version <= held.Version {
+			return gossip.RefreshFromMajority(ctx, d.store, d.certificate, voters)
 		}
 	}
-	return nil
+	err := gossip.ProposeTopology(context.WithoutCancel(ctx), d.store, d.certificate, proposed, voters)
+	if adopted := d.store.Topology(operator); err == nil && adopted.Version < proposed.Version && len(voters) > 0 {
+		return fmt.Errorf("version %d was published meanwhile: repeat the command", adopted.Version)
+	}
+	return err
+}
+
+// listControlVoters omits the replicas of topology that have not joined, so that a wrong address of theirs can be corrected.
+func (d *daemon) listControlVoters(topology *directory.Topology) []string {
+	for _, group := range d.node.GetStatus().Groups {
+		if group.Name == role.ControlGroup.Name && len(group.Voters) > 0 {
+			return group.Voters
+		}
+	}
+	return topology.Control
 }
 
 func encodeTopologies(store *directory.Store) []byte {

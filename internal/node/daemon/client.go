@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 
 	"hushmarket.example/hush/internal/deploy/provision"
@@ -29,8 +30,13 @@ func FetchStatus(ctx context.Context, adminAddress string) (*Status, error) {
 }
 
 // exchangeTopologies leaves both store and the node at adminAddress with the newer version of each topology.
-func exchangeTopologies(ctx context.Context, adminAddress string, store *directory.Store) error {
-	body, err := callAdmin(ctx, http.MethodPost, adminAddress, "/topologies", encodeTopologies(store))
+// A control replica of one of majorityOperators refuses unless a majority of its group answers.
+func exchangeTopologies(ctx context.Context, adminAddress string, store *directory.Store, majorityOperators ...directory.Operator) error {
+	query := url.Values{}
+	for _, operator := range majorityOperators {
+		query.Add(majorityParameter, directory.FormatOperator(operator))
+	}
+	body, err := callAdmin(ctx, http.MethodPost, adminAddress, (&url.URL{Path: "/topologies", RawQuery: query.Encode()}).String(), encodeTopologies(store))
 	if err != nil {
 		return err
 	}
@@ -38,7 +44,7 @@ func exchangeTopologies(ctx context.Context, adminAddress string, store *directo
 }
 
 // exchangeCompatibleTopologies is exchangeTopologies, unless a version that deployment has only signed would revert one of the node's.
-func exchangeCompatibleTopologies(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store) error {
+func exchangeCompatibleTopologies(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store, majorityOperators ...directory.Operator) error {
 	checkNode := func() error {
 		running := directory.NewStore(store.Network)
 		err := exchangeTopologies(ctx, adminAddress, running)
@@ -53,7 +59,7 @@ func exchangeCompatibleTopologies(ctx context.Context, adminAddress string, depl
 		return err
 	}
 	// Another directory may publish during the exchange.
-	exchangeErr := exchangeTopologies(ctx, adminAddress, store)
+	exchangeErr := exchangeTopologies(ctx, adminAddress, store, majorityOperators...)
 	return cmp.Or(checkNode(), exchangeErr)
 }
 
@@ -81,8 +87,13 @@ func callAdmin(ctx context.Context, method, adminAddress, path string, body []by
 }
 
 // SyncTopologies leaves store, its deployment and the node at adminAddress with the newest version of each topology.
-func SyncTopologies(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store) error {
-	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store); err != nil {
+// With needsMajority, a version that the deployment has only signed needs a majority of its control replicas.
+func SyncTopologies(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store, needsMajority bool) error {
+	var majorityOperators []directory.Operator
+	if needsMajority {
+		majorityOperators = deployment.ListUnpublishedOperators()
+	}
+	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store, majorityOperators...); err != nil {
 		return err
 	}
 	err := deployment.SaveTopologies(store)
@@ -96,7 +107,11 @@ func SyncTopologies(ctx context.Context, adminAddress string, deployment provisi
 
 // PublishTopology signs an operator's editable topology, and adds it to store, to its deployment and
 // to the control replica at adminAddress, from which gossip takes it to every node. It is idempotent.
-func PublishTopology(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store, operator directory.Operator) error {
+func PublishTopology(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store, operator directory.Operator, needsMajority bool) error {
+	var majorityOperators []directory.Operator
+	if needsMajority {
+		majorityOperators = []directory.Operator{operator}
+	}
 	status, err := FetchStatus(ctx, adminAddress)
 	if err != nil {
 		return err
@@ -107,7 +122,7 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if !status.Ready && len(status.UnlistedShards) == 0 {
 		status.OccupiedShards = nil
 	}
-	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store); err != nil {
+	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store, majorityOperators...); err != nil {
 		return err
 	}
 	current := store.Topology(operator)
@@ -142,7 +157,7 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if err := store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{topology.Signed}}); err != nil {
 		return err
 	}
-	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store); err != nil {
+	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store, majorityOperators...); err != nil {
 		return err
 	}
 	return deployment.MarkPublished(topology)

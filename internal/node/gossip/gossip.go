@@ -18,11 +18,11 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
@@ -53,25 +53,25 @@ type Gossip struct {
 	// answerTimes maps a node's name to the time.Time of its last answer.
 	answerTimes sync.Map
 	startTime   time.Time
-	// proposals holds the first proposal of the newest version. The node adopts only the winner, through gossip.
-	proposals *directory.Store
+	proposal    heldProposal
 }
 
 // New registers the gossip service.
 func New(env *role.Environment) *Gossip {
-	g := &Gossip{env: env, startTime: time.Now(), proposals: directory.NewStore(env.Store.Network)}
+	g := &Gossip{env: env, startTime: time.Now()}
 	hushpb.RegisterGossipServer(env.Server.AllowCallers(directory.Operators...), g)
 	return g
 }
 
 // Sync implements hushpb.GossipServer.
-func (g *Gossip) Sync(_ context.Context, request *hushpb.SyncRequest) (*hushpb.SyncResponse, error) {
+func (g *Gossip) Sync(ctx context.Context, request *hushpb.SyncRequest) (*hushpb.SyncResponse, error) {
 	response := &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}
-	if request.Proposed != nil {
-		if err := g.proposals.Merge(request.Proposed); err != nil {
-			return nil, status.Error(codes.InvalidArgument, err.Error())
+	if callerOperator, _ := transport.GetCaller(ctx); request.Proposed != nil && callerOperator == g.env.Operator {
+		held, err := g.holdProposal(request)
+		if err != nil {
+			return nil, err
 		}
-		response.Missing.Topologies = append(response.Missing.Topologies, g.proposals.Export(request).Topologies...)
+		response.Missing.Topologies = append(response.Missing.Topologies, held.Signed)
 	}
 	if g.env.Clock.IsAgreed() {
 		response.AgreedUnixNs = g.env.Clock.Now().UnixNano()

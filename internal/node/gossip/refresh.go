@@ -26,18 +26,20 @@ func RefreshStore(ctx context.Context, store *directory.Store, certificate tls.C
 	defer pool.Close()
 	var calls sync.WaitGroup
 	for _, nodeName := range nodeNames {
-		calls.Go(func() { syncStore(ctx, pool, nodeName, store.Summarize(), store) })
+		calls.Go(func() { _ = syncStore(ctx, pool, nodeName, store.Summarize(), store) }) // No node answers before a network's first start.
 	}
 	calls.Wait()
 }
 
 // syncStore adds nodeName's answer to request, if any, to store.
-func syncStore(ctx context.Context, pool *transport.Pool, nodeName string, request *hushpb.SyncRequest, store *directory.Store) {
-	if connection, err := pool.Dial(nodeName); err == nil {
-		// No node answers before a network's first start, and Merge skips invalid documents.
-		response, _ := hushpb.NewGossipClient(connection).Sync(ctx, request)
-		_ = store.Merge(response.GetMissing())
+func syncStore(ctx context.Context, pool *transport.Pool, nodeName string, request *hushpb.SyncRequest, store *directory.Store) error {
+	connection, err := pool.Dial(nodeName)
+	if err != nil {
+		return err
 	}
+	response, err := hushpb.NewGossipClient(connection).Sync(ctx, request)
+	_ = store.Merge(response.GetMissing()) // It skips invalid documents.
+	return err
 }
 
 // IsIsolated reports whether no majority of this operator's control replicas has answered for isolationTimeout.

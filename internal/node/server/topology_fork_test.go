@@ -19,7 +19,7 @@ import (
 )
 
 // checkConflictingProposals proposes two topologies of one version through two replicas, which connect with dial.
-func checkConflictingProposals(t *testing.T, dial transport.Dialer) error {
+func checkConflictingProposals(t *testing.T, dial transport.Dialer, expectedErr error) error {
 	const hop = directory.Entry + 1
 	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{hop}})
 	// Gossip must not carry the first proposal to the second proposer.
@@ -28,7 +28,10 @@ func checkConflictingProposals(t *testing.T, dial transport.Dialer) error {
 	for index, name := range []string{"hop2-1", "hop2-2"} {
 		proposed := n.signMemberCount(hop, uint64(100+index))
 		proposers.Go(func() {
-			testutil.PanicOnError(gossip.ProposeTopology(transport.WithDialer(t.Context(), dial), n.GetNodeStore(name), n.getEnvironment(name).Certificate, proposed))
+			err := gossip.ProposeTopology(transport.WithDialer(t.Context(), dial), n.GetNodeStore(name), n.getEnvironment(name).Certificate, proposed, proposed.Control)
+			if !errors.Is(err, expectedErr) {
+				t.Errorf("the proposal through %s returned %v, expected %v", name, err, expectedErr)
+			}
 		})
 	}
 	proposers.Wait()
@@ -45,13 +48,29 @@ func TestTopologiesOfDistantReplicasConverge(t *testing.T) {
 	testutil.RequireNoError(t, checkConflictingProposals(t, func(ctx context.Context, address string) (net.Conn, error) {
 		time.Sleep(500 * time.Millisecond)
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}))
+	}, nil))
 }
 
 func TestTopologiesOfPartitionedReplicasConverge(t *testing.T) {
 	t.Parallel()
-	checkErr := checkConflictingProposals(t, func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed })
-	testutil.ExpectFailure(t, "edits that are published on both sides of a partition fork the topology", checkErr)
+	checkErr := checkConflictingProposals(t, func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }, gossip.ErrNoMajority)
+	testutil.RequireNoError(t, checkErr)
+}
+
+func TestFailedProposalDoesNotSupersedeALaterVersion(t *testing.T) {
+	t.Parallel()
+	const hop = directory.Entry + 1
+	n := startNetwork(t, nodetest.Options{IsUnreplicated: true})
+	failed, request := proto.CloneOf(n.Store.Topology(hop).Topology), n.Store.Summarize()
+	failed.Version += 2
+	request.Proposed = &hushpb.PublicState{Topologies: []*hushpb.Signed{n.Network.Sign(n.IdentityKeys[hop], failed)}}
+	testutil.RequireValue(hushpb.NewGossipClient(testutil.RequireValue(n.getEnvironment("hop2-1").Pool.Dial("hop2-1"))).Sync(t.Context(), request))
+	n.ChangeTopology(hop, func(topology *hushpb.Topology) { topology.ActiveMemberCount = 100 })
+	proposed, store := n.signMemberCount(hop, 200), n.GetNodeStore("hop2-1")
+	testutil.RequireNoError(t, gossip.ProposeTopology(t.Context(), store, n.getEnvironment("hop2-1").Certificate, proposed, proposed.Control))
+	if actual := store.Topology(hop).ActiveMemberCount; actual != 200 {
+		t.Errorf("the member count is %d, expected the last edit's 200", actual)
+	}
 }
 
 // A replica that adopted a proposal could restart at another address, and so miss a concurrent proposal that then wins.

@@ -148,12 +148,13 @@ func newPublishCommand() *cobra.Command {
 		Example: "  hush operator publish --dir ./hush hop2 --admin-address 127.0.0.1:7402", Args: cobra.ExactArgs(1),
 	}
 	adminAddress := addAdminFlag(command, "admin `address` of one of GROUP's control replicas")
+	isForced := command.Flags().Bool("force", false, "publish without a majority of the control replicas; a concurrent edit then forks the topology")
 	return bindOperator(command, func(deployment provision.Deployment, operator directory.Operator, _ []string) error {
 		store, err := deployment.LoadStore()
 		if err != nil {
 			return err
 		}
-		if err := daemon.PublishTopology(command.Context(), *adminAddress, deployment, store, operator); err != nil {
+		if err := daemon.PublishTopology(command.Context(), *adminAddress, deployment, store, operator, !*isForced); err != nil {
 			return err
 		}
 		printPublished(command, store.Topology(operator))
@@ -177,7 +178,7 @@ func newSyncCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := daemon.SyncTopologies(command.Context(), *adminAddress, *deployment, store); err != nil {
+		if err := daemon.SyncTopologies(command.Context(), *adminAddress, *deployment, store, true); err != nil {
 			return err
 		}
 		type summary struct {

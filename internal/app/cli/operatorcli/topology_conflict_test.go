@@ -1,6 +1,7 @@
 package operatorcli_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -80,4 +81,19 @@ func TestEditThatIsSupersededInTransitFails(t *testing.T) {
 	}))
 	defer tunnel.Close()
 	f.expectFailure("repeat the edit", "operator", "publish", "hop2", "--dir", string(second), "--admin-address", tunnel.Listener.Addr().String())
+}
+
+func TestEditNeedsAMajorityOfTheControlReplicas(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	adminFlag := "--admin-address=" + testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "hop2-1")).AdminAddress
+	testutil.RequireNoError(t, errors.Join(cluster.StopNode("hop2-2"), cluster.StopNode("hop2-3")))
+	editMemberCount(cluster.Deployment, 100)
+	f.expectFailure("no majority", "operator", "publish", "hop2", directoryFlag, adminFlag)
+	if version := testutil.RequireValue(cluster.Deployment.LoadStore()).Topology(directory.Hops[1]).Version; version != 1 {
+		t.Errorf("the refused publication signed version %d", version)
+	}
+	f.runCommand("operator", "sign", "hop2", directoryFlag)
+	f.expectFailure("no majority", "operator", "sync", directoryFlag, adminFlag)
+	f.runCommand("operator", "publish", "hop2", "--force", directoryFlag, adminFlag)
 }
