@@ -56,6 +56,8 @@ type outboxEntry struct {
 	IsResend bool `cbor:",omitzero"`
 	// ResentID is set on such a copy of a post. It identifies the original envelope, which the copy may contain sealed.
 	ResentID identifier `cbor:",omitzero"`
+	// OriginalRound is set on a copy of a post or of a contact's envelope. It completed the first copy. See splitBacklog.
+	OriginalRound uint64 `cbor:",omitzero"`
 	// LostRounds covers the rounds that the servers have lost since the first attempt. A record of those rounds may remain without its hint.
 	LostRounds roundRange `cbor:",omitzero"`
 	// IsAnnouncement marks a text that carries this member's name and its proof for the group's current version.
@@ -144,16 +146,20 @@ type outbox struct {
 
 // checkSpace counts no resend: those are bounded by the retained envelopes, which may be all of the last 30 days.
 func (o *outbox) checkSpace() error {
-	unsentCount := 0
-	for _, entry := range o.entries {
+	if unsentCount := countUnsentEntries(o.entries); unsentCount >= MaxOutboxSize {
+		return fmt.Errorf("%w: the outbox holds %d unsent messages", ErrLimitExceeded, unsentCount)
+	}
+	return nil
+}
+
+// countUnsentEntries counts the entries that are not resends.
+func countUnsentEntries(entries []*outboxEntry) (unsentCount int) {
+	for _, entry := range entries {
 		if !entry.IsResend {
 			unsentCount++
 		}
 	}
-	if unsentCount >= MaxOutboxSize {
-		return fmt.Errorf("%w: the outbox holds %d unsent messages", ErrLimitExceeded, unsentCount)
-	}
-	return nil
+	return unsentCount
 }
 
 // enqueueEnvelope queues envelope, which carries payload. payload is nil for a snapshot.

@@ -108,6 +108,35 @@ func (o *outbox) resendEnvelope(sent sentEnvelope) {
 	}
 	entry := o.enqueueFragments(conversation, sent.Route, sent.Fragments)
 	entry.Seed, entry.Content, entry.IsResend = sent.Seed, sent.Content, true
+	if sent.Route.Kind == routeContact {
+		entry.OriginalRound = sent.getOriginalRound()
+	}
+}
+
+// splitBacklog returns the entries that are written in the outbox's order, and the backlog of copies, newest first. The loss
+// of a whole shard queues copies of 30 days, of which recipients lack mostly the newest. Up to maxBacklogCount fragments
+// are no backlog. Nor are over maxOvertakenCount copies for one contact, whose ratchet may be unable to skip them.
+func (o *outbox) splitBacklog() (ordered, backlog []*outboxEntry) {
+	fragmentCount, copyCounts := 0, map[identifier]int{}
+	for _, entry := range o.entries {
+		if entry.OriginalRound != 0 {
+			fragmentCount += len(entry.Fragments)
+			copyCounts[entry.ConversationID]++
+		}
+	}
+	if fragmentCount <= maxBacklogCount {
+		return o.entries, nil
+	}
+	for _, entry := range o.entries {
+		if entry.OriginalRound == 0 || entry.Route.Kind == routeContact && copyCounts[entry.ConversationID] > maxOvertakenCount {
+			ordered = append(ordered, entry)
+		} else {
+			backlog = append(backlog, entry)
+		}
+	}
+	slices.SortStableFunc(backlog, func(a, b *outboxEntry) int { return cmp.Compare(a.OriginalRound, b.OriginalRound) })
+	slices.Reverse(backlog)
+	return ordered, backlog
 }
 
 func (o *outbox) listSentEnvelopes(conversation *conversationRecord) []*database.Transient[sentEnvelope] {

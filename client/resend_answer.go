@@ -23,7 +23,7 @@ func (re *resender) answerResendRequest(conversation *conversationRecord, envelo
 	// One answer serves all the attempts that accumulated while this member was offline.
 	answeredKey := buildScopedKey(conversation.ID, deriveIdentifier(request.SealingKey))
 	if answeredRound := database.FindTransient[uint64](&re.db, answeredKey); answeredRound != nil && envelope.head.Round <= *answeredRound ||
-		re.outbox.checkSpace() != nil || len(re.outbox.listEntries(conversation)) >= maxAnswerBacklog {
+		re.outbox.checkSpace() != nil || countUnsentEntries(re.outbox.listEntries(conversation)) >= maxAnswerBacklog {
 		return true
 	}
 	builder := answerBuilder{answer: new(hushpb.ResendAnswer)}

@@ -35,6 +35,9 @@ type writeScheduler struct {
 	outcomes      *groupOutcomes
 	settings      *settingTable
 	log           *profileLog
+
+	// backlogServedRound is shared by the backlog's flows, so they take one turn together, for the newest copy.
+	backlogServedRound uint64
 }
 
 func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow {
@@ -42,20 +45,31 @@ func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow
 		return flows
 	}
 	type flowKey struct {
-		conversationID identifier
-		isBulk         bool
+		conversationID    identifier
+		isBulk, isBacklog bool
 	}
 	queues, isUrgent := map[flowKey]*[]*outboxEntry{}, s.readPolicy.isCatchingUp()
-	for _, entry := range s.outbox.entries {
-		key := flowKey{entry.ConversationID, s.isBulkEntry(entry)}
+	addEntry := func(entry *outboxEntry, isBacklog bool) {
+		key := flowKey{entry.ConversationID, isBacklog || s.isBulkEntry(entry), isBacklog}
 		if queues[key] == nil {
 			queue, conversation := new([]*outboxEntry), s.conversations.byID[entry.ConversationID]
 			queues[key] = queue
-			flows = append(flows, schedule.Flow{IsBulk: key.isBulk, IsUrgent: !key.isBulk && (isUrgent || s.connection.isBackground), ReadyRound: entry.readyRound, ServedRound: &conversation.servedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
+			flow := schedule.Flow{IsBulk: key.isBulk, IsUrgent: !key.isBulk && (isUrgent || s.connection.isBackground), ReadyRound: entry.readyRound, ServedRound: &conversation.servedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
 				return s.startNextFragment(plan, conversation, *queue)
-			}})
+			}}
+			if isBacklog {
+				flow.ReadyRound, flow.ServedRound = 0, &s.backlogServedRound
+			}
+			flows = append(flows, flow)
 		}
 		*queues[key] = append(*queues[key], entry)
+	}
+	ordered, backlog := s.outbox.splitBacklog()
+	for _, entry := range ordered {
+		addEntry(entry, false)
+	}
+	for _, entry := range backlog {
+		addEntry(entry, true)
 	}
 	return flows
 }
@@ -278,7 +292,7 @@ func (s *writeScheduler) sendReminders(request *outboxEntry, recordCount uint64)
 	for _, fragment := range request.Fragments {
 		sent.FirstRound = min(sent.FirstRound, fragment.StoredRound)
 	}
-	for range min(reminderCount, MaxOutboxSize/2-len(s.outbox.entries)) {
+	for range min(reminderCount, MaxOutboxSize/2-countUnsentEntries(s.outbox.entries)) {
 		payload := newContentPayload(franking.Content{Kind: franking.KindControl})
 		sent.Seed = franking.Seed(payload.Seed)
 		plaintext, _ := binary.Append(nil, binary.BigEndian, sent)             // A fixed-size value always encodes.

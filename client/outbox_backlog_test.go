@@ -1,0 +1,105 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// maxBacklogDelayRounds is far below the 300 rounds that the copies of these tests need.
+const maxBacklogDelayRounds = 20
+
+func TestRecentTextsOvertakeABacklogOfCopies(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		for _, isGroup := range []bool{false, true} {
+			s, author, reader, id := newContactPair(t)
+			if isGroup {
+				id = s.createGroup(author, reader)
+			}
+			threat := reader.sendText(id, "threat")
+			s.runUntilIdle()
+			backupRound := s.round
+			expected := s.sendBacklog(author, id, 300)
+			s.runUntilIdle()
+			reader.isOffline = true
+			expected = append(expected, author.sendText(id, "lost").Text)
+			s.runUntilIdle()
+
+			loseRecords(s, backupRound)
+			author.slotCount, reader.isOffline = 1, false
+			s.runRounds(2)
+			expected = append(expected, author.sendText(id, "new").Text)
+			testutil.RequireValue(author.SubmitReport(threat.ID, CategoryThreat))
+			s.runRounds(maxBacklogDelayRounds)
+			for _, text := range []string{"lost", "new"} {
+				if !slices.Contains(reader.listTexts(id), text) {
+					t.Errorf("isGroup=%v: the reader lacks %q after %d rounds", isGroup, text, maxBacklogDelayRounds)
+				}
+			}
+			expectEqual(t, "reports that moderation has", len(s.intake), 1)
+			s.expectTexts(reader, id, append([]string{"threat"}, expected...)...)
+		}
+	})
+}
+
+// The ratchet cannot decrypt a text that is over 2,000 texts ahead.
+func TestAbsentReaderShowsABacklogOfCopiesInOrder(t *testing.T) {
+	for _, test := range []struct {
+		isGroup   bool
+		textCount int
+	}{{true, 300}, {false, 2100}} {
+		if testing.Short() {
+			test.textCount = 100
+		}
+		s, author, reader, id := newContactPair(t)
+		if test.isGroup {
+			id = s.createGroup(author, reader)
+		}
+		backupRound := s.round
+		reader.isOffline = true
+		expected := s.sendBacklog(author, id, test.textCount)
+		s.runUntilIdle()
+		s.acceptLossWithIndexGap(backupRound)
+		author.slotCount, reader.slotCount, reader.isOffline = 32, 32, false
+		s.runRounds(2)
+		expected = append(expected, author.sendText(id, "new").Text)
+		s.runUntilIdle()
+		s.expectTexts(reader, id, expected...)
+		if !test.isGroup {
+			expectEqual(t, "NextResetRound", reader.conversations.byID[parseIdentifier(id)].Contact.NextResetRound, 0)
+		}
+	}
+}
+
+func TestRestoredContactIsAnsweredDuringABacklogOfCopies(t *testing.T) {
+	s, author, reader, id := newContactPair(t)
+	backupRound := s.round
+	s.sendBacklog(author, id, maxAnswerBacklog+2*maxBacklogDelayRounds)
+	s.runUntilIdle()
+	backup := reader.takeBackup()
+	reader.sendText(id, "after the backup")
+	s.runUntilIdle()
+	s.acceptLoss(backupRound, 0)
+	author.slotCount = 1
+	s.runRounds(2)
+	reader.isOffline = true
+	restored := s.restoreItems(backup)
+	s.runRounds(2 * maxBacklogDelayRounds)
+	expectEqual(t, "the restored profile has its own text", slices.Contains(restored.listTexts(id), "after the backup"), true)
+}
+
+func TestRemindersAreQueuedDuringABacklogOfCopies(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
+	request := requester.outbox.entries[0]
+	testutil.PanicOnError(requester.db.Run(func() error {
+		for range MaxOutboxSize {
+			requester.outbox.resendEnvelope(*newSentEnvelope(request))
+		}
+		requester.writes.sendReminders(request, crowdedRecordCount+1)
+		return nil
+	}))
+	expectEqual(t, "reminder count", len(requester.outbox.entries)-MaxOutboxSize-1, reminderCount)
+}
