@@ -51,10 +51,7 @@ func (gi *groupIntents) recordDeparture(conversation *conversationRecord, entry 
 // finishDeparture closes the group, and retains a statement of the departure of round for a loss. Another admin may
 // then replace one of this member's own last changes, and never read a later version's fork channel.
 func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round uint64) {
-	// A restored profile may have posted since. Readers show those posts until an admin's change has removed it.
-	for _, entry := range gi.outbox.listEntries(conversation, routePost) {
-		entry.WasHeld = entry.WasHeld || entry.isGroupText() && entry.isAttempted()
-	}
+	gi.outbox.markAttemptedPostsHeld(conversation)
 	statement := gi.announceMembershipEnd(conversation, round)
 	repetitions := []sentEnvelope{gi.forks.newRepetition(conversation, deriveForkKey(conversation.Group.state.Key), round, statement)}
 	for _, applied := range slices.Backward(gi.forks.listSuccessions(conversation)) {
@@ -67,6 +64,17 @@ func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round 
 	gi.versions.closeAfterBacklog(conversation, round)
 	for _, repetition := range repetitions {
 		gi.forks.retainRepetition(repetition, round, false)
+	}
+}
+
+// markAttemptedPostsHeld sets WasHeld for the texts that a restored profile may have stored after its departure.
+// Readers show those until an admin's change has removed it.
+func (o *outbox) markAttemptedPostsHeld(conversation *conversationRecord) {
+	for _, entry := range o.listEntries(conversation, routePost) {
+		if entry.isGroupText() && entry.isAttempted() {
+			entry.WasHeld = true
+			o.db.SaveRecord(entry)
+		}
 	}
 }
 

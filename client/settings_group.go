@@ -135,11 +135,14 @@ func (s *settingImporter) closeEndedMemberships() {
 }
 
 // startDeparture reports whether a departure is being sent, because the other copy may have logged one and not stored it.
-// A departure would wait for queued posts, which must fail instead: the membership may have ended otherwise.
+// No queued post becomes delivered: the membership may have ended otherwise.
 func (s *settingImporter) startDeparture(conversation *conversationRecord) bool {
 	g := conversation.Group
-	if g.state == nil || len(g.listMembers()) < 2 || s.intents.outbox.hasEntry(conversation, routePost) {
+	if g.state == nil || len(g.listMembers()) < 2 {
 		return false
 	}
+	s.intents.outbox.markAttemptedPostsHeld(conversation)
+	s.outcomes.setPostDeadline(conversation, postDeadline{Key: g.state.Key})
+	s.intents.outbox.abandonPosts(conversation)
 	return conversation.State == ConversationLeft || g.hasIntent(intentLeave) || s.intents.leaveGroup(conversation.ID.String()) == nil
 }

@@ -8,7 +8,7 @@
 
 **Fix.** It sends the departure first.
 
-**Left.** If the restored copy has a queued post for that group, the post fails and the member stays listed, as before.
+**Left.** A queued post still suppressed the departure: see [its fix](bug-post-suppresses-departure.md).
 
 **Cost.** None.
 

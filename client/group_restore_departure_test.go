@@ -1,0 +1,33 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestRestoreSendsALoggedDepartureWhilePostsAreQueued(t *testing.T) {
+	for _, wordCount := range []int{1, 1000} {
+		s, id := newGroupWithAdmins(t, 1, "Admin")
+		admin, restored := s.members[0], s.restoreAfterLoggedDeparture(id)
+		var posts []Message
+		for index := range 200 {
+			// Send fails until the group is restored, and once the member has left it.
+			if post, err := restored.Send(id, fmt.Sprint(strings.Repeat("post ", wordCount), index)); err == nil {
+				posts = append(posts, post)
+			}
+			s.runRounds(1)
+		}
+		s.runUntilIdle()
+		expectEqual(t, "a post was queued", len(posts) > 0, true)
+		expectEqual(t, "state", restored.findConversation(id).State, ConversationLeft)
+		expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
+		for _, post := range posts {
+			if state := restored.getState(post); state != MessageHeld {
+				expectEqual(t, "the state is final", state.IsFinal(), true)
+				expectEqual(t, fmt.Sprintf("a post in state %s is shown", state), slices.Contains(admin.listTexts(id), post.Text), state == MessageDelivered)
+			}
+		}
+	}
+}
