@@ -37,7 +37,7 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 	}
 	c.forks.retainRepetition(c.forks.newRepetition(conversation, post.forkKey, round, post.data), post.completionRound, g.LostRounds.containsRound(post.completionRound))
 	if err != nil {
-		g.Removal = &removalRecord{Admin: post.author, Deadline: deadline}
+		g.Removal = &removalRecord{Admin: post.author, Deadline: deadline, OriginalRound: round}
 		c.db.SaveRecord(conversation)
 		if c.outcomes.setPostDeadline(conversation, deadline); isRepeated {
 			c.resender.resendPostsAfter(conversation, round)
@@ -106,6 +106,8 @@ func (c *groupChanges) enforceRole(conversation *conversationRecord, deadline po
 type removalRecord struct {
 	Admin    group.Member
 	Deadline postDeadline
+	// OriginalRound stored the change. Deadline has the round of its repetition, if this member read that.
+	OriginalRound uint64 `cbor:",omitzero"`
 	// IsDeparture means that this member has left, and only reads the posts up to Deadline.
 	IsDeparture bool `cbor:",omitzero"`
 }
@@ -125,6 +127,7 @@ func (c *groupChanges) finishRemoval(conversation *conversationRecord) {
 // applyRemoval closes the group, from which admin has removed this member at deadline.
 func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin group.Member, deadline postDeadline) {
 	c.outcomes.setPostDeadline(conversation, deadline)
+	previous, removal := *conversation.Group, describeContestableRemoval(conversation)
 	c.intents.announceMembershipEnd(conversation, deadline.Round)
 	conversation.Group.VersionRound = deadline.Round
 	if conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
@@ -136,6 +139,7 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 	})
 	c.notices.addNotice(NoticeRemoved, conversation.ID, c.network.CloseTime(deadline.Round))
 	c.versions.closeGroup(conversation, ConversationRemoved)
+	c.awaitReadmission(conversation, &previous, removal)
 }
 
 // applyDeparture takes a request to leave. Only a non-admin's counts, and only before its channel's change.
@@ -143,6 +147,9 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 // After a loss, an admin's statement that it has left counts too, if another admin remains.
 func (c *groupChanges) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
+	if removal := post.payload.Removal; c.forks.isRemovalDiscarded(conversation, removal) || c.timeline.isAddedAfter(conversation, author, removal) {
+		return false // The author has kept its key: see group_readmission.go.
+	}
 	isOtherAdmin := func(member group.Member) bool { return member.IsAdmin && member.MemberKey != author.MemberKey }
 	// Release 1, which proves no author key, does not demote an admin before it leaves.
 	isFromRelease1 := !g.state.IsGuarded() && author.MemberKey != c.profile.MemberKey && !c.authors.hasProvenKey(conversation, author)

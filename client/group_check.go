@@ -86,7 +86,6 @@ type groupChecks struct {
 	versions      *groupVersions
 	intents       *groupIntents
 	changes       *groupChanges
-	joins         *groupJoins
 }
 
 // recordGap notes that the member did not follow the broadcast index from firstRound to lastRound.
@@ -150,15 +149,22 @@ func (c *groupChecks) checkVersion(conversation *conversationRecord) {
 		return
 	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.clock.BroadcastRound, g.GapRound), 0, false, false
-	admins := slices.DeleteFunc(g.listMembers(), func(member group.Member) bool { return !member.IsAdmin || member.MemberKey == c.profile.MemberKey })
+	c.intents.sendChecks(conversation, g.listMembers(), nil)
+	c.db.SaveRecord(conversation)
+	c.readers.updateReaders(conversation)
+}
+
+// sendChecks sends a version check to some of the other admins among members. removal may be nil.
+func (gi *groupIntents) sendChecks(conversation *conversationRecord, members []group.Member, removal *hushpb.GroupRemoval) {
+	admins := slices.DeleteFunc(members, func(member group.Member) bool {
+		return !member.IsAdmin || member.MemberKey == gi.profile.MemberKey || string(member.MemberKey[:]) == string(removal.GetAdminKey())
+	})
 	random.Shuffle(admins)
 	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
 		header := linkHeader{MemberKey: admin.MemberKey, SealingKey: deniable.ConvertPublicKey(admin.AuthorKey)}
 		// It fails only for a key of small order, which no roster has.
-		_ = c.joins.sendGroupRequest(conversation, g, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, new(hushpb.Payload))
+		_ = gi.sendGroupRequest(conversation, conversation.Group, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, &hushpb.Payload{Removal: removal})
 	}
-	c.db.SaveRecord(conversation)
-	c.readers.updateReaders(conversation)
 }
 
 // maintainGroups takes the steps that wait for the index or for reads.

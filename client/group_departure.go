@@ -82,7 +82,7 @@ func (o *outbox) markAttemptedPostsHeld(conversation *conversationRecord) {
 // may have a lost successor that still lists this member, so the statement is written to its fork channel. If this member has the
 // lost successor, a rival may list it. Only a departure is written then, because readers would take a removal for one.
 func (gi *groupIntents) announceMembershipEnd(conversation *conversationRecord, round uint64) (envelope []byte) {
-	envelope = gi.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_HasLeft{HasLeft: true}})
+	envelope = gi.composer.sealPayload(conversation, &hushpb.Payload{Removal: describeContestableRemoval(conversation), Control: &hushpb.Payload_HasLeft{HasLeft: true}})
 	for _, w := range conversation.Group.ForkWatches {
 		if !w.IsLost || conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
 			gi.outbox.resendEnvelope(gi.forks.newRepetition(conversation, w.Key, round, envelope))

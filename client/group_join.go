@@ -119,7 +119,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 		g = new(groupRecord)
 		g.AuthorSeed, _ = franking.GenerateKey()
 	}
-	if err := j.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
+	if err := j.changes.intents.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
 		return nil, err
 	}
 	if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
@@ -131,35 +131,38 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 }
 
 // sendGroupRequest queues payload as a request to the owner of header, and adds it to g. It changes nothing if it fails.
-func (j *groupJoins) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
+func (gi *groupIntents) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
 	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
 	joining := &joiningRecord{AdminKey: header.MemberKey, WelcomeKey: symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:])}
-	joining.RequestRound = j.network.RoundAt(j.clock.getLocalTime())
+	if payload.Removal != nil { // An answer holds only for that removal.
+		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], encodeUint64(payload.Removal.Round))
+	}
+	joining.RequestRound = gi.network.RoundAt(gi.clock.getLocalTime())
 	if destination.Kind == routeRequest {
 		joining.ApprovalKey = deriveApprovalKey(header.deriveChannelKey())
 	}
 	authorKey := g.getAuthorKeyPair()
 	request := &hushpb.GroupRequest{
-		MemberKey: j.profile.MemberKey[:], BucketValue: j.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
+		MemberKey: gi.profile.MemberKey[:], BucketValue: gi.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
 	}
 	if g.state != nil {
 		keyID := cmp.Or(g.PreviousKeyID, deriveIdentifier(g.state.Key[:]))
-		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(j.groupOrder.findUnreadChangeRound(conversation), 1)-1
+		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(gi.groupOrder.findUnreadChangeRound(conversation), 1)-1
 		if g.Removal != nil { // It ends this request, as an unread change would.
 			request.ReadRound = min(request.ReadRound, g.Removal.Deadline.Round-1)
 		}
-		j.forks.describeFork(conversation, request)
+		gi.forks.describeFork(conversation, request)
 		// An answer holds only for the version and the fork that its request names.
 		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], keyID[:], request.ClaimedKeyId)
 		request.WelcomeKey = joining.WelcomeKey[:]
 	}
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}
-	envelope, err := header.sealRequest(j.profile.appendRequestMACs(j.composer.encodePayload(conversation, payload), authorKey, header, conversation.ID))
+	envelope, err := header.sealRequest(gi.profile.appendRequestMACs(gi.composer.encodePayload(conversation, payload), authorKey, header, conversation.ID))
 	if err != nil {
 		return err
 	}
 	g.setJoinings(append(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other.getWatch() == joining.getWatch() }), joining))
-	j.outbox.enqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
+	gi.outbox.enqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
 	return nil
 }
 
@@ -181,7 +184,10 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 	joining.SnapshotKey, joining.Round, joining.SkipsVersions = channel.Key(welcome.SnapshotKey), welcome.Round, welcome.SkipsVersions
 	joining.AdditionRound = min(welcome.AdditionRound, welcome.Round)
 	joining.MissedRound, joining.WelcomeRound = min(welcome.MissedRound, envelope.completionRound), envelope.completionRound
-	if conversation.State == ConversationPending {
+	if j.versions.resumeMembership(conversation); conversation.State == ConversationRemoved {
+		return true
+	}
+	if conversation.State == ConversationPending && !joining.isCheck() {
 		conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
 		conversation.Group.NameRound = 0
 	}
@@ -216,6 +222,10 @@ func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joi
 	j.deleteJoining(conversation, joining)
 	if g.state != nil {
 		j.applyCheckRefusal(conversation, joining, refusal, round)
+		return
+	}
+	if conversation.State == ConversationRemoved {
+		j.versions.setOpenRequests(conversation, g.listJoinings())
 		return
 	}
 	j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
@@ -272,7 +282,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	})
 	firstMissedRound := joining.Round
 	if joining.SkipsVersions {
-		firstMissedRound = min(firstRequestRound, joining.Round)
+		firstMissedRound = min(cmp.Or(joining.MissedRound, firstRequestRound), joining.Round)
 		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, firstMissedRound, joining.Round})
 	}
 	j.resender.requestMissedPosts(conversation, firstMissedRound, j.clock.getFirstTimelyRound(max(envelope.completionRound, g.WelcomeRound)))

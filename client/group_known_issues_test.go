@@ -136,13 +136,3 @@ func TestNewMemberOfAForkedGroupIsWarned(t *testing.T) {
 	s.joinGroup(id, second, joiner)
 	expectGroupIssue(t, "a member who joins a forked group has no warning", joiner.hasNoticeKind(NoticeGroupDiverged), true)
 }
-
-func TestMemberWhoReadADiscardedRemovalStays(t *testing.T) {
-	s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
-		return first.SetGroupAdmin(id, second.GetProfile().Member, false)
-	})
-	target := s.members[3]
-	s.runOnly(target)
-	s.runOnly(s.members...)
-	expectGroupIssue(t, "a member who read a removal stays out although the merge discards it", target.findConversation(id).State, ConversationActive)
-}

@@ -50,6 +50,7 @@ type groupRecord struct {
 	splitRecord
 	forkRecord
 	copyRecord
+	readmissionRecord
 
 	// state is set in ConversationActive, and in ConversationLeft until the group has accepted the departure.
 	state *group.State

@@ -138,8 +138,11 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 	link := deriveCheckLink(conversation)
 	plaintext, err := link.openRequest(envelope.data)
 	request := a.parseGroupRequest(link, plaintext)
-	if err != nil || request == nil || !request.isAuthenticated || len(request.KeyId) != len(identifier{}) {
+	if err != nil || request == nil || !request.isAuthenticated {
 		return false
+	}
+	if len(request.KeyId) != len(identifier{}) {
+		return a.receiveRemovalCheck(conversation, request, envelope.completionRound)
 	}
 	a.recordCheckedVersion(conversation, request)
 	switch state, keyID := conversation.Group.state, identifier(request.KeyId); {

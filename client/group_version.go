@@ -46,6 +46,9 @@ func (v *groupVersions) addGroup(id identifier, name string, authorSeed [32]byte
 func (v *groupVersions) setGroupState(conversation *conversationRecord, state *group.State, round uint64) {
 	g := conversation.Group
 	v.authors.requireProofs(conversation, g.state, state)
+	if g.state != nil {
+		g.addOpenRequests(g.listJoinings())
+	}
 	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
 	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil
 	g.DepartureRound, g.NoticeRound, g.IsChangeExpected, g.PreviousKeyID = 0, 0, false, identifier{}

@@ -120,6 +120,7 @@ func (f *indexFollower) sweepTransients() {
 		return
 	}
 	f.groupChecks.renewChanges()
+	f.versions.expireRemovalChecks()
 	f.db.DeleteTransients(store.Span{Start: tableIdleCursors.buildKey(), End: tableEnd.buildKey()}, round-min(round, f.network.CountRounds(directory.ReportWindow)))
 	f.contacts.sweepDismissed()
 	f.clock.SweepRound = round

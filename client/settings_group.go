@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strings"
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/store"
@@ -40,9 +41,9 @@ func (s *settingImporter) awaitGroup(groupID identifier, round uint64) bool {
 
 // deferSetting reports whether stored is a new membership or link that must wait for its group.
 func (s *settingImporter) deferSetting(stored *settingRecord) bool {
-	if groupID, value, ok := parseGroupSetting(stored.Setting); ok {
+	if groupID, _, ok := parseGroupSetting(stored.Setting); ok {
 		conversation := s.conversations.byID[groupID]
-		return hasMembership(conversation) && conversation.Group.AuthorSeed != value.AuthorSeed && s.awaitGroup(groupID, stored.LoggedRound)
+		return hasMembership(conversation) && buildGroupSettingKey(conversation) != stored.Setting.Key && s.awaitGroup(groupID, stored.LoggedRound)
 	}
 	var link linkRecord
 	return settingKind(stored.Setting.Key[0]) == settingLink && store.Decode(stored.Setting.Value, &link) == nil &&
@@ -66,7 +67,7 @@ func (s *settingImporter) resumeSettings() {
 func (s *settingImporter) applyGroupSetting(stored *settingRecord) {
 	id, value, ok := parseGroupSetting(stored.Setting)
 	conversation, name := s.conversations.byID[id], s.settings.byKey[settingLocalName.buildKey(id[:])]
-	isCurrent, isEnded := hasMembership(conversation) && conversation.Group.AuthorSeed == value.AuthorSeed, stored.Setting.IsDeleted
+	isCurrent, isEnded := hasMembership(conversation) && buildGroupSettingKey(conversation) == stored.Setting.Key, stored.Setting.IsDeleted
 	switch {
 	case !ok || isEnded && (name == nil || name.Setting.IsDeleted): // The member has deleted the conversation too.
 		return
@@ -87,6 +88,9 @@ func (s *settingImporter) applyGroupSetting(stored *settingRecord) {
 	if stored.IsEnded = isEnded; value.Joining != nil {
 		if !isCurrent {
 			conversation.State, conversation.Group = ConversationPending, &groupRecord{AuthorSeed: value.AuthorSeed}
+			if suffix, isFound := strings.CutPrefix(stored.Setting.Key, buildGroupSettingKey(conversation)); isFound {
+				conversation.Group.SettingKeySuffix = []byte(suffix)
+			}
 		}
 		s.addLoggedJoinings(conversation, value)
 	} else if state, err := group.ParseSnapshot(value.Snapshot); err == nil {

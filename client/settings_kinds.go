@@ -116,7 +116,7 @@ func (t *settingTable) collectSettings() map[string][]byte {
 
 func buildGroupSettingKey(conversation *conversationRecord) string {
 	seedID := deriveIdentifier(conversation.Group.AuthorSeed[:])
-	return settingGroup.buildKey(conversation.ID[:], seedID[:])
+	return settingGroup.buildKey(conversation.ID[:], seedID[:], conversation.Group.SettingKeySuffix)
 }
 
 // collectGroupSetting erases the keys from the value once the group is active and the log holds them, as the group erases its own.

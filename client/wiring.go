@@ -188,7 +188,7 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 	l.groupChecks = groupChecks{
 		environment: env, conversations: &tables.conversations, readers: &channels.readers, groupOrder: &channels.groupOrder,
 		outbox: &channels.outbox, composer: &channels.composer, announcer: &l.announcer, forks: &l.forks, outcomes: &l.outcomes,
-		versions: &l.versions, intents: &l.intents, changes: &l.changes, joins: &l.joins,
+		versions: &l.versions, intents: &l.intents, changes: &l.changes,
 	}
 	l.posts = groupPosts{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, timeline: &tables.timeline,

@@ -11,6 +11,6 @@
 
 **Cost.** A request waits for the log at the start of a run. The removed member must use the link twice.
 
-**Left.** The member believes only an admin of its own version, so a later admin still lists the request, and can accept an erased key. Believing any link's owner was tried and undone: it let a non-admin end a membership.
+**Left.** The member believes only an admin of its own version, so a later admin still lists the request. The member now [keeps its key for that](bug-later-admin-accepts-erased-key.md). Believing any link's owner was tried and undone: it let a non-admin end a membership.
 
 **Tests.** `TestModelSchedules`, `TestRefusalOfANonAdminEndsNoMembership` and `TestLinkOfALaterAdminReadmitsAfterAMissedRemoval` in `client`.

@@ -98,6 +98,8 @@ type Payload struct {
 	ReadsPairs bool `protobuf:"varint,13,opt,name=reads_pairs,json=readsPairs,proto3" json:"reads_pairs,omitempty"`
 	// In a text or a request: the author's clock agreed with the entry's, so sequence gives the round in which it was written.
 	IsDated bool `protobuf:"varint,19,opt,name=is_dated,json=isDated,proto3" json:"is_dated,omitempty"`
+	// With has_left, or in a version check without key_id: the change that removed the author, which a merge may discard.
+	Removal *GroupRemoval `protobuf:"bytes,26,opt,name=removal,proto3" json:"removal,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
 	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
 	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
@@ -216,6 +218,13 @@ func (x *Payload) GetIsDated() bool {
 		return x.IsDated
 	}
 	return false
+}
+
+func (x *Payload) GetRemoval() *GroupRemoval {
+	if x != nil {
+		return x.Removal
+	}
+	return nil
 }
 
 func (x *Payload) GetAuthorProof() []byte {
@@ -492,6 +501,59 @@ func (*Payload_HasLeft) isPayload_Control() {}
 
 func (*Payload_MissedPosts) isPayload_Control() {}
 
+// GroupRemoval names the admin and the round of a change that removed a member.
+type GroupRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AdminKey      []byte                 `protobuf:"bytes,1,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRemoval) Reset() {
+	*x = GroupRemoval{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRemoval) ProtoMessage() {}
+
+func (x *GroupRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRemoval.ProtoReflect.Descriptor instead.
+func (*GroupRemoval) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GroupRemoval) GetAdminKey() []byte {
+	if x != nil {
+		return x.AdminKey
+	}
+	return nil
+}
+
+func (x *GroupRemoval) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // MissedPosts asks a group's members for copies of their texts. Its author has adopted a snapshot without the versions before it.
 type MissedPosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -506,7 +568,7 @@ type MissedPosts struct {
 
 func (x *MissedPosts) Reset() {
 	*x = MissedPosts{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +580,7 @@ func (x *MissedPosts) String() string {
 func (*MissedPosts) ProtoMessage() {}
 
 func (x *MissedPosts) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +593,7 @@ func (x *MissedPosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPosts.ProtoReflect.Descriptor instead.
 func (*MissedPosts) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MissedPosts) GetFirstRound() uint64 {
@@ -570,7 +632,7 @@ type ContactRequest struct {
 
 func (x *ContactRequest) Reset() {
 	*x = ContactRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +644,7 @@ func (x *ContactRequest) String() string {
 func (*ContactRequest) ProtoMessage() {}
 
 func (x *ContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +657,7 @@ func (x *ContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactRequest.ProtoReflect.Descriptor instead.
 func (*ContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ContactRequest) GetMemberKey() []byte {
@@ -644,7 +706,7 @@ type ContactState struct {
 
 func (x *ContactState) Reset() {
 	*x = ContactState{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +718,7 @@ func (x *ContactState) String() string {
 func (*ContactState) ProtoMessage() {}
 
 func (x *ContactState) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +731,7 @@ func (x *ContactState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactState.ProtoReflect.Descriptor instead.
 func (*ContactState) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ContactState) GetTimerSeconds() uint32 {
@@ -730,7 +792,7 @@ type GroupRequest struct {
 
 func (x *GroupRequest) Reset() {
 	*x = GroupRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +804,7 @@ func (x *GroupRequest) String() string {
 func (*GroupRequest) ProtoMessage() {}
 
 func (x *GroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +817,7 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
 func (*GroupRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupRequest) GetMemberKey() []byte {
@@ -841,7 +903,7 @@ type GroupWelcome struct {
 
 func (x *GroupWelcome) Reset() {
 	*x = GroupWelcome{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +915,7 @@ func (x *GroupWelcome) String() string {
 func (*GroupWelcome) ProtoMessage() {}
 
 func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +928,7 @@ func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupWelcome.ProtoReflect.Descriptor instead.
 func (*GroupWelcome) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupWelcome) GetSnapshotKey() []byte {
@@ -917,7 +979,7 @@ type GroupApprovals struct {
 
 func (x *GroupApprovals) Reset() {
 	*x = GroupApprovals{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +991,7 @@ func (x *GroupApprovals) String() string {
 func (*GroupApprovals) ProtoMessage() {}
 
 func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1004,7 @@ func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupApprovals.ProtoReflect.Descriptor instead.
 func (*GroupApprovals) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupApprovals) GetRound() uint64 {
@@ -980,7 +1042,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1054,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1067,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupSnapshot) GetVersion() uint64 {
@@ -1073,7 +1135,7 @@ type Subgroup struct {
 
 func (x *Subgroup) Reset() {
 	*x = Subgroup{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1147,7 @@ func (x *Subgroup) String() string {
 func (*Subgroup) ProtoMessage() {}
 
 func (x *Subgroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1160,7 @@ func (x *Subgroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subgroup.ProtoReflect.Descriptor instead.
 func (*Subgroup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Subgroup) GetPublicKey() []byte {
@@ -1150,7 +1212,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1224,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1237,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -1238,7 +1300,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xda\b\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x8b\t\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1251,7 +1313,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x1f\n" +
 	"\vreads_pairs\x18\r \x01(\bR\n" +
 	"readsPairs\x12\x19\n" +
-	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12!\n" +
+	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12/\n" +
+	"\aremoval\x18\x1a \x01(\v2\x15.hush.v1.GroupRemovalR\aremoval\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
@@ -1273,7 +1336,10 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandoned\x12\x1b\n" +
 	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeft\x129\n" +
 	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPostsB\t\n" +
-	"\acontrol\"r\n" +
+	"\acontrol\"A\n" +
+	"\fGroupRemoval\x12\x1b\n" +
+	"\tadmin_key\x18\x01 \x01(\fR\badminKey\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"r\n" +
 	"\vMissedPosts\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
@@ -1364,35 +1430,37 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
 	(*Payload)(nil),        // 1: hush.v1.Payload
-	(*MissedPosts)(nil),    // 2: hush.v1.MissedPosts
-	(*ContactRequest)(nil), // 3: hush.v1.ContactRequest
-	(*ContactState)(nil),   // 4: hush.v1.ContactState
-	(*GroupRequest)(nil),   // 5: hush.v1.GroupRequest
-	(*GroupWelcome)(nil),   // 6: hush.v1.GroupWelcome
-	(*GroupApprovals)(nil), // 7: hush.v1.GroupApprovals
-	(*GroupSnapshot)(nil),  // 8: hush.v1.GroupSnapshot
-	(*Subgroup)(nil),       // 9: hush.v1.Subgroup
-	(*GroupChange)(nil),    // 10: hush.v1.GroupChange
+	(*GroupRemoval)(nil),   // 2: hush.v1.GroupRemoval
+	(*MissedPosts)(nil),    // 3: hush.v1.MissedPosts
+	(*ContactRequest)(nil), // 4: hush.v1.ContactRequest
+	(*ContactState)(nil),   // 5: hush.v1.ContactState
+	(*GroupRequest)(nil),   // 6: hush.v1.GroupRequest
+	(*GroupWelcome)(nil),   // 7: hush.v1.GroupWelcome
+	(*GroupApprovals)(nil), // 8: hush.v1.GroupApprovals
+	(*GroupSnapshot)(nil),  // 9: hush.v1.GroupSnapshot
+	(*Subgroup)(nil),       // 10: hush.v1.Subgroup
+	(*GroupChange)(nil),    // 11: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
-	3,  // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
-	5,  // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
-	6,  // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	10, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
-	4,  // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
-	0,  // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
-	2,  // 6: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
-	9,  // 7: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
-	9,  // 8: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 0: hush.v1.Payload.removal:type_name -> hush.v1.GroupRemoval
+	4,  // 1: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
+	6,  // 2: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
+	7,  // 3: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
+	11, // 4: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	5,  // 5: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
+	0,  // 6: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
+	3,  // 7: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
+	10, // 8: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
+	10, // 9: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -1424,7 +1492,7 @@ func file_hush_v1_conversation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
