@@ -22,10 +22,10 @@ func (c *Client) ExportKeys(ctx context.Context, request *emptypb.Empty, options
 
 // ImportKeys sends a large backup in several calls, of which only the last takes effect.
 func (c *Client) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup, options ...grpc.CallOption) (*emptypb.Empty, error) {
-	parts, importID := keyring.SplitBackup(backup.Code, importBatchSize), rand.Uint64()
+	parts, importID := keyring.SplitBackup(backup.GetCode(), importBatchSize), rand.Uint64()
 	for index, part := range parts {
 		batch := &hushpb.ImportBatch{ImportId: importID, Index: uint64(index), IsLast: index == len(parts)-1}
-		if _, err := c.ModerationConsoleClient.ImportKeys(ctx, &hushpb.KeyBackup{Code: part, Batch: batch}, options...); err != nil {
+		if _, err := c.ModerationConsoleClient.ImportKeys(ctx, &hushpb.KeyBackup{Code: part, Batch: batch, IsForced: backup.GetIsForced()}, options...); err != nil {
 			return nil, err
 		}
 	}

@@ -33,7 +33,7 @@ func TestRenderLines(t *testing.T) {
 			t.Errorf("RenderLines(%+q) = %+q, expected %+q", input, actual, expected)
 		}
 	}
-	if actual, expected := EscapeExactly("a\u200B\t\r\nb", "> "), "a<U+200B><U+0009><U+000D>\n> b"; actual != expected {
+	if actual, expected := EscapeExactly("a\u2800\u200B\t\r\nb", "> "), "a<U+2800><U+200B><U+0009><U+000D>\n> b"; actual != expected {
 		t.Errorf("EscapeExactly returned %q, expected %q", actual, expected)
 	}
 }

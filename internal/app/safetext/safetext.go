@@ -8,6 +8,9 @@ import (
 	"unicode/utf8"
 )
 
+// blankBraillePattern is a symbol by its category, and shows nothing.
+const blankBraillePattern = '\u2800'
+
 // Escape returns text on one line. Invalid bytes, control characters and bidirectional controls,
 // which could drive a terminal or reorder what it shows, appear as <0xFF> or <U+202E>.
 func Escape(text string) string {
@@ -39,7 +42,8 @@ func EscapeExactly(text, indent string) string {
 			marked.WriteString("\n" + indent)
 		}
 		for _, character := range Escape(line) {
-			if character != ' ' && unicode.In(character, unicode.Cf, unicode.Zs, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+			if character == blankBraillePattern ||
+				character != ' ' && unicode.In(character, unicode.Cf, unicode.Zs, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
 				fmt.Fprintf(&marked, "<%U>", character)
 			} else {
 				marked.WriteRune(character)

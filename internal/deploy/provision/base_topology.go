@@ -24,6 +24,8 @@ const (
 	publishedFileName = "published.topology"
 	// signedFileName is a PublicState with every version that was signed since the published one.
 	signedFileName = "unpublished.topologies"
+	// replacedSuffix marks an outdated editable topology until all other files are replaced.
+	replacedSuffix = ".replaced"
 )
 
 // ErrOutdatedEdit means that an editable topology has been replaced, because it would have reverted a later change.
@@ -126,6 +128,9 @@ func (d Deployment) RebaseTopology(network *directory.Network, current *director
 	if err != nil {
 		return nil, err
 	}
+	if d.isReplacementInterrupted(current.Operator) {
+		return nil, cmp.Or(d.completeReplacement(current), fmt.Errorf("an interrupted command has replaced %s: %w", d.GetTopologyPath(current.Operator), ErrOutdatedEdit))
+	}
 	if err := d.restoreEditableTopology(saved); err != nil {
 		return nil, err
 	}
@@ -148,6 +153,9 @@ func (d Deployment) RebaseTopology(network *directory.Network, current *director
 
 // hasUnsignedEdit reports whether the editable topology differs from its base, which defaults to saved.
 func (d Deployment) hasUnsignedEdit(network *directory.Network, saved *directory.Topology) bool {
+	if d.isReplacementInterrupted(saved.Operator) {
+		return true
+	}
 	edited, err := parseFile(d.GetTopologyPath(saved.Operator), parseTopology)
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
@@ -162,14 +170,28 @@ func (d Deployment) hasUnsignedEdit(network *directory.Network, saved *directory
 
 func (d Deployment) replaceOutdatedEdit(baseVersion uint64, current *directory.Topology) error {
 	path := d.GetTopologyPath(current.Operator)
-	if err := durable.Rename(path, path+".old"); err != nil {
-		return err
+	if !d.isReplacementInterrupted(current.Operator) {
+		if err := durable.Rename(path, path+replacedSuffix); err != nil {
+			return err
+		}
 	}
+	outdatedErr := fmt.Errorf("%s was based on version %d, and now holds the network's version %d: %w", path, baseVersion, current.Version, ErrOutdatedEdit)
+	return cmp.Or(d.completeReplacement(current), outdatedErr)
+}
+
+func (d Deployment) isReplacementInterrupted(operator directory.Operator) bool {
+	return fileExists(d.GetTopologyPath(operator) + replacedSuffix)
+}
+
+func (d Deployment) completeReplacement(current *directory.Topology) error {
 	if err := d.WriteTopology(current.Topology); err != nil {
 		return err
 	}
-	outdatedErr := fmt.Errorf("%s was based on version %d, and now holds the network's version %d: %w", path, baseVersion, current.Version, ErrOutdatedEdit)
-	return cmp.Or(d.saveOwnTopology(baseFileName, current), d.MarkPublished(current), outdatedErr)
+	if err := cmp.Or(d.saveOwnTopology(baseFileName, current), d.MarkPublished(current), d.saveSignedTopology(current)); err != nil {
+		return err
+	}
+	path := d.GetTopologyPath(current.Operator)
+	return durable.Rename(path+replacedSuffix, path+".old")
 }
 
 // recordUnpublishedChange applies the quorum check to all changes since the network's version together, since a

@@ -1,6 +1,11 @@
 package provision
 
-import "hushmarket.example/hush/internal/protocol/directory"
+import (
+	"cmp"
+	"os"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+)
 
 // WriteBundle writes all that one node needs into outputDirectory: its configuration, a new
 // certificate, the public files and, only if it hosts a replica, its operator's identity key.
@@ -24,7 +29,7 @@ func (d Deployment) WriteBundle(outputDirectory, nodeName, dataDirectory, adminA
 	if needsIdentityKey(topology.Topology, nodeName) {
 		config.IdentityKeyFile = identityKeyFileName
 	}
-	if err := writeNodeFiles(outputDirectory, config, identityKey); err != nil {
+	if err := bundle.beginBundle(store.Network); err != nil {
 		return "", err
 	}
 	if config.IdentityKeyFile != "" {
@@ -37,5 +42,20 @@ func (d Deployment) WriteBundle(outputDirectory, nodeName, dataDirectory, adminA
 			return "", err
 		}
 	}
-	return bundle.joinPath(configFileName), createFile(bundle.GetGenesisPath(), store.Network.Genesis)
+	return bundle.joinPath(configFileName), writeNodeFiles(outputDirectory, config, identityKey)
+}
+
+// beginBundle writes the genesis. The configuration is written last, so a bundle with only the first is interrupted.
+func (d Deployment) beginBundle(network *directory.Network) error {
+	err := refuseOverwrite(d.joinPath(configFileName))
+	if !fileExists(d.GetGenesisPath()) {
+		err = cmp.Or(err, refuseOverwrite(d.joinPath(certificateFileName)))
+	}
+	if err == nil {
+		err = ensureFile(d.GetGenesisPath(), network.Genesis)
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(d.joinPath(certificateFileName))
 }

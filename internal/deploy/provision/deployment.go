@@ -14,6 +14,7 @@
 package provision
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -141,8 +142,28 @@ func writeFile(path string, data []byte) error {
 
 // createFile durably writes a file that only its owner can read. If path exists, the error wraps fs.ErrExist.
 func createFile(path string, data []byte) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("refusing to overwrite %s: %w", path, fs.ErrExist)
+	if err := refuseOverwrite(path); err != nil {
+		return err
 	}
 	return writeFile(path, data)
+}
+
+// ensureFile is createFile that also succeeds if path holds data.
+func ensureFile(path string, data []byte) error {
+	if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, data) {
+		return nil
+	}
+	return createFile(path, data)
+}
+
+func refuseOverwrite(path string) error {
+	if fileExists(path) {
+		return fmt.Errorf("refusing to overwrite %s: %w", path, fs.ErrExist)
+	}
+	return nil
+}
+
+func fileExists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }

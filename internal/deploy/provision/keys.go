@@ -1,12 +1,14 @@
 package provision
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strings"
 
 	"hushmarket.example/hush/internal/net/transport"
@@ -28,14 +30,23 @@ func (d Deployment) InitializeOperator(topology *hushpb.Topology) error {
 	if _, err := d.readDescriptor(operator); err == nil {
 		return fmt.Errorf("%s already has an identity in %s: %w", directory.FormatOperator(operator), d.GetDescriptorPath(operator), fs.ErrExist)
 	}
-	_, key, err := ed25519.GenerateKey(nil)
+	encoded, err := encodeTopology(topology)
 	if err != nil {
 		return err
 	}
-	if err := d.saveIdentity(operator, key); err != nil {
+	// An interrupted call has written the same topology, and then the key.
+	existing, _ := os.ReadFile(d.GetTopologyPath(operator))
+	if key, err := parseFile(d.GetIdentityKeyPath(operator), decodePrivateKey); err == nil && bytes.Equal(existing, encoded) {
+		return d.saveIdentity(operator, key)
+	}
+	if err := refuseOverwrite(d.GetIdentityKeyPath(operator)); err != nil {
 		return err
 	}
-	return d.WriteTopology(topology)
+	_, key, err := ed25519.GenerateKey(nil)
+	if err := errors.Join(err, d.WriteTopology(topology)); err != nil {
+		return err
+	}
+	return d.saveIdentity(operator, key)
 }
 
 func (d Deployment) saveIdentity(operator directory.Operator, key ed25519.PrivateKey) error {

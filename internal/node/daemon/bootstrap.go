@@ -2,12 +2,15 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -17,6 +20,9 @@ import (
 
 // FirstIncarnation is the incarnation of a group that has never lost a majority of its disks.
 const FirstIncarnation = 1
+
+// bootstrapMarkerName holds the arguments of an unfinished Bootstrap. A start deletes it.
+const bootstrapMarkerName = "bootstrap-v1"
 
 // BootstrapOptions selects what Bootstrap writes.
 type BootstrapOptions struct {
@@ -62,7 +68,23 @@ func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, opt
 		return err
 	}
 	defer lock.Close()
-	for _, group := range groups {
+	markerPath, marker := filepath.Join(dataDirectory, bootstrapMarkerName), fmt.Sprint(topology.Version, options)
+	earlierMarker, _ := os.ReadFile(markerPath)
+	_ = durable.WriteFile(markerPath, []byte(marker)) // DiscardState must work on a full disk.
+	err = bootstrapGroups(topology, nodeName, dataDirectory, options, string(earlierMarker) == marker)
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		return errors.Join(err, removeBootstrapMarker(dataDirectory))
+	}
+	return err
+}
+
+func removeBootstrapMarker(dataDirectory string) error {
+	return os.RemoveAll(filepath.Join(dataDirectory, bootstrapMarkerName))
+}
+
+// bootstrapGroups skips the groups that have state, if isRepeated.
+func bootstrapGroups(topology *directory.Topology, nodeName, dataDirectory string, options BootstrapOptions, isRepeated bool) error {
+	for _, group := range role.ListGroups(topology, nodeName) {
 		if !options.SelectsGroup(group) {
 			continue
 		}
@@ -77,7 +99,7 @@ func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, opt
 				return err
 			}
 		}
-		if err := group.Bootstrap(topology, nodeName, dataDirectory, options.Incarnation); err != nil {
+		if err := group.Bootstrap(topology, nodeName, dataDirectory, options.Incarnation); err != nil && (!isRepeated || !errors.Is(err, fs.ErrExist)) {
 			return err
 		}
 		if topology.Operator == directory.Moderation {

@@ -63,6 +63,7 @@ func Run(ctx context.Context, config *provision.NodeConfig, options Options) err
 		return err
 	}
 	defer dataLock.Close()
+	_ = removeBootstrapMarker(config.DataDirectory) // The roles report a faulty disk.
 	listener, err := net.Listen("tcp", config.AdminAddress)
 	if err != nil {
 		return fmt.Errorf("admin_address: %w", err)

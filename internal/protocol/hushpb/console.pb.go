@@ -2516,7 +2516,9 @@ type KeyBackup struct {
 	// Set by ExportKeys if moderation has lost the keys of a retained directory, which an earlier backup may hold.
 	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// Set for ImportKeys if code may hold only some of the backup's case senders.
-	Batch         *ImportBatch `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	Batch *ImportBatch `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Set for ImportKeys: the caller asserts that a backup which names no network is from this one.
+	IsForced      bool `protobuf:"varint,4,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2570,6 +2572,13 @@ func (x *KeyBackup) GetBatch() *ImportBatch {
 		return x.Batch
 	}
 	return nil
+}
+
+func (x *KeyBackup) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
 }
 
 // ImportBatch numbers the calls of one import, from 0.
@@ -2822,11 +2831,12 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"moderators\x18\x01 \x03(\v2\x12.hush.v1.ModeratorR\n" +
 	"moderators\"'\n" +
 	"\x11SetContactRequest\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"p\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"\x8d\x01\n" +
 	"\tKeyBackup\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12*\n" +
-	"\x05batch\x18\x03 \x01(\v2\x14.hush.v1.ImportBatchR\x05batch\"Y\n" +
+	"\x05batch\x18\x03 \x01(\v2\x14.hush.v1.ImportBatchR\x05batch\x12\x1b\n" +
+	"\tis_forced\x18\x04 \x01(\bR\bisForced\"Y\n" +
 	"\vImportBatch\x12\x1b\n" +
 	"\timport_id\x18\x01 \x01(\x06R\bimportId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +

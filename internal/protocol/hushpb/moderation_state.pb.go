@@ -458,7 +458,9 @@ type Keyring struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Ratchets []*Ratchet             `protobuf:"bytes,1,rep,name=ratchets,proto3" json:"ratchets,omitempty"`
 	// From an imported backup. They are deleted when the floor passes the backup's, which follows the intake of their reports.
-	CaseSenders   []*CaseSender `protobuf:"bytes,2,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
+	CaseSenders []*CaseSender `protobuf:"bytes,2,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
+	// Set in a backup, except by the first two releases.
+	NetworkId     []byte `protobuf:"bytes,3,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *Keyring) GetRatchets() []*Ratchet {
 func (x *Keyring) GetCaseSenders() []*CaseSender {
 	if x != nil {
 		return x.CaseSenders
+	}
+	return nil
+}
+
+func (x *Keyring) GetNetworkId() []byte {
+	if x != nil {
+		return x.NetworkId
 	}
 	return nil
 }
@@ -1825,10 +1834,12 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\acommand\"<\n" +
 	"\aRatchet\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"o\n" +
+	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"\x8e\x01\n" +
 	"\aKeyring\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x126\n" +
-	"\fcase_senders\x18\x02 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\"`\n" +
+	"\fcase_senders\x18\x02 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\x03 \x01(\fR\tnetworkId\"`\n" +
 	"\rStagedSenders\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x126\n" +
 	"\fcase_senders\x18\x02 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\"D\n" +

@@ -16,13 +16,19 @@ import (
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
 
-const deliveryInterval = 250 * time.Millisecond
+const (
+	deliveryInterval = 250 * time.Millisecond
+	// maxDeliveryCount resolutions share one wait for a decision.
+	maxDeliveryCount = 8 * maxBatchSize
+	// decisionTimeoutRounds without a decision end that wait. The resolutions are then written again.
+	decisionTimeoutRounds = 8
+)
 
 // deliverResolutions writes one batch of signed resolutions, and then keeps only those reporters' answers.
 func (m *Moderation) deliverResolutions(ctx context.Context) (madeProgress bool, err error) {
 	command := new(hushpb.ModerationCommand_Deliveries)
 	if err := m.readState(func(view *state.View) {
-		command.Deliveries = view.ListDueDeliveries(m.getNowUnixMs(), maxBatchSize)
+		command.Deliveries = view.ListDueDeliveries(m.getNowUnixMs(), maxDeliveryCount)
 	}); err != nil || len(command.Deliveries) == 0 {
 		return false, err
 	}
@@ -33,10 +39,36 @@ func (m *Moderation) deliverResolutions(ctx context.Context) (madeProgress bool,
 			answers = append(answers, reportwire.SealAnswer(m.env.Network, reportwire.AnswerSecret(reporter.AnswerSecret), m.signDocument(reporter.Answer)))
 		}
 	}
-	if err := m.writeAnswers(ctx, answers); err != nil {
-		return false, err
+	sortAnswers(answers)
+	for batch := range slices.Chunk(answers, maxBatchSize) {
+		if err := m.writeAnswers(ctx, batch); err != nil {
+			return false, err
+		}
+	}
+	if !m.waitForNextDecision(ctx) {
+		return false, nil
 	}
 	return true, m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_ConfirmDeliveries{ConfirmDeliveries: command}})
+}
+
+// waitForNextDecision reports whether a mailbox control replica made a decision after the call began, without a restart.
+// Until then, a rollback could lose queued answers and no decision, so no loss would be announced.
+func (m *Moderation) waitForNextDecision(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, decisionTimeoutRounds*m.env.Network.RoundInterval)
+	defer cancel()
+	type newestDecision struct {
+		connection grpc.ClientConnInterface
+		round      uint64
+	}
+	acceptAny := func(*hushpb.Decision) bool { return true }
+	newest, err := role.CallControl(ctx, m.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (newestDecision, error) {
+		decision, _, err := m.env.FetchDecision(ctx, connection, 0, acceptAny)
+		return newestDecision{connection, decision.GetRound()}, err
+	})
+	if err == nil {
+		_, _, err = m.env.FetchDecision(ctx, newest.connection, newest.round, acceptAny)
+	}
+	return err == nil
 }
 
 func (r *decidedReport) describeReporter() *hushpb.CaseReporter {
@@ -84,10 +116,14 @@ func (m *Moderation) writeAnswers(ctx context.Context, answers []*hushpb.AnswerR
 	if len(answers) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(answers, func(a, b *hushpb.AnswerRecord) int { return bytes.Compare(a.Address, b.Address) })
+	sortAnswers(answers)
 	_, err := role.CallControl(ctx, m.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WriteAnswersResponse, error) {
 			return hushpb.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: answers})
 		})
 	return err
+}
+
+func sortAnswers(answers []*hushpb.AnswerRecord) {
+	slices.SortStableFunc(answers, func(a, b *hushpb.AnswerRecord) int { return bytes.Compare(a.Address, b.Address) })
 }

@@ -1,6 +1,7 @@
 package moderation
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -145,7 +146,7 @@ func (c *console) ExportKeys(ctx context.Context, _ *emptypb.Empty) (*hushpb.Key
 	backup := &hushpb.KeyBackup{IsIncomplete: c.findLostDirectory(cache, math.MaxUint64) != nil}
 	return backup, c.readState(func(view *state.View) {
 		senders := view.ListCaseSenders(view.Totals.FloorEpoch * c.env.Network.Parameters.EpochRounds)
-		backup.Code = keyring.AppendCaseSenders(keyring.EncodeBackup(view.ListRatchets()...), senders)
+		backup.Code = keyring.AppendCaseSenders(keyring.EncodeNetworkBackup(c.env.Network.ID[:], view.ListRatchets()), senders)
 	})
 }
 
@@ -153,7 +154,7 @@ func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*em
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	ratchets, err := keyring.ParseBackup(backup.Code)
+	parsed, err := keyring.ParseNetworkBackup(backup.Code)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -161,9 +162,16 @@ func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*em
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: c.selectUsedRatchets(ratchets), CaseSenders: senders, Batch: backup.Batch}
+	if len(parsed.NetworkId) > 0 && !bytes.Equal(parsed.NetworkId, c.env.Network.ID[:]) {
+		return nil, status.Error(codes.InvalidArgument, "this key backup is from another network")
+	}
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: c.selectUsedRatchets(parsed.Ratchets), CaseSenders: senders, Batch: backup.Batch}
+	if len(parsed.NetworkId) > 0 || backup.IsForced {
+		// Every server may have lost a ratchet's directories, which reporters then supply.
+		command.Ratchets = append(command.Ratchets, parsed.Ratchets...)
+	}
 	if len(command.Ratchets) == 0 {
-		return nil, status.Error(codes.InvalidArgument, "this key backup matches no retained directory: check that it is from this network")
+		return nil, status.Error(codes.InvalidArgument, "this key backup matches no retained directory: check that it is from this network, and use --force if every server has lost its disk")
 	}
 	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
 }

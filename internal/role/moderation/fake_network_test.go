@@ -61,6 +61,7 @@ func (n *fakeNetwork) buildRoles(env *role.Environment) ([]role.Role, error) {
 	case directory.Mailbox:
 		hushpb.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
 		hushpb.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
+		hushpb.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Moderation), fakeDecisions{env: env, mailbox: &n.mailbox})
 	case directory.Moderation:
 		if !isRestart {
 			if err := errors.Join(moderation.Bootstrap(env.DataDirectory), os.CopyFS(filepath.Join(n.initialDisks, env.NodeName), os.DirFS(env.DataDirectory))); err != nil {
@@ -179,6 +180,8 @@ type fakeMailbox struct {
 	hushpb.UnimplementedMailboxIntakeServer
 	hushpb.UnimplementedMailboxAnswersServer
 	changed notify.Signal
+	// isStalled stops the decisions.
+	isStalled atomic.Bool
 
 	mutex   sync.Mutex
 	rounds  []*hushpb.WatchReportsResponse // Round r is at index r-1.
@@ -231,4 +234,18 @@ func (m *fakeMailbox) WriteAnswers(_ context.Context, request *hushpb.WriteAnswe
 		}
 	}
 	return &hushpb.WriteAnswersResponse{}, nil
+}
+
+// fakeDecisions aborts the next round whenever it is asked.
+type fakeDecisions struct {
+	hushpb.UnimplementedMailboxDecisionsServer
+	env     *role.Environment
+	mailbox *fakeMailbox
+}
+
+func (d fakeDecisions) WatchDecisions(request *hushpb.WatchDecisionsRequest, stream grpc.ServerStreamingServer[hushpb.WatchDecisionsResponse]) error {
+	if request.AfterRound > 0 && d.mailbox.isStalled.Load() {
+		<-stream.Context().Done()
+	}
+	return stream.Send(&hushpb.WatchDecisionsResponse{Decision: d.env.Network.Sign(d.env.IdentityKey, &hushpb.Decision{Round: request.AfterRound + 1})})
 }

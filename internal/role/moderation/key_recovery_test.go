@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
@@ -129,4 +130,29 @@ func TestStatusNamesLostKeysUntilTheirImport(t *testing.T) {
 	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
 	nodetest.WaitUntil(t, "the status has no problem", func() bool { return node.GetStatus().RoleProblem == "" })
 	nodetest.WaitUntil(t, "the summary counts the report as answered", isAnswered)
+}
+
+func TestBackupIsImportedAfterTheLossOfEveryServer(t *testing.T) {
+	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})}
+	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+	for _, operator := range directory.Operators {
+		c.stopOperator(operator)
+	}
+	for _, operator := range directory.Operators {
+		topology, name := c.Store.Topology(operator), c.ListNodes(operator)[0]
+		testutil.RequireNoError(t, os.RemoveAll(c.GetDataDirectory(name)))
+		for _, group := range role.ListGroups(topology, name) {
+			testutil.RequireNoError(t, group.Bootstrap(topology, name, c.GetDataDirectory(name), 2))
+		}
+		c.startOperator(operator)
+	}
+	foreign := keyring.EncodeNetworkBackup(make([]byte, 32), []*hushpb.Ratchet{keyring.GenerateRatchet()})
+	if _, err := c.admin.ImportKeys(c.ctx, &hushpb.KeyBackup{Code: foreign, IsForced: true}); !strings.Contains(fmt.Sprint(err), "another network") {
+		t.Errorf("the import of another network's backup returned %v", err)
+	}
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, &hushpb.KeyBackup{Code: keyring.EncodeBackup(keyring.GenerateRatchet()), IsForced: true}))
+	if count := len(testutil.RequireValue(keyring.ParseBackup(testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil)).Code))); count != 3 {
+		t.Errorf("moderation holds %d ratchets, expected its own and two imported ones", count)
+	}
 }

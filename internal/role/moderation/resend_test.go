@@ -1,6 +1,7 @@
 package moderation_test
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -66,4 +67,21 @@ func TestResendGetsTheAnswerThatItsReporterMissed(t *testing.T) {
 	if closed := testutil.RequireValue(n.admin.GetCase(n.ctx, &hushpb.GetCaseRequest{Id: caseID})).Case; closed.ReportCount != 1 || closed.ReopenCount != 0 {
 		t.Errorf("after the resends, the case is %v, expected one report and one review", closed)
 	}
+}
+
+func TestResolutionIsWrittenAgainUntilADecisionFollows(t *testing.T) {
+	n := startFakeNetwork(t)
+	sender, _ := frankingtest.NewMember()
+	report := n.sealReports(moderationtest.BuildReport(n.chain, sender, 1, "text"))[0]
+	n.mailbox.commitRound(report)
+	n.waitForAnswer(report, 0)
+	n.mailbox.isStalled.Store(true)
+	n.takeAction(hushpb.Action_ACTION_WARN, n.listCases()[0].Id)
+	n.waitForAnswer(report, 1)
+
+	address := report.Secret.DeriveAnswerSecret().DeriveAddress()
+	n.mailbox.mutex.Lock()
+	n.mailbox.answers[address] = slices.Clone(n.mailbox.answers[address][:1]) // A rollback loses the resolution.
+	n.mailbox.mutex.Unlock()
+	n.waitForAnswer(report, 1)
 }

@@ -97,7 +97,7 @@ func checkProof(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	return cli.Print(command, summary, func(output io.Writer) {
+	return cli.Print(command, proofView{summary, getInvalidText([]byte(summary.Text))}, func(output io.Writer) {
 		const absent = "none in this proof"
 		fmt.Fprintf(output, "The proof is valid.\nSubmitted\t%s\nCategory\t%s\nVerdict\t%s\nDue\t%s\nResolution\t%s\n",
 			cli.FormatTime(summary.SubmittedAt), summary.Category, cmp.Or(summary.Verdict, absent), cli.FormatTime(summary.DueAt), cmp.Or(summary.Resolution, absent))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/safetext"
@@ -42,10 +43,22 @@ func presentMessage(message *hushpb.ReportedMessage) (view messageView) {
 		Sender: message.Sender, Kind: franking.ContentKind(message.Kind).String(),
 		Name: string(message.Name), Text: string(message.Text), SentAt: convertTime(message.SentUnixMs),
 	}
-	if !utf8.Valid(message.Text) {
-		view.TextBase64 = message.Text
-	}
+	view.TextBase64 = getInvalidText(message.Text)
 	return view
+}
+
+// getInvalidText returns text if it is invalid UTF-8, and otherwise nil.
+func getInvalidText(text []byte) []byte {
+	if utf8.Valid(text) {
+		return nil
+	}
+	return text
+}
+
+type proofView struct {
+	client.ProofSummary
+	// TextBase64 is as in messageView.
+	TextBase64 []byte `json:"text_base64,omitempty"`
 }
 
 func (m messageView) formatSender() string { return cmp.Or(m.Sender, "(entry fault)") }

@@ -119,13 +119,14 @@ func newImportKeysCommand() *cobra.Command {
 		Use: "import-keys FILE", Short: "Moderation: restore the opening keys to the running group",
 		Example: "  hush operator import-keys --dir ./hush opening-keys.age",
 	}
+	isForced := command.Flags().Bool("force", false, "accept a backup of an earlier release although it matches no directory that the servers hold")
 	return bindModeration(command, func(client *modclient.Client, path string) error {
 		secret, err := readBackup(path)
 		if err != nil {
 			return err
 		}
 		// Without a deadline, each batch has the client's default timeout.
-		if _, err := client.ImportKeys(command.Context(), &hushpb.KeyBackup{Code: string(secret)}); err != nil {
+		if _, err := client.ImportKeys(command.Context(), &hushpb.KeyBackup{Code: string(secret), IsForced: *isForced}); err != nil {
 			return err
 		}
 		fmt.Fprintln(command.OutOrStdout(), "Restored the opening keys.")

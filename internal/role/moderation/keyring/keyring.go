@@ -55,8 +55,11 @@ func Derives(earlier, later *hushpb.Ratchet) bool {
 }
 
 // EncodeBackup returns ratchets as a secret text code.
-func EncodeBackup(ratchets ...*hushpb.Ratchet) string {
-	return textcode.Encode(textcode.KeyBackup, backupVersion, hushpb.Marshal(&hushpb.Keyring{Ratchets: ratchets}))
+func EncodeBackup(ratchets ...*hushpb.Ratchet) string { return EncodeNetworkBackup(nil, ratchets) }
+
+// EncodeNetworkBackup is EncodeBackup for a backup that names its network.
+func EncodeNetworkBackup(networkID []byte, ratchets []*hushpb.Ratchet) string {
+	return textcode.Encode(textcode.KeyBackup, backupVersion, hushpb.Marshal(&hushpb.Keyring{Ratchets: ratchets, NetworkId: networkID}))
 }
 
 // AppendCaseSenders adds senders to a result of EncodeBackup.
@@ -94,6 +97,12 @@ func SplitBackup(backup string, batchSize int) (parts []string) {
 
 // ParseBackup is the inverse of EncodeBackup. It ignores appended case senders.
 func ParseBackup(text string) ([]*hushpb.Ratchet, error) {
+	backup, err := ParseNetworkBackup(text)
+	return backup.GetRatchets(), err
+}
+
+// ParseNetworkBackup is ParseBackup that also returns the network's ID, if the backup names it.
+func ParseNetworkBackup(text string) (*hushpb.Keyring, error) {
 	text, _, _ = strings.Cut(text, caseSendersMarker)
 	payload, err := textcode.Decode(textcode.KeyBackup, backupVersion, text)
 	if err != nil {
@@ -104,7 +113,7 @@ func ParseBackup(text string) ([]*hushpb.Ratchet, error) {
 		slices.ContainsFunc(backup.Ratchets, func(ratchet *hushpb.Ratchet) bool { return len(ratchet.ChainKey) != chainKeySize }) {
 		return nil, errMalformedBackup
 	}
-	return backup.Ratchets, nil
+	return backup, nil
 }
 
 // EpochKeys holds one epoch's keys, with one element in each slice for each ratchet that reaches it.

@@ -75,3 +75,31 @@ func TestWarningByAClockThatIsBehindStaysInTheList(t *testing.T) {
 		t.Errorf("the list is %v, expected the warning", list)
 	}
 }
+
+func TestOlderWarningsStayInTheList(t *testing.T) {
+	for warningCount, listCount := range map[uint64]int{1: 1, maxOlderWarningCount + 1: 2} {
+		m, warned := newTestMachine(t), new(hushpb.SuspensionList)
+		for index := range warningCount {
+			warned.Standings = append(warned.Standings, &hushpb.MemberStanding{MemberKey: append(make([]byte, 24), encodeUint64(index)...), WarnedUnixMs: m.nowUnixMs})
+		}
+		m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: warned}})
+		m.nowUnixMs += 31 * dayMs
+		listed := map[string]bool{}
+		for range listCount {
+			m.nowUnixMs += warningRotationMs
+			command := &hushpb.ModerationCommand{Version: Version, UnixMs: m.nowUnixMs, Moderator: senior, Command: &hushpb.ModerationCommand_SetContact{SetContact: "contact"}}
+			m.expectCode(codes.OK, command)
+			m.nowUnixMs = command.UnixMs
+			standings := queryView(m, (*View).BuildSuspensionList).Standings
+			if len(standings) > maxOlderWarningCount {
+				t.Errorf("a list holds %d older warnings", len(standings))
+			}
+			for _, standing := range standings {
+				listed[string(standing.MemberKey)] = true
+			}
+		}
+		if uint64(len(listed)) != warningCount {
+			t.Errorf("%d lists hold %d of %d warnings", listCount, len(listed), warningCount)
+		}
+	}
+}

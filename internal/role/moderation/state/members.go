@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -11,8 +12,15 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// warningLifetimeMs is how long a warning stays in the suspension list for its member to collect.
+// warningLifetimeMs is how long a warning is in every suspension list, for its member to collect.
 var warningLifetimeMs = uint64(directory.MessageLifetime.Milliseconds())
+
+const (
+	// Moderation does not learn who has collected a warning. So a list also holds up to maxOlderWarningCount
+	// older ones, and a larger set rotates by one part in each warningRotationMs.
+	maxOlderWarningCount = 20_000
+	warningRotationMs    = minuteMs
+)
 
 func formatFingerprint(memberKey []byte) string {
 	return franking.FormatFingerprint([32]byte(memberKey))
@@ -87,12 +95,24 @@ func (v *View) getStanding(fingerprint string) *hushpb.MemberStanding {
 func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
 	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.getListTime()), Contact: v.getSignedContact()}
 	list.LastAdmissionUnixMs = v.Totals.ListedAdmissionUnixMs
+	isOlderWarning := func(standing *hushpb.MemberStanding) bool {
+		return standing.ChangedUnixMs == 0 && standing.WarnedUnixMs+warningLifetimeMs <= v.getListTime()
+	}
+	var olderCount uint64
 	for _, value := range v.scanPrefix(standingTable.buildKey()) {
 		standing := decode[hushpb.MemberStanding](v, value)
-		if standing.ChangedUnixMs != 0 || standing.WarnedUnixMs+warningLifetimeMs > v.getListTime() {
-			list.Standings = append(list.Standings, standing)
+		if list.Standings = append(list.Standings, standing); isOlderWarning(standing) {
+			olderCount++
 		}
 	}
+	partCount, index := 1+olderCount/maxOlderWarningCount, v.getListTime()/warningRotationMs
+	list.Standings = slices.DeleteFunc(list.Standings, func(standing *hushpb.MemberStanding) bool {
+		if !isOlderWarning(standing) {
+			return false
+		}
+		index++
+		return index%partCount != 0
+	})
 	return list
 }
 

@@ -1,0 +1,58 @@
+package provision
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// interruptAt calls run while a directory at path makes the write of that file fail.
+func interruptAt(t *testing.T, path string, run func() error) {
+	t.Helper()
+	testutil.RequireNoError(t, os.RemoveAll(path))
+	testutil.RequireNoError(t, os.MkdirAll(path, 0o700))
+	if run() == nil {
+		t.Fatalf("the call did not write %s", path)
+	}
+	testutil.RequireNoError(t, os.Remove(path))
+}
+
+func TestInterruptedInitializationRepeats(t *testing.T) {
+	_, store := createNetwork(t, Shape{})
+	d := Deployment(t.TempDir())
+	initializeOperator := func() error { return d.InitializeOperator(store.Topology(testedOperator).Topology) }
+	interruptAt(t, d.GetDescriptorPath(testedOperator), initializeOperator)
+	testutil.RequireNoError(t, initializeOperator())
+	expectError(t, initializeOperator(), "already has an identity")
+}
+
+func TestInterruptedBundleRepeats(t *testing.T) {
+	d, _ := createNetwork(t, Shape{})
+	outputDirectory := t.TempDir()
+	writeBundle := func() error {
+		_, err := d.WriteBundle(outputDirectory, "hop2-1", "data", DefaultAdminAddress)
+		return err
+	}
+	interruptAt(t, filepath.Join(outputDirectory, identityKeyFileName), writeBundle)
+	testutil.RequireNoError(t, writeBundle())
+	expectError(t, writeBundle(), "refusing to overwrite")
+}
+
+func TestInterruptedReplacementOfAnEditIsReported(t *testing.T) {
+	first, _ := createNetwork(t, Shape{})
+	second := copyDeployment(t, first)
+	testutil.RequireValue(signEdit(t, first, setMemberCount))
+	edited, path := testutil.RequireValue(second.LoadStore()).Topology(testedOperator).Topology, second.GetTopologyPath(testedOperator)
+	removeWorker(edited)
+	testutil.RequireNoError(t, second.WriteTopology(edited))
+	expected := readText(t, path)
+	saveTopologies := func() error { return second.SaveTopologies(testutil.RequireValue(first.LoadStore())) }
+	interruptAt(t, second.joinPath("hop2", publishedFileName), saveTopologies)
+	expectError(t, saveTopologies(), "repeat the edit")
+	testutil.RequireNoError(t, saveTopologies())
+	if readText(t, path+".old") != expected {
+		t.Error("topology.toml.old does not hold the edit")
+	}
+}
