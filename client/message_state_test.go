@@ -25,6 +25,8 @@ func TestShownTextWithRenewedHeadIsNotCancelled(t *testing.T) {
 	s.runRounds(8)
 	s.skipTime(25 * time.Hour)
 	alice.slotCount, bob.slotCount = 1, 16
+	s.runUntil(func() bool { return alice.outbox.entries[0].HasStaleCopies })
+	s.markHeadAttempted(alice, alice.outbox.entries[0]) // An earlier release renews the head first.
 	s.runUntil(func() bool { return len(bob.listTexts(id)) == 1 })
 	expectEqual(t, "state", testutil.RequireValue(alice.CancelMessage(message.ID)).State, MessageHeld)
 	testutil.RequireValue(alice.RetryMessage(message.ID))

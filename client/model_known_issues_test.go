@@ -16,7 +16,7 @@ func TestGroupKeepsAnAdminWhenBothLeaveAroundALoss(t *testing.T) {
 func TestTwiceInterruptedTextHasOneTag(t *testing.T) {
 	const a, b = 0, 1
 	skipDay := modelAction{kind: "skip", parameter: 2}
-	testutil.ExpectFailure(t, "a long text that takes days to send can have a later time and another tag for its author", checkModelSchedule([]modelAction{
+	testutil.RequireNoError(t, checkModelSchedule([]modelAction{
 		{"send", a, b, 4}, {kind: "run", parameter: 3}, skipDay, {kind: "run", parameter: 2}, skipDay,
 	}, false))
 }

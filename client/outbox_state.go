@@ -145,13 +145,32 @@ func (o *outbox) updateMessage(entry *outboxEntry, change func(*messageRecord)) 
 
 // renewStaleFragments takes an entry whose fragments are all stored. It has those written again
 // that are too old for the newest, and reports whether there are any.
-func (o *outbox) renewStaleFragments(entry *outboxEntry) (hasStaleFragment bool) {
+func (o *outbox) renewStaleFragments(entry *outboxEntry) bool {
 	firstRound := o.clock.getFirstTimelyRound(entry.getCompletionRound())
+	if entry.Fragments[0].StoredRound >= firstRound {
+		// Recipients accept this head, which a renewal could make stale. deferHead keeps the others within this bound.
+		firstRound = o.clock.getFirstTimelyRound(firstRound)
+	}
+	return o.renewFragmentsBefore(entry, firstRound)
+}
+
+func (o *outbox) renewFragmentsBefore(entry *outboxEntry, firstRound uint64) (hasStaleFragment bool) {
 	for _, fragment := range entry.Fragments {
-		if fragment.StoredRound < firstRound {
+		if fragment.IsStored && fragment.StoredRound < firstRound {
 			fragment.IsStored, fragment.AttemptRound, entry.HasStaleCopies, hasStaleFragment = false, 0, true, true
 			o.markRetrying(entry, fragment)
+			o.db.SaveRecord(entry)
 		}
 	}
 	return hasStaleFragment
+}
+
+// deferHead reports whether the absent head of entry must wait in round, and renews the fragments that are too old for it.
+// A head that cannot be the first record is the last, so no interruption can follow the one that recipients accept.
+func (o *outbox) deferHead(entry *outboxEntry, round uint64) bool {
+	others := entry.Fragments[1:]
+	if !slices.ContainsFunc(others, func(fragment *outboxFragment) bool { return !fragment.IsStored }) {
+		return o.renewFragmentsBefore(entry, o.clock.getFirstTimelyRound(round))
+	}
+	return entry.HasStaleCopies || slices.ContainsFunc(others, func(fragment *outboxFragment) bool { return !fragment.isAbsent() })
 }

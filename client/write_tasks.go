@@ -102,7 +102,7 @@ func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *co
 			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && (mailbox != fragment.Mailbox || entry.hasExhaustedWrites(fragment))) {
 				return s.startQuery(plan, entry, fragment)
 			}
-			if canWrite {
+			if canWrite && (index > 0 || !fragment.isAbsent() || !s.outbox.deferHead(entry, plan.Round)) {
 				fragment.Mailbox = mailbox
 				return s.startWrite(plan, entry, index)
 			}

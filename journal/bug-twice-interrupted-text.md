@@ -1,11 +1,15 @@
-# A twice interrupted text has another tag for its author (open)
+# A twice interrupted text had another tag for its author
 
-**Found by** a new seed of [the model checker](model-checker.md), `faults/6100374`, and shown only in the simulation.
+**Found by** a new seed of [the model checker](model-checker.md), `faults/6100374`.
 
-**Symptom.** The author of a long text goes offline twice for over a day while sending it. The recipient shows it once, and can report it. The author shows a later time, and another tag.
+**Symptom.** The author of a long text went offline twice for over a day while sending it. The recipient showed it once, and could report it. The author showed a later time, and another tag.
 
-**Cause.** The author writes again each fragment that is over a day older than the newest. The recipient completed the text with the second head and the first copies of the rest, and the author then wrote a third head.
+**Cause.** The author writes again each fragment that is over a day older than the newest, and began with the head. The recipient completed the text with that second head and the first copies of the rest. A second interruption made it stale, so the author wrote a third.
 
-**Fix.** None, by argument. Without the third head, a recipient who returns after the first copies have expired would find a head that is over a day older than the rest, and refuse the text. The author cannot know which recipient it has.
+**Fix.** A head that cannot be a text's first record is its last: it waits until the other fragments are stored and at most a day old. Its storage then completes the text for both members at once. With a timely head, another fragment may be two days old, which is the most that this order allows.
 
-**Test.** `client.TestTwiceInterruptedTextHasOneTag` is an expected failure.
+An earlier argument that no fix exists assumed that the head is always written first.
+
+**Cost.** One more round trip for a long text whose head is written again, or was absent after a change of mailbox.
+
+**Tests.** `client.TestTwiceInterruptedTextHasOneTag` and `client/outbox_stale_test.go`.
