@@ -55,6 +55,7 @@ func (p *profileRecovery) loadRecoveryState() error {
 func (p *profileRecovery) advanceRecovery(round uint64) {
 	if p.profile.Replay != nil {
 		p.log.retryLostEntry()
+		p.reportCopies.beginSeries(round)
 		return
 	}
 	p.resender.sendResendRequests(round)
@@ -107,6 +108,7 @@ func (p *profileRecovery) finishReplay(round uint64) {
 	p.db.SaveRecord(&p.profile)
 	p.markRestored(firstRound, lastRound)
 	p.reportCopies.beginSearch(firstRound, lastRound)
+	p.reportCopies.beginSeries(lastRound)
 	p.sender.releaseName()
 	for _, conversation := range scanByID(p.conversations.byID) {
 		contact := conversation.Contact

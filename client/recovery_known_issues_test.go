@@ -38,18 +38,3 @@ func TestCopiedFilesSendNoReplacedDisplayName(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "copied files use their own display name until they have read the log", err)
 }
-
-func TestSecondRestoreRecoversAReportFromJustAfterTheFirst(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	backup := bob.takeBackup()
-	bob = s.replaceProfile(bob, backup)
-	for _, probe := range bob.reportCopies.search.Probes { // Their random delays can be this long.
-		probe.DueRound = s.round + s.network.CountRounds(30*time.Minute)
-	}
-	s.reportThreat(alice, bob, id)
-	var err error
-	if reports := s.finishReportSearch(s.replaceProfile(bob, backup)); len(reports) != 1 {
-		err = fmt.Errorf("the profile has %d reports, expected 1", len(reports))
-	}
-	testutil.ExpectFailure(t, "a second restore loses a report that was made just after the first", err)
-}

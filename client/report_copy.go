@@ -11,15 +11,20 @@ import (
 	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/onion"
 )
 
 // The profile log holds no report: an entry that followed one would show the exit its reporter's bucket. Each submitted
 // report is instead copied to a mailbox of its own, with no bucket and no hint. A day's copies have consecutive indexes,
 // so a restored profile probes each day up to its first empty mailbox.
+//
+// That profile does not know the day's next index, and two copies in one mailbox would link their reports. So it begins
+// a new series of indexes, which it enters in the profile log whether or not it makes a report.
 
 const (
-	labelReportCopy = "hush/v1/report/copy\x00"
+	labelReportCopy   = "hush/v1/report/copy\x00"
+	labelReportSeries = "hush/v1/report/copy-series\x00"
 	// An envelope is version || reportRecord.
 	reportCopyVersion = 1
 )
@@ -27,6 +32,32 @@ const (
 type reportCopyLocation struct {
 	Period channel.Period
 	Index  uint64
+	// SeriesRound is 0 for the first series of Period, and otherwise one of profileRecord.ReportSeriesRounds.
+	SeriesRound uint64 `cbor:",omitzero"`
+}
+
+func (l reportCopyLocation) isSameSeries(other reportCopyLocation) bool {
+	return l.Period == other.Period && l.SeriesRound == other.SeriesRound
+}
+
+// addReportSeries also drops the series whose copies precede firstLiveRound.
+func (p *profileRecord) addReportSeries(network *directory.Network, seriesRound, firstLiveRound uint64) {
+	if index, isKnown := slices.BinarySearch(p.ReportSeriesRounds, seriesRound); !isKnown {
+		p.ReportSeriesRounds = slices.DeleteFunc(slices.Insert(p.ReportSeriesRounds, index, seriesRound), func(round uint64) bool {
+			return channel.FindPeriod(network, round, true).LastRound < firstLiveRound
+		})
+	}
+}
+
+// listReportSeries returns the SeriesRound of each series of period, in ascending order.
+func (p *profileRecord) listReportSeries(period channel.Period) []uint64 {
+	seriesRounds := []uint64{0}
+	for _, round := range p.ReportSeriesRounds {
+		if period.FirstRound <= round && round <= period.LastRound {
+			seriesRounds = append(seriesRounds, round)
+		}
+	}
+	return seriesRounds
 }
 
 // reportCopyRecord is kept while the mailbox retains the copy, to repeat it after a loss and to reserve its index.
@@ -69,6 +100,8 @@ type reportCopies struct {
 	// isSearchRequested holds once the member has asked for a refresh during a search, whose probes then do not wait.
 	isSearchRequested bool
 	servedRound       uint64
+	// seriesEndRound is the last round of the series that this run has begun, or 0.
+	seriesEndRound uint64
 }
 
 func (c *reportCopies) loadReportCopies() {
@@ -93,6 +126,9 @@ func (c *reportCopies) putCopy(record *reportCopyRecord) { c.db.PutValue(record.
 
 func (c *reportCopies) deriveMailbox(location reportCopyLocation) channel.Mailbox {
 	key := symmetric.ComputeMAC(c.profile.Identity.Private[:], []byte(labelReportCopy), c.network.ID[:], encodeUint64(location.Index))
+	if location.SeriesRound != 0 {
+		key = symmetric.ComputeMAC(key[:], []byte(labelReportSeries), encodeUint64(location.SeriesRound))
+	}
 	return channel.Mailbox{Key: key, Period: location.Period}
 }
 
@@ -119,12 +155,24 @@ func (c *reportCopies) repeatLostCopies(lost roundRange) {
 	}
 }
 
+// beginSeries takes each round of a replay. It begins a series unless this run has one for that day.
+func (c *reportCopies) beginSeries(round uint64) {
+	if round > c.seriesEndRound {
+		c.seriesEndRound = channel.FindPeriod(c.network, round, true).LastRound
+		c.profile.addReportSeries(c.network, round, c.clock.getFirstLiveRound(c.clock.IndexRound))
+		c.db.SaveRecord(&c.profile)
+	}
+}
+
 // beginSearch schedules the probes for the copies that were located from firstRound to lastRound.
 func (c *reportCopies) beginSearch(firstRound, lastRound uint64) {
 	for round := max(firstRound, c.clock.getFirstLiveRound(lastRound)); round <= lastRound; {
 		period := channel.FindPeriod(c.network, round, true)
-		c.search.Probes = slices.DeleteFunc(c.search.Probes, func(probe *reportCopyProbe) bool { return probe.Location.Period == period })
-		c.search.Probes = append(c.search.Probes, &reportCopyProbe{Location: reportCopyLocation{Period: period}, DueRound: c.drawDueRound(lastRound)})
+		for _, seriesRound := range c.profile.listReportSeries(period) {
+			location := reportCopyLocation{Period: period, SeriesRound: seriesRound}
+			c.search.Probes = slices.DeleteFunc(c.search.Probes, func(probe *reportCopyProbe) bool { return probe.Location.isSameSeries(location) })
+			c.search.Probes = append(c.search.Probes, &reportCopyProbe{Location: location, DueRound: c.drawDueRound(lastRound)})
+		}
 		round = period.LastRound + 1
 	}
 	c.db.SaveRecord(&c.search)
@@ -145,24 +193,14 @@ func (c *reportCopies) checkDueRound(dueRound *uint64, round uint64) bool {
 // isSearching reports whether the profile may lack reports that it can still recover.
 func (c *reportCopies) isSearching() bool { return c.profile.Replay != nil || len(c.search.Probes) > 0 }
 
-// isWritable reports whether record has a location, or can get one in round. Two copies in one mailbox would link their reports.
-func (c *reportCopies) isWritable(record *reportCopyRecord, round uint64) bool {
-	return record.Location != nil || c.profile.Replay == nil &&
-		!slices.ContainsFunc(c.search.Probes, func(probe *reportCopyProbe) bool { return probe.Location.Period.LastRound >= round })
-}
-
 // hasDueCopy reports whether a copy waits only for slots.
 func (c *reportCopies) hasDueCopy() bool {
-	return slices.ContainsFunc(c.unstored, func(record *reportCopyRecord) bool {
-		return record.DueRound == 0 && c.isWritable(record, c.clock.FilledRound)
-	})
+	return slices.ContainsFunc(c.unstored, func(record *reportCopyRecord) bool { return record.DueRound == 0 })
 }
 
 // appendCopyFlow passes each report that a probe finds to importReport.
 func (c *reportCopies) appendCopyFlow(flows []schedule.Flow, round uint64, importReport func(*reportRecord)) []schedule.Flow {
-	isCopyDue := func(record *reportCopyRecord) bool {
-		return c.isWritable(record, round) && c.checkDueRound(&record.DueRound, round)
-	}
+	isCopyDue := func(record *reportCopyRecord) bool { return c.checkDueRound(&record.DueRound, round) }
 	isProbeDue := func(probe *reportCopyProbe) bool {
 		return !probe.isInFlight && (c.isSearchRequested || c.checkDueRound(&probe.DueRound, round))
 	}
@@ -184,8 +222,9 @@ func (c *reportCopies) appendCopyFlow(flows []schedule.Flow, round uint64, impor
 
 func (c *reportCopies) assignLocation(record *reportCopyRecord, round uint64) {
 	location := reportCopyLocation{Period: channel.FindPeriod(c.network, round, true)}
+	location.SeriesRound = slices.Max(c.profile.listReportSeries(location.Period))
 	for _, other := range c.listCopies() {
-		if other.Location != nil && other.Location.Period == location.Period {
+		if other.Location != nil && other.Location.isSameSeries(location) {
 			location.Index = max(location.Index, other.Location.Index+1)
 		}
 	}
@@ -271,5 +310,5 @@ func (c *reportCopies) finishCopyProbe(probe *reportCopyProbe, round uint64, imp
 	c.putCopy(&reportCopyRecord{
 		ID: deriveIdentifier(store.Encode(location)), Fragments: probe.fragments, Location: &location, FirstRound: probe.rounds.FirstRound, StoredRound: probe.rounds.LastRound,
 	})
-	*probe = reportCopyProbe{Location: reportCopyLocation{location.Period, location.Index + 1}, DueRound: c.drawDueRound(round)}
+	*probe = reportCopyProbe{Location: reportCopyLocation{location.Period, location.Index + 1, location.SeriesRound}, DueRound: c.drawDueRound(round)}
 }

@@ -132,3 +132,30 @@ func TestRefreshRecoversReportsWithoutDelay(t *testing.T) {
 	s.runRounds(40)
 	expectEqual(t, "report count", len(testutil.RequireValue(bob.ListReports())), 2)
 }
+
+func TestSecondRestoreRecoversAReportFromJustAfterTheFirst(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	bob = s.replaceProfile(bob, backup)
+	for _, probe := range bob.reportCopies.search.Probes { // Their random delays can be this long.
+		probe.DueRound = s.round + s.network.CountRounds(30*time.Minute)
+	}
+	s.reportThreat(alice, bob, id)
+	expectEqual(t, "report count", len(s.finishReportSearch(s.replaceProfile(bob, backup))), 1)
+}
+
+func TestSecondRestoreRecoversAReportFromDuringTheReplay(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, "threat")
+	s.runUntilIdle()
+	backup := bob.takeBackup()
+	s.reportThreat(alice, bob, id)
+	bob.isOffline = true
+	bob = s.restoreItems(backup)
+	bob.isIndexRefused = true
+	testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat))
+	s.runUntil(bob.status.isFlushed)
+	expectEqual(t, "IsRecovering", bob.GetProfile().IsRecovering, true)
+	bob.isOffline = true
+	expectEqual(t, "report count", len(s.finishReportSearch(s.replaceProfile(bob, backup))), 2)
+}

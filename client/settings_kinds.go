@@ -19,9 +19,10 @@ const (
 	settingRequest settingKind = 5 // message of an unanswered request -> true
 	settingLink    settingKind = 6 // link -> linkRecord
 	// Every listed conversation has a settingLocalName, which may be empty.
-	settingLocalName    settingKind = 7 // conversation -> conversationRecord.Name
-	settingReadMark     settingKind = 8 // conversation -> readMark
-	settingDeclinedMark settingKind = 9 // conversation -> readMark
+	settingLocalName    settingKind = 7  // conversation -> conversationRecord.Name
+	settingReadMark     settingKind = 8  // conversation -> readMark
+	settingDeclinedMark settingKind = 9  // conversation -> readMark
+	settingReportSeries settingKind = 10 // reportCopyLocation.SeriesRound -> true
 )
 
 func (k settingKind) buildKey(id ...[]byte) string {
@@ -79,6 +80,9 @@ func (t *settingTable) collectSettings() map[string][]byte {
 	}
 	for id, mark := range t.profile.DeclinedMarks {
 		settings[settingDeclinedMark.buildKey(id[:])] = store.Encode(mark)
+	}
+	for _, round := range t.profile.ReportSeriesRounds {
+		settings[settingReportSeries.buildKey(encodeUint64(round))] = encodedTrue
 	}
 	for id, conversation := range scanByID(t.conversations.byID) {
 		if conversation.isListed() {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -18,6 +19,11 @@ func (t *settingTable) mergeSettings(others []setting, round uint64) {
 			t.mergeReadMark(&t.profile.OtherReadMarks, other)
 		case settingDeclinedMark:
 			t.mergeReadMark(&t.profile.DeclinedMarks, other)
+		case settingReportSeries:
+			if id := []byte(other.Key[1:]); len(id) == 8 && !other.IsDeleted {
+				t.profile.addReportSeries(t.network, binary.BigEndian.Uint64(id), t.clock.getFirstLiveRound(t.clock.IndexRound))
+				t.db.SaveRecord(&t.profile)
+			}
 		case settingContact:
 			t.mergeSetting(other, round)
 			t.mergeSetting(deriveLocalNameSetting(other), round)
