@@ -44,13 +44,11 @@ func (t *settingTable) mergeContactFields(other setting, endedTimers []endedTime
 	}
 	contact := conversation.Contact
 	contact.EndedTimers = append(contact.EndedTimers, endedTimers...)
-	ended := endedTimer{Seconds: value.OwnTimerSeconds, FirstRound: value.OwnTimerRound, EndRound: t.network.RoundAt(time.UnixMilli(contact.TimerChosenMs))}
 	if other.ChangedMs >= contact.TimerChosenMs && (contact.TimerChosenMs != 0 || value.OwnTimerRound >= contact.OwnTimerRound) {
-		ended = endedTimer{Seconds: contact.OwnTimerSeconds, FirstRound: contact.OwnTimerRound, EndRound: value.OwnTimerRound}
-		contact.OwnTimerSeconds, contact.OwnTimerRound, contact.TimerChosenMs = value.OwnTimerSeconds, value.OwnTimerRound, other.ChangedMs
-	}
-	if ended.Seconds != 0 && ended.Seconds != contact.OwnTimerSeconds {
-		contact.EndedTimers = append(contact.EndedTimers, ended)
+		contact.replaceOwnTimer(value.OwnTimerSeconds, value.OwnTimerRound)
+		contact.TimerChosenMs = other.ChangedMs
+	} else {
+		contact.insertOwnChange(value.OwnTimerSeconds, value.OwnTimerRound, t.network.RoundAt(time.UnixMilli(contact.TimerChosenMs)))
 	}
 	if other.ChangedMs >= contact.VerifiedChosenMs && value.State != conversationDismissed {
 		contact.IsVerified, contact.VerifiedChosenMs = value.IsVerified, other.ChangedMs

@@ -76,10 +76,11 @@ func (t *settingTable) mergeEarlierSetting(own *settingRecord, other setting, en
 	}
 }
 
-// appendEndedTimer appends the timer of previous if next has another. Both are a settingContact.
+// appendEndedTimer appends the timer of previous if next has changed it. Both are a settingContact.
 func appendEndedTimer(timers []endedTimer, previous, next setting) []endedTimer {
 	var before, after contactSetting
-	if store.Decode(previous.Value, &before) != nil || store.Decode(next.Value, &after) != nil || before.OwnTimerSeconds == 0 || before.OwnTimerSeconds == after.OwnTimerSeconds {
+	if store.Decode(previous.Value, &before) != nil || store.Decode(next.Value, &after) != nil || before.OwnTimerSeconds == 0 ||
+		before.OwnTimerSeconds == after.OwnTimerSeconds && before.OwnTimerRound >= after.OwnTimerRound {
 		return timers
 	}
 	return append(timers, endedTimer{Seconds: before.OwnTimerSeconds, FirstRound: before.OwnTimerRound, EndRound: after.OwnTimerRound})
