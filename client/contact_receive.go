@@ -72,6 +72,10 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 	if index := decryption.SessionIndex; envelope.head.Round <= d.profile.RestoredRound { // The lost profile may have answered in this session.
 		decryption.Sessions[index] = decryption.Sessions.MarkReceiveOnly()[index]
 	}
+	if resend := d.resends.byConversation[conversation.ID]; resend != nil && contact.AwaitsProof { // The contact has upgraded, and now answers.
+		resend.DueRound = 0
+		d.db.SaveRecord(resend)
+	}
 	contact.Sessions, contact.AwaitsProof = decryption.Sessions, false
 	contact.ReadsPairs = contact.ReadsPairs || payload.IsPaired || payload.ReadsPairs
 	if payload.Sequence > contact.PeerSequence {

@@ -30,6 +30,9 @@ func (re *resender) answerResendRequest(conversation *conversationRecord, envelo
 	round := max(re.clock.getCurrentRound(), re.connection.status.SyncRound)
 	for _, id := range request.EnvelopeIds {
 		if len(id) == len(identifier{}) && builder.size < maxAnswerSize {
+			if request.DeadlineRound != 0 { // The contact reads renewals.
+				re.replaceMissingSeed(conversation, identifier(id))
+			}
 			re.answerEnvelopeID(conversation, &builder, identifier(id))
 		}
 	}
@@ -83,7 +86,11 @@ func (re *resender) answerEnvelopeID(conversation *conversationRecord, builder *
 		if message.State == MessageFailed || message.State == MessageCancelled {
 			answer.EmptyIds = append(answer.EmptyIds, id[:])
 		} else {
-			answer.Texts = append(answer.Texts, builder.buildText(message, message.Seed))
+			text := builder.buildText(message, message.Seed)
+			if re.isRenewalQueued(message) {
+				text.Round = 0 // The seed may be valid only for the renewal.
+			}
+			answer.Texts = append(answer.Texts, text)
 		}
 	case re.db.HasKey(buildScopedKey(conversation.ID, id)):
 		answer.EmptyIds = append(answer.EmptyIds, id[:])

@@ -33,7 +33,7 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 	for _, text := range answer.Texts {
 		if unreadable := re.resends.findUnreadable(conversation.ID, text.Id); unreadable != nil {
 			hasNewPayload = hasNewPayload || unreadable.Payload == nil
-			re.applyResentText(conversation, unreadable, text.Payload, envelope.completionRound)
+			re.applyResentText(conversation, unreadable, text.Payload, text.Round, envelope.completionRound)
 		}
 	}
 	for _, id := range answer.EmptyIds {
@@ -57,15 +57,15 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 	return true
 }
 
-// applyResentText settles unreadable, unless payload must wait for a renewal.
-func (re *resender) applyResentText(conversation *conversationRecord, unreadable *unreadableRecord, payload *hushpb.Payload, answerRound uint64) {
+// applyResentText settles unreadable, unless payload must wait for a renewal. headRound is the text's round for its author.
+func (re *resender) applyResentText(conversation *conversationRecord, unreadable *unreadableRecord, payload *hushpb.Payload, headRound, answerRound uint64) {
 	var message *messageRecord
 	if isTextPayload(payload) {
 		envelope := &receivedEnvelope{id: unreadable.ID, head: unreadable.Head, completionRound: unreadable.CompletionRound}
 		envelope.announcementRound = re.findResendAnnouncementRound(conversation, unreadable, answerRound)
 		message = re.verifier.verifyContent(envelope, payload, conversation.Contact.MemberKey)
 		// The contact repeats a renewal whose trailer is invalid.
-		if message == nil && (unreadable.IsRenewed || answerRound > re.findAnswerDeadline(conversation, unreadable)) {
+		if message == nil && (unreadable.IsRenewed || headRound != unreadable.Head.Round || answerRound > re.findAnswerDeadline(conversation, unreadable)) {
 			unreadable.Payload = hushpb.Marshal(payload)
 			re.resends.putUnreadable(conversation.ID, unreadable)
 			return

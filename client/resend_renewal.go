@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -17,10 +18,27 @@ const typeResendRenewal = 5
 
 // renewText queues a renewal of message, unless one is queued or its head is still timely in round.
 func (re *resender) renewText(conversation *conversationRecord, message *messageRecord, round uint64) {
-	isQueued := func(entry *outboxEntry) bool { return entry.findRenewedID() == message.ID }
-	if message.State == MessageDelivered && message.Round < re.clock.getFirstTimelyRound(round) && !slices.ContainsFunc(re.outbox.entries, isQueued) {
+	if message.State == MessageDelivered && message.Round < re.clock.getFirstTimelyRound(round) && !re.isRenewalQueued(message) {
 		re.enqueueResendEnvelope(conversation, typeResendRenewal, message.ID[:], buildResentPayload(message, message.Seed))
 	}
+}
+
+func (re *resender) isRenewalQueued(message *messageRecord) bool {
+	return slices.ContainsFunc(re.outbox.entries, func(entry *outboxEntry) bool { return entry.findRenewedID() == message.ID })
+}
+
+// replaceMissingSeed renews this member's delivered text id with a new seed, if release 1 has discarded the original.
+func (re *resender) replaceMissingSeed(conversation *conversationRecord, id identifier) {
+	message := re.messages.findMessage(id)
+	if message == nil || message.Seed != nil || message.ConversationID != conversation.ID || message.Author != re.profile.MemberKey ||
+		message.Content.Kind != franking.KindText || message.State != MessageDelivered {
+		return
+	}
+	seed := franking.NewSeed()
+	copy(seed[seedNonceSize:], re.profile.computeSeedMAC(conversation, buildResentPayload(message, seed[:])))
+	message.Seed = seed[:]
+	re.messages.putMessage(message)
+	re.renewText(conversation, message, math.MaxUint64)
 }
 
 // findRenewedID returns the zero identifier unless e is a renewal.
@@ -64,7 +82,7 @@ func (re *resender) receiveRenewal(conversation *conversationRecord, envelope *r
 	re.resends.putUnreadable(conversation.ID, unreadable)
 	if payload, err := hushpb.Unmarshal[hushpb.Payload](unreadable.Payload); err == nil && unreadable.Payload != nil {
 		resend := re.resends.byConversation[conversation.ID]
-		re.applyResentText(conversation, unreadable, payload, renewed.head.Round)
+		re.applyResentText(conversation, unreadable, payload, renewed.head.Round, renewed.head.Round)
 		// The sealing key stays, because the answer that accompanies the renewal may be unread.
 		if resend.DueRound = 0; resend.isFinished() {
 			re.resends.deleteResend(conversation.ID)
