@@ -18,7 +18,12 @@ func (c *Client) CreateGroup(name string) (Conversation, error) {
 // Earlier requests stay valid. A member who may have missed a change stays active, and gets the current key.
 func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 	return c.evaluateConversation(func() (*conversationRecord, error) {
-		return c.joins.joinGroup(link, localName, note)
+		conversation, err := c.joins.joinGroup(link, localName, note)
+		if err == nil {
+			requests := c.outbox.listEntries(conversation, routeRequest)
+			requests[len(requests)-1].Introduction = &introductionRecord{Link: link}
+		}
+		return conversation, err
 	})
 }
 

@@ -23,6 +23,18 @@ func (c *Client) Sync(ctx context.Context) error {
 	return c.status.waitForSync(ctx)
 }
 
+// SyncSettings blocks until the profile has the settings that its other copies logged before this Run. Until then, a
+// restored backup or copied files may have outdated local names. It fails once the network is known to be unavailable.
+func (c *Client) SyncSettings(ctx context.Context) error {
+	return c.status.waitForSettings(ctx, &c.log)
+}
+
+// SetConversationsPaused limits Run to the profile log, or ends that limit. With [Client.SyncSettings], it lets a
+// program resolve a local name before it blocks or deletes that contact, and send or receive nothing meanwhile.
+func (c *Client) SetConversationsPaused(isPaused bool) {
+	c.db.View(func() { c.connection.isLogOnly = isPaused })
+}
+
 // Flush blocks until the outbox is empty, this member's group changes have an outcome, and its
 // reports are submitted. It needs Run.
 func (c *Client) Flush(ctx context.Context) error { return c.db.WaitUntil(ctx, c.status.isFlushed) }

@@ -16,6 +16,8 @@ type connectionState struct {
 	firstOnlineRound uint64
 	// isBackground is set by applyDataUsage.
 	isBackground bool
+	// isLogOnly is set by Client.SetConversationsPaused.
+	isLogOnly bool
 	// syncCount is the number of calls of Client.Sync in progress. It needs no lock.
 	syncCount atomic.Int32
 	// cancelRun is nil unless Client.Run is in progress.

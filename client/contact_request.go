@@ -64,22 +64,10 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 	if conversation.State != ConversationPending {
 		contact.FirstRound = h.clock.getCurrentRound()
 	}
-	payload.Control = &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{
-		MemberKey: h.profile.MemberKey[:], BucketValue: h.profile.BucketValue, FirstRound: contact.FirstRound, TimerSeconds: contact.OwnTimerSeconds,
-	}}
-	// The link may be revoked, so a session that has worked stays the one to send in.
-	keepsSession := contact.Sessions.CanSend() && !contact.Sessions[0].IsUnanswered
-	if contact.Sessions, err = contact.Sessions.Initiate(h.profile.getParties(&contact), body.PreKey); err != nil {
-		return nil, err
-	}
-	contact.OwesProof, contact.OwesName = true, contact.OwesName || h.profile.Replay != nil
-	ciphertext := h.composer.encryptForContact(&contact, h.composer.encodePayload(conversation, payload))
-	envelope, err := header.sealRequest(slices.Concat(h.profile.Identity.Public[:], ciphertext))
+	contact.FirstRound = max(contact.FirstRound, 1) // A pending conversation of release 1 has none.
+	envelope, err := h.sealContactRequest(conversation, &contact, header, body.PreKey, payload)
 	if err != nil {
 		return nil, err
-	}
-	if keepsSession {
-		contact.Sessions = contact.Sessions.Promote(1)
 	}
 
 	*conversation.Contact, conversation.Name = contact, cmp.Or(localName, conversation.Name)
@@ -101,10 +89,36 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 		conversation.Contact.OfferedRound = request.FirstRound
 		h.readers.probeChannel(h.readers.findReader(conversation.ID, contact.ReceivingKey), request.FirstRound, h.clock.IndexRound)
 	}
-	conversation.Contact.requestEntry = h.outbox.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
-	conversation.Contact.requestEntry.SealingKey = header.SealingKey[:]
+	h.enqueueContactRequest(conversation, link, header, envelope, payload)
 	h.timeline.insertNote(conversation, h.network.RoundAt(h.clock.getNetworkTime()), h.profile.MemberKey, note, identifier{})
 	return conversation, nil
+}
+
+// sealContactRequest starts a session of contact with preKey, and returns payload as a request to the owner of header.
+func (h *contactHandshake) sealContactRequest(conversation *conversationRecord, contact *contactRecord, header linkHeader, preKey [32]byte, payload *hushpb.Payload) (_ []byte, err error) {
+	payload.Control = &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{
+		MemberKey: h.profile.MemberKey[:], BucketValue: h.profile.BucketValue, FirstRound: contact.FirstRound, TimerSeconds: contact.OwnTimerSeconds,
+	}}
+	// The link may be revoked, so a session that has worked stays the one to send in.
+	keepsSession := contact.Sessions.CanSend() && !contact.Sessions[0].IsUnanswered
+	if contact.Sessions, err = contact.Sessions.Initiate(h.profile.getParties(contact), preKey); err != nil {
+		return nil, err
+	}
+	contact.OwesProof, contact.OwesName = true, contact.OwesName || h.profile.Replay != nil
+	ciphertext := h.composer.encryptForContact(contact, h.composer.encodePayload(conversation, payload))
+	envelope, err := header.sealRequest(slices.Concat(h.profile.Identity.Public[:], ciphertext))
+	if err != nil {
+		return nil, err
+	}
+	if keepsSession {
+		contact.Sessions = contact.Sessions.Promote(1)
+	}
+	return envelope, nil
+}
+
+func (h *contactHandshake) enqueueContactRequest(conversation *conversationRecord, link string, header linkHeader, envelope []byte, payload *hushpb.Payload) {
+	entry := h.outbox.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
+	conversation.Contact.requestEntry, entry.SealingKey, entry.Introduction = entry, header.SealingKey[:], &introductionRecord{Link: link}
 }
 
 // receiveContactRequest takes plaintext, which is the requester's identity key and a ratchet ciphertext.

@@ -206,7 +206,12 @@ func (s *contactSync) acceptContact(conversation *conversationRecord, firstRound
 	conversation.Contact.AcceptedRound = s.clock.getCurrentRound()
 	s.prepareContactChannel(conversation)
 	s.activateContact(conversation, firstRound)
+	s.sendAcceptance(conversation)
+}
+
+func (s *contactSync) sendAcceptance(conversation *conversationRecord) {
 	s.sendStatePayload(conversation, s.newContactState(conversation, true, conversation.Contact.IsPeerTimerStale))
+	conversation.Contact.stateEntry.Introduction = new(introductionRecord)
 }
 
 // completeOffer ends this member's offer, if there is one, to a contact who has become active.

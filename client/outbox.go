@@ -70,6 +70,9 @@ type outboxEntry struct {
 	HasStaleCopies bool `cbor:",omitzero"`
 	// SealingKey is that of a request's link.
 	SealingKey []byte `cbor:",omitempty"`
+	// Introduction is set on a request or an acceptance, and HasOutdatedName on a held post: see recovery_name.go.
+	Introduction    *introductionRecord `cbor:",omitzero"`
+	HasOutdatedName bool                `cbor:",omitzero"`
 
 	readyRound uint64
 	// refusedRound is 0, or the round of the last attempt since a refusal that no acknowledgement has followed.

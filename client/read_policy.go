@@ -39,7 +39,7 @@ func (p *readPolicy) findReaderBlockEnd(r *reader, round uint64) uint64 {
 // awaitsLog reports whether r's records must wait, because the log may hold a newer block, name or revocation.
 func (p *readPolicy) awaitsLog(r *reader) bool {
 	log := p.readers.logReader
-	return log != nil && r != log && (p.profile.Replay != nil || log.hasPendingRecord(p.connection.status.SyncRound))
+	return r != log && (p.connection.isLogOnly || log != nil && (p.profile.Replay != nil || log.hasPendingRecord(p.connection.status.SyncRound)))
 }
 
 // awaitsIndex reports whether the next record of cursor must wait for an index. The indexes of earlier

@@ -69,7 +69,7 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *reader, isCatch
 func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []schedule.Flow) {
 	unpinned, isCatchingUp := make([]schedule.Flow, 0, 4), len(s.readers.pending) > 0 && s.readPolicy.isCatchingUp()
 	for _, r := range s.readers.pending {
-		if s.readPolicy.isPaused(r) || !isCatchingUp && s.isProbePostponed(r) {
+		if s.readPolicy.isPaused(r) || !isCatchingUp && s.isProbePostponed(r) || s.connection.isLogOnly && r.kind != channelLog {
 			continue
 		}
 		reads := schedule.Flow{IsBulk: r.kind != channelContact, ReadyRound: r.cursors[0].OldestRound, ServedRound: &r.servedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startRead(r, plan.Round) }}

@@ -22,21 +22,23 @@ type replayRecord struct {
 // profileRecovery repairs a profile that is older than what it has sent and read.
 type profileRecovery struct {
 	*environment
-	notices       *noticeTable
-	conversations *conversationTable
-	timeline      *timeline
-	messages      *messageTable
-	resends       *resendTable
-	reportCopies  *reportCopies
-	readers       *readerTable
-	links         *linkTable
-	outbox        *outbox
-	contacts      *contactSync
-	resender      *resender
-	settings      *settingTable
-	settingImport *settingImporter
-	log           *profileLog
-	sender        *messageSender
+	notices         *noticeTable
+	conversations   *conversationTable
+	timeline        *timeline
+	messages        *messageTable
+	resends         *resendTable
+	reportCopies    *reportCopies
+	readers         *readerTable
+	links           *linkTable
+	outbox          *outbox
+	contacts        *contactSync
+	resender        *resender
+	settings        *settingTable
+	settingImport   *settingImporter
+	log             *profileLog
+	sender          *messageSender
+	contactRequests *contactHandshake
+	intents         *groupIntents
 
 	// openedIndexRound is progressRecord.IndexRound at the time when the profile was opened.
 	openedIndexRound uint64
@@ -99,9 +101,9 @@ func (p *profileRecovery) finishReplay(round uint64) {
 	p.settingImport.applySettings(firstRound)
 	p.holdRenamedTexts(previousNicknames)
 	for _, conversation := range scanByID(p.conversations.byID) {
-		// This copy may have sent its earlier name before it read the log. markRestored saves the conversation.
-		if conversation.Contact != nil && p.profile.Name != previousName && getSequenceRound(conversation.Sequence) >= firstRound {
-			conversation.Contact.OwesName = true
+		// This copy may have queued its earlier name before it read the log.
+		if p.profile.Name != previousName && getSequenceRound(conversation.Sequence) >= firstRound {
+			p.markNameOwed(conversation)
 		}
 	}
 	p.profile.Replay = nil
@@ -109,6 +111,9 @@ func (p *profileRecovery) finishReplay(round uint64) {
 	p.markRestored(firstRound, lastRound)
 	p.reportCopies.beginSearch(firstRound, lastRound)
 	p.reportCopies.beginSeries(lastRound)
+	if p.profile.Name != previousName {
+		p.replaceQueuedName()
+	}
 	p.sender.releaseName()
 	for _, conversation := range scanByID(p.conversations.byID) {
 		contact := conversation.Contact

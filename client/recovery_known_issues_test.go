@@ -23,18 +23,15 @@ func TestRestoreRecoversAnUnreadTextThatHasDisappearedForItsSender(t *testing.T)
 	testutil.ExpectFailure(t, "a restore needs the sender's copy of a text that the backup cannot decrypt", err)
 }
 
-func TestCopiedFilesSendNoReplacedDisplayName(t *testing.T) {
-	s := newSimulation(t)
-	owner, requester := s.addMember("Owner"), s.addMember("Legal")
-	files := requester.takeBackup()
-	testutil.PanicOnError(requester.SetDisplayName("Pseudonym"))
+func TestOfflineCopiedFilesResolveAMovedNickname(t *testing.T) {
+	s, _, bob, id := newContactPair(t)
+	testutil.PanicOnError(bob.SetLocalName(id, "steward"))
+	files := bob.takeBackup()
+	testutil.PanicOnError(bob.SetLocalName(id, "former"))
 	s.runUntilIdle()
-	requester.isOffline = true
-	testutil.RequireValue(s.openFileCopy(files).AddContact(owner.createContactLink().Code, "", ""))
-	s.runUntilIdle()
-	var err error
-	if name := testutil.RequireValue(owner.PreviewReport(s.getOnlyRequest(owner).ID)).Name; name != "Pseudonym" {
-		err = fmt.Errorf("the request has the name %q, expected %q", name, "Pseudonym")
+	var checkErr error
+	if _, err := s.openFileCopy(files).FindConversation("steward"); err == nil {
+		checkErr = fmt.Errorf("the nickname %q still names its former holder", "steward")
 	}
-	testutil.ExpectFailure(t, "copied files use their own display name until they have read the log", err)
+	testutil.ExpectFailure(t, "without a connection, copied profile files use their own nicknames", checkErr)
 }

@@ -29,7 +29,10 @@ func (s *scheduler) fillSlots(round uint64, keys *directory.Directory, slotCount
 		s.reads.probeDueGroups(round)
 	}
 	flows, deferred := s.reads.appendReadFlows(make([]schedule.Flow, 0, 4))
-	flows = s.log.appendLogFlow(s.reportSender.appendReportFlows(s.writes.appendWriteFlows(flows), round), round)
+	if !s.connection.isLogOnly {
+		flows = s.reportSender.appendReportFlows(s.writes.appendWriteFlows(flows), round)
+	}
+	flows = s.log.appendLogFlow(flows, round)
 	var startSpareTask func(uint64) *schedule.Task
 	if s.connection.isBackground {
 		startSpareTask = s.reads.startSpareProbe

@@ -100,7 +100,7 @@ func (s *messageSender) sendHeldMessage(message *messageRecord) (Message, error)
 		return Message{}, err
 	}
 	if entry := s.messages.takeHeldEntry(message); entry != nil {
-		if conversation := s.conversations.byID[message.ConversationID]; conversation.Group != nil && !conversation.isPostValid(entry) {
+		if conversation := s.conversations.byID[message.ConversationID]; conversation.Group != nil && (entry.HasOutdatedName || !conversation.isPostValid(entry)) {
 			return s.replaceText(message)
 		}
 		entry.WasHeld = true

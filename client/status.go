@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -51,6 +52,25 @@ func (t *statusTracker) waitForSync(ctx context.Context) error {
 		return lastRound != 0 && t.readPolicy.hasReadThrough(lastRound)
 	})
 	return cmp.Or(err, suspensionErr)
+}
+
+// waitForSettings is Client.SyncSettings. It takes the profile lock itself.
+func (t *statusTracker) waitForSettings(ctx context.Context, log *profileLog) error {
+	var connectionErr error
+	err := t.db.WaitUntil(ctx, func() bool {
+		switch status := t.connection.status; {
+		case !log.mayLackSettings():
+		case status.State == session.StateSuspended:
+			connectionErr = ErrSuspended
+		case status.Cause != "" || status.IsStalled:
+			connectionErr = errors.New(cmp.Or(status.Cause, "the network is not delivering"))
+		default: // A background member's later indexes can take 32 s.
+			return status.State == session.StateOnline && t.profile.Replay == nil && t.clock.IndexRound >= status.SyncRound &&
+				!t.readers.logReader.hasPendingRecord(status.SyncRound)
+		}
+		return true
+	})
+	return cmp.Or(err, connectionErr)
 }
 
 func (t *statusTracker) isFlushed() bool {

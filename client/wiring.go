@@ -231,7 +231,7 @@ func (l *accountLayer) wireComponents(env *environment, tables *tableLayer, chan
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, timeline: &tables.timeline,
 		messages: &tables.messages, resends: &tables.resends, links: &channels.links, outbox: &channels.outbox, contacts: &direct.contacts,
 		resender: &direct.resender, settings: &l.settings, settingImport: &l.settingImport, log: &l.log, sender: &l.sender,
-		readers: &channels.readers, reportCopies: &tables.reportCopies,
+		readers: &channels.readers, reportCopies: &tables.reportCopies, contactRequests: &direct.contactRequests, intents: &groups.intents,
 	}
 }
 

@@ -122,7 +122,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 	if s.settings.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !s.groupOrder.isVersionRecent(conversation, round) {
 		return channel.Mailbox{}, false
 	}
-	if s.log.mayMoveNickname(conversation) && entry.isUnattemptedText() {
+	if s.log.mayMoveNickname(conversation) && entry.isUnattemptedText() || s.log.mayReplaceName(conversation, entry) {
 		return channel.Mailbox{}, false
 	}
 	// The log may hold a membership, whose author key the approval of this request would replace.

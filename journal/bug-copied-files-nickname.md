@@ -1,4 +1,4 @@
-# Copied files sent a text to a nickname's former holder (partly open)
+# Copied files sent a text to a nickname's former holder
 
 **Found by** a model that wrote none of the code, testing clients on a real cluster.
 
@@ -13,6 +13,6 @@
 **Second fix.** A text that was queued offline, or during a longer catch-up, still used the files' nickname. Now the first write of a text to a chat with a nickname waits until the run has read the log's earlier entries. If a replay changes that nickname, the text becomes `held`.
 After each start, such a text waits for the missed indexes, as a post already did: 40 to 60 MB for a week offline.
 
-**What stays.** Other commands resolve the files' nickname without a connection. A request or an acceptance that is queued before the log is read has the files' display name. It is encrypted when it is queued, so delaying it would not help, and a request has no `held` state.
+[Other commands](bug-copied-files-block-wrong-member.md) and [the display name](bug-copied-files-display-name.md) were fixed later.
 
-**Tests.** `cmd/hush/testdata/restore_names.txtar`, `membercli.TestReadBeforeASendIsLimitedByTheTimeout`, `client.TestCopiedFilesCorrectTheNameOfAnEarlyRequest`, `client.TestCopiedFilesSendNoTextToANicknamesFormerHolder`. `client.TestCopiedFilesSendNoReplacedDisplayName` is expected to fail.
+**Tests.** `cmd/hush/testdata/restore_names.txtar`, `membercli.TestReadBeforeASendIsLimitedByTheTimeout`, `client.TestCopiedFilesCorrectTheNameOfAnEarlyRequest`, `client.TestCopiedFilesSendNoTextToANicknamesFormerHolder`. `cmd/hush/testdata/held_text.txtar` checks the advice for the held text.

@@ -71,7 +71,7 @@ func withConversation(run func(*invocation, client.Conversation) error) func(*in
 
 // waitForNicknames precedes the resolution of name. A restored profile's nicknames may have moved to other
 // members since the backup, so it first reads its log, unless name is an ID or a fingerprint, or --offline is set.
-// Only the log reveals copied files, so a one-shot "hush send" makes a brief attempt to read it first.
+// Only the log reveals copied files, so any other profile makes a brief attempt to read it first.
 func (i *invocation) waitForNicknames(name string) error {
 	if i.command.Flag("offline") != nil && i.getBool("offline") {
 		return nil
@@ -80,8 +80,12 @@ func (i *invocation) waitForNicknames(name string) error {
 	if found, err := i.FindConversation(name); err == nil && strings.EqualFold(found.ID, name) || fingerprintPattern.MatchString(name) && !strings.EqualFold(found.Name, name) {
 		return nil
 	}
-	if !i.GetProfile().IsRecovering && i.command.Name() == "send" {
+	switch {
+	case i.GetProfile().IsRecovering || i.command.Flag("offline") != nil: // A command with that flag has tried to sync.
+	case i.command.Name() == "send":
 		i.detectCopiedFiles()
+	default:
+		i.syncNicknames()
 	}
 	if !i.GetProfile().IsRecovering {
 		return nil

@@ -30,10 +30,11 @@ type invocation struct {
 	arguments []string
 	caller    caller
 	// goOnline starts the client, once. It is nil if the client runs already.
-	goOnline          func()
-	isConnected       bool
-	hasSynced         bool
-	hasWrittenNotices bool
+	goOnline            func()
+	isConnected         bool
+	hasSynced           bool
+	hasWrittenNotices   bool
+	hasCheckedNicknames bool
 }
 
 // caller is what an action needs from the user's own process.
@@ -99,6 +100,7 @@ func formatConnection(status client.Status) string {
 // connectClient makes sure that the client runs, and returns the context in which to wait for it.
 func (i *invocation) connectClient() context.Context {
 	if i.goOnline != nil {
+		i.SetConversationsPaused(false)
 		i.goOnline()
 		i.isConnected = true
 	}

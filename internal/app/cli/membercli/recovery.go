@@ -45,6 +45,23 @@ func (i *invocation) detectCopiedFiles() {
 	})
 }
 
+// syncNicknames reads the log once, for at most a quarter of --timeout. A one-shot command exchanges no message
+// meanwhile, because it may be about to block the recipient or to delete the chat.
+func (i *invocation) syncNicknames() {
+	if i.hasCheckedNicknames {
+		return
+	}
+	if i.hasCheckedNicknames = true; i.goOnline != nil && !i.isConnected {
+		i.SetConversationsPaused(true) // connectClient ends the pause.
+		i.goOnline()
+	}
+	ctx, cancel := context.WithTimeout(i.ctx, getTimeout(i.command)/4)
+	defer cancel()
+	if i.SyncSettings(ctx) != nil && !i.GetProfile().IsRecovering {
+		i.command.PrintErrln("Using the stored nicknames, which could not be checked online. They may be outdated if this profile's files are an old copy.")
+	}
+}
+
 // withRecoveredName delays run, which sends the display name, until a restored profile has read any later name from its log.
 func withRecoveredName(run func(*invocation) error) func(*invocation) error {
 	return func(i *invocation) error {

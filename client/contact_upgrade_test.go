@@ -1,0 +1,85 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade(t *testing.T) {
+	for _, delay := range []time.Duration{0, 20 * 24 * time.Hour} {
+		for _, isRenewalLate := range []bool{false, true} {
+			s := newSimulation(t)
+			owner, requester := s.addMember("Owner"), s.addMember("Requester")
+			id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
+			s.runUntilIdle()
+			requester.isOffline = true
+			contact := owner.conversations.byID[parseIdentifier(id)].Contact
+			contact.OwesProof = false
+			s.acceptRequests(owner)
+			message := owner.sendText(id, "unproven")
+			s.runUntilIdle()
+			testutil.PanicOnError(owner.db.Run(func() error { // Release 1 keeps no seed.
+				stored := owner.messages.findMessage(parseIdentifier(message.ID))
+				stored.Seed = nil
+				owner.messages.putMessage(stored)
+				return nil
+			}))
+			owner.isOffline, requester.isOffline = true, false
+			s.runUntilIdle()
+			s.expectTexts(requester, id)
+
+			s.skipTime(delay)
+			owner.isOffline, contact.OwesProof = false, true
+			for endRound := s.round + 100; s.round < endRound; s.runRound() {
+				for _, entry := range owner.outbox.entries {
+					if isRenewalLate && !entry.findRenewedID().isZero() {
+						entry.Fragments[0].retryRound = endRound
+					}
+				}
+			}
+			s.runUntilIdle()
+			s.expectTexts(requester, id, message.Text)
+			s.expectSameDelivery(message, owner, requester)
+			expectEqual(t, "gaps", requester.formatGaps(id), "")
+		}
+	}
+}
+
+// Release 1 discards each resend request, so their interval grows.
+func TestFirstProofEndsTheBackoffOfAResendRequest(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
+	s.runUntilIdle()
+	contact := owner.conversations.byID[parseIdentifier(id)].Contact
+	requester.isOffline, contact.OwesProof = true, false
+	s.acceptRequests(owner)
+	texts := s.exchangeTexts(id, "unproven ", 1, owner)
+	requester.isOffline = false
+	s.runUntil(func() bool { return len(requester.resends.byConversation) == 1 })
+	requester.resends.byConversation[parseIdentifier(id)].DueRound = s.round + s.network.CountRounds(24*time.Hour)
+	contact.OwesProof = true
+	texts = append(texts, s.exchangeTexts(id, "proven ", 1, owner)...)
+	s.expectTexts(requester, id, texts...)
+}
+
+func TestTextOfAnIgnoredRequesterOnRelease1FailsWhenItAsksAgain(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	link := testutil.RequireValue(owner.CreateLink(LinkOptions{})).Code
+	id := testutil.RequireValue(requester.AddContact(link, "", "")).ID
+	testutil.PanicOnError(requester.updateContact(id, func(conversation *conversationRecord) error {
+		requester.outbox.removeEntries(requester.outbox.entries[0])
+		conversation.Contact.FirstRound = 0 // Release 1 keeps none.
+		return nil
+	}))
+	message := requester.sendText(id, "early")
+	s.runUntilIdle()
+	s.skipTime(72 * time.Hour)
+	testutil.RequireValue(requester.AddContact(link, "", ""))
+	s.acceptRequests(owner)
+	s.expectTexts(owner, id)
+	expectEqual(t, "state", requester.getState(message), MessageFailed)
+}
