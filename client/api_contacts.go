@@ -15,6 +15,9 @@ import (
 func (c *Client) AddContact(link, localName, note string) (Conversation, error) {
 	return c.evaluateConversation(func() (*conversationRecord, error) {
 		conversation, err := c.contactRequests.requestContact(link, localName, note)
+		if err == nil {
+			c.notices.removeNotice(NoticeRequestUnproven, conversation.ID)
+		}
 		if err == nil && isSameName(conversation.Name, localName) {
 			c.log.recordChoice(settingLocalName.buildKey(conversation.ID[:]))
 		}

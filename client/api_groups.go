@@ -20,6 +20,7 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 	return c.evaluateConversation(func() (*conversationRecord, error) {
 		conversation, err := c.joins.joinGroup(link, localName, note)
 		if err == nil {
+			c.notices.removeNotice(NoticeRequestUnproven, conversation.ID)
 			requests := c.outbox.listEntries(conversation, routeRequest)
 			requests[len(requests)-1].Introduction = &introductionRecord{Link: link}
 		}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/franking"
 )
@@ -21,7 +23,13 @@ func (c *Client) SetDisplayName(name string) error {
 
 // ListNotices returns the notices that have not been dismissed, oldest first.
 func (c *Client) ListNotices() ([]Notice, error) {
-	return database.Evaluate(&c.db, c.notices.listNotices)
+	return database.Evaluate(&c.db, func() ([]Notice, error) {
+		notices, err := c.notices.listNotices()
+		return slices.DeleteFunc(notices, func(notice Notice) bool {
+			conversation := c.conversations.byID[parseIdentifier(notice.ConversationID)]
+			return notice.Kind == NoticeRequestUnproven && (conversation == nil || conversation.State != ConversationPending)
+		}), err
+	})
 }
 
 // DismissNotice deletes a notice.

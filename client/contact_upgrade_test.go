@@ -83,3 +83,22 @@ func TestTextOfAnIgnoredRequesterOnRelease1FailsWhenItAsksAgain(t *testing.T) {
 	s.expectTexts(owner, id)
 	expectEqual(t, "state", requester.getState(message), MessageFailed)
 }
+
+func TestUpgradeAsksToRepeatEachUnansweredRequest(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	groupLink := testutil.RequireValue(owner.CreateLink(LinkOptions{GroupID: s.createGroup(owner)})).Code
+	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
+	testutil.RequireValue(requester.JoinGroup(groupLink, "", ""))
+	testutil.PanicOnError(requester.db.Run(func() error {
+		requester.profile.FirstProofRound = 0
+		requester.db.SaveRecord(&requester.profile)
+		return nil
+	}))
+	s.restartMember(requester)
+	expectEqual(t, "notices", requester.formatNotices(), "request_unproven request_unproven")
+	testutil.RequireValue(requester.JoinGroup(groupLink, "", ""))
+	expectEqual(t, "notices after a repetition", requester.formatNotices(), "request_unproven")
+	s.acceptRequests(owner)
+	expectEqual(t, "notices after an acceptance", requester.formatNotices(), "")
+}

@@ -58,7 +58,7 @@ func (c *Client) createProfile(name string) error {
 	if !c.db.LoadValue(c.profile.GetKey(), &c.profile) {
 		var bucketValue [4]byte
 		rand.Read(bucketValue[:])
-		c.profile = profileRecord{Version: profileVersion, FirstProofRound: 1, Identity: ratchet.GenerateKeyPair(), BucketValue: binary.BigEndian.Uint32(bucketValue[:])}
+		c.profile = profileRecord{Version: profileVersion, FirstProofRound: 1, HasReportCopies: true, Identity: ratchet.GenerateKeyPair(), BucketValue: binary.BigEndian.Uint32(bucketValue[:])}
 		c.profile.MemberSeed, c.profile.MemberKey = franking.GenerateKey()
 		rand.Read(c.profile.LogKey.Key[:])
 	} else if c.profile.Membership != nil {
@@ -136,6 +136,9 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 			conversation.Contact.OwesProof = true // The contact may have upgraded before it added this member.
 			c.db.SaveRecord(conversation)
 		}
+		if isFromRelease1 && conversation.State == ConversationPending {
+			c.notices.addNotice(NoticeRequestUnproven, conversation.ID, c.clock.getLocalTime())
+		}
 		if err := c.versions.loadGroupState(conversation); err != nil {
 			return err
 		}
@@ -145,6 +148,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 	c.outbox.loadOutbox()
 	c.rollback.loadReplyLog()
 	c.reports.loadReports()
+	c.reports.copyEarlierReports()
 	c.requests.loadRequestCount()
 	c.resends.loadResends()
 	return c.recovery.loadRecoveryState()

@@ -54,6 +54,8 @@ type profileRecord struct {
 	ReadMarks, OtherReadMarks readMarks `cbor:",omitempty"`
 	// DeclinedMarks covers the texts of former contacts that any copy has declined.
 	DeclinedMarks readMarks `cbor:",omitempty"`
+	// HasReportCopies is false until the reports of a release that copied none are queued.
+	HasReportCopies bool `cbor:",omitzero"`
 	// ReportSeriesRounds holds the rounds in which any copy began a series, in ascending order: see report_copy.go.
 	ReportSeriesRounds []uint64 `cbor:",omitempty"`
 }

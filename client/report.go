@@ -207,7 +207,9 @@ func (t *reportTable) importReport(report *reportRecord) {
 	} else if existing != nil {
 		t.replaceReportID(existing)
 	}
-	t.open = append(t.open, report)
+	if !report.Answer.IsFinal() {
+		t.open = append(t.open, report)
+	}
 	t.saveReport(report)
 }
 

@@ -135,10 +135,36 @@ func (c *reportCopies) deriveMailbox(location reportCopyLocation) channel.Mailbo
 // enqueueCopy follows the first complete attempt of report.
 func (c *reportCopies) enqueueCopy(report *reportRecord) {
 	if c.profile.HasLog {
-		envelope := append([]byte{reportCopyVersion}, store.Encode(report)...)
-		record := &reportCopyRecord{ID: generateIdentifier(), Fragments: channel.Split(envelope, c.network.OnionLayout.RecordBodySize, true)}
-		c.unstored = append(c.unstored, record)
-		c.putCopy(record)
+		c.addCopy(report)
+	}
+}
+
+func (c *reportCopies) addCopy(report *reportRecord) {
+	envelope := append([]byte{reportCopyVersion}, store.Encode(report)...)
+	record := &reportCopyRecord{ID: generateIdentifier(), Fragments: channel.Split(envelope, c.network.OnionLayout.RecordBodySize, true)}
+	c.unstored = append(c.unstored, record)
+	c.putCopy(record)
+}
+
+// copyEarlierReports follows the opening of a profile, and queues a copy of each recent or open report of an earlier
+// release. They are due at random times, so that the exit cannot link them, except for one in each run, which may be short.
+func (t *reportTable) copyEarlierReports() {
+	if !t.profile.HasReportCopies {
+		t.profile.HasReportCopies = true
+		t.db.SaveRecord(&t.profile)
+		for _, report := range t.listRecords() {
+			if copied := *report; report.Submitted != nil && (!report.Answer.IsFinal() || !t.clock.isExpired(report.SubmittedRound)) {
+				copied.Sending = nil
+				t.copies.addCopy(&copied)
+			}
+		}
+		for _, record := range t.copies.unstored {
+			record.DueRound = t.copies.drawDueRound(t.clock.getCurrentRound())
+			t.copies.putCopy(record)
+		}
+	}
+	if index := slices.IndexFunc(t.copies.unstored, func(record *reportCopyRecord) bool { return record.Location == nil }); index >= 0 && !t.copies.hasDueCopy() {
+		t.copies.unstored[index].DueRound = 0
 	}
 }
 

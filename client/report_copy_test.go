@@ -159,3 +159,25 @@ func TestSecondRestoreRecoversAReportFromDuringTheReplay(t *testing.T) {
 	bob.isOffline = true
 	expectEqual(t, "report count", len(s.finishReportSearch(s.replaceProfile(bob, backup))), 2)
 }
+
+func TestRestoreRecoversTheReportsOfAnEarlierRelease(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	bob.profile.HasLog = false // An earlier release writes no copy.
+	s.reportThreat(alice, bob, id)
+	s.reportThreat(alice, bob, id)
+	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionWarned)
+	s.runUntil(func() bool { return len(bob.reports.open) == 1 })
+	testutil.PanicOnError(bob.db.Run(func() error {
+		bob.profile.HasLog, bob.profile.HasReportCopies = true, false
+		bob.db.SaveRecord(&bob.profile)
+		return nil
+	}))
+	for range 3 { // Each short run writes one copy.
+		s.restartMember(bob)
+		s.runUntilIdle()
+	}
+	expectEqual(t, "copy count", len(bob.reportCopies.listCopies()), 2)
+	expected := testutil.RequireValue(bob.ListReports())
+	expectEqual(t, "recovered reports", reflect.DeepEqual(s.finishReportSearch(s.replaceProfile(bob, backup)), expected), true)
+}

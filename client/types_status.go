@@ -37,6 +37,9 @@ const (
 	NoticeChangeFailed NoticeKind = "change_failed"
 	// NoticeRequestReturned means that an admin can no longer answer this member's request to join the group.
 	NoticeRequestReturned NoticeKind = "request_returned"
+	// NoticeRequestUnproven means that the first release made this unanswered request, which an upgraded member ignores.
+	// It ends with an answer, or when the member asks again.
+	NoticeRequestUnproven NoticeKind = "request_unproven"
 	// NoticeResynchronized accompanies HistoryResynchronized.
 	NoticeResynchronized NoticeKind = "resynchronized"
 	// NoticeGroupDiverged means that this member and another have different keys for the group. [Client.JoinGroup] adopts an admin's.

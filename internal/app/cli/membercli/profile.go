@@ -25,6 +25,7 @@ var noticeTexts = map[client.NoticeKind]string{
 	client.NoticeRemoved:         "An admin removed you from a group. 'hush chat list' shows which.",
 	client.NoticeChangeFailed:    "A change that you made to a group did not take effect. 'hush group log' says why.",
 	client.NoticeRequestReturned: "The admin whom you asked can no longer add you to a group. Ask another admin for a link.",
+	client.NoticeRequestUnproven: "An earlier version of Hush made a request that upgraded members ignore. 'hush chat list' shows it as pending. Ask again with the link.",
 	client.NoticeResynchronized:  "You had missed a change of a group's key, and have it now. Posts may be missing, and your latest ones did not reach the group. 'hush read' marks where.",
 	client.NoticeGroupDiverged:   "You and an admin of a group have different keys, so you miss each other's posts. To take theirs, run 'hush group join' with a link from them.",
 	client.NoticeMissedMessages:  "You were offline for longer than messages are kept. Unread messages from before this time are lost.",

@@ -35,9 +35,14 @@ func (i *invocation) syncWithProgress() error {
 	err := i.Sync(ctx)
 	cancel()
 	printer.Wait()
-	if status := i.GetStatus(); errors.Is(err, context.DeadlineExceeded) && status.State == "online" && !status.IsStalled {
+	if status := i.GetStatus(); isOnlineTimeout(err, status) {
 		i.command.PrintErrf("Not up to date yet: %s. This is what has arrived. Run the command again, or keep 'hush run' open.\n", formatProgress(status))
 		return nil
 	}
 	return err
+}
+
+// isOnlineTimeout reports whether err is a timeout on a working network.
+func isOnlineTimeout(err error, status client.Status) bool {
+	return errors.Is(err, context.DeadlineExceeded) && status.State == "online" && !status.IsStalled
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -21,6 +22,24 @@ import (
 
 // verdictWaitTimeout bounds the wait of "hush reports" for moderation, which normally answers within 3 rounds.
 const verdictWaitTimeout = 10 * time.Second
+
+type reportView struct {
+	client.Report
+	Preview previewView `json:"preview,omitzero"`
+}
+
+type previewView struct {
+	client.ReportPreview
+	// TextBase64 is as in messageView.
+	TextBase64 []byte `json:"text_base64,omitempty"`
+}
+
+func newPreviewView(preview client.ReportPreview) previewView {
+	if utf8.ValidString(preview.Text) {
+		return previewView{ReportPreview: preview}
+	}
+	return previewView{preview, []byte(preview.Text)}
+}
 
 func newReportCommand() *cobra.Command {
 	command := action{
@@ -66,7 +85,7 @@ func reportMessage(i *invocation) error {
 		return err
 	}
 	if i.getBool("preview") {
-		return i.printLine(preview, "A moderator would see only this, and not who reported it:\nSender\t%s\nSent\t%s\nKind\t%s\n%s%s\nYou can report it until %s.",
+		return i.printLine(newPreviewView(preview), "A moderator would see only this, and not who reported it:\nSender\t%s\nSent\t%s\nKind\t%s\n%s%s\nYou can report it until %s.",
 			preview.Sender, i.caller.Zone.FormatTime(preview.Time), preview.Kind, textIndent,
 			safetext.RenderLines(strings.TrimPrefix(preview.Name+"\n"+preview.Text, "\n"), textIndent), i.caller.Zone.FormatTime(preview.ReportableUntil))
 	}
@@ -89,7 +108,7 @@ func reportMessage(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	return i.printLine(report, "Report %s. Follow it with 'hush reports'.", report.State)
+	return i.printLine(reportView{report, newPreviewView(report.Preview)}, "Report %s. Follow it with 'hush reports'.", report.State)
 }
 
 func (i *invocation) writeEvidence(path string, encoded []byte, err error) error {
@@ -108,7 +127,10 @@ func newReportsCommand() *cobra.Command {
 // fetchAnswers reads the answers that exist, and then waits up to verdictWaitTimeout for the missing verdicts.
 func (i *invocation) fetchAnswers() error {
 	i.detectCopiedFiles()
-	if err := i.RefreshReports(i.connectClient()); err != nil {
+	if err := i.RefreshReports(i.connectClient()); isOnlineTimeout(err, i.GetStatus()) {
+		i.command.PrintErrln("Not up to date yet. This is what has arrived. Run the command again, or keep 'hush run' open.")
+		return nil
+	} else if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(i.ctx, verdictWaitTimeout)
@@ -136,7 +158,11 @@ func listReports(i *invocation) error {
 	}
 	reports, err := i.ListReports()
 	if err == nil {
-		err = cli.PrintTable(i.command, reports, "ID\tCATEGORY\tSTATE\tDUE\tRESOLUTION", func(report client.Report) []any {
+		views := make([]reportView, len(reports))
+		for index, report := range reports {
+			views[index] = reportView{report, newPreviewView(report.Preview)}
+		}
+		err = cli.PrintTable(i.command, views, "ID\tCATEGORY\tSTATE\tDUE\tRESOLUTION", func(report reportView) []any {
 			return []any{report.ID, report.Category, report.State, i.caller.Zone.FormatTime(report.DueAt), cmp.Or(report.Resolution, "-")}
 		})
 	}

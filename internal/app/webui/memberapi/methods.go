@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -170,5 +171,9 @@ func previewReport(c call) (any, error) {
 func refreshReports(c call) (any, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, networkTimeout)
 	defer cancel()
-	return nil, c.RefreshReports(ctx)
+	err := c.RefreshReports(ctx)
+	if status := c.GetStatus(); errors.Is(err, context.DeadlineExceeded) && status.State == "online" && !status.IsStalled { // With Data saver, each read takes 40 s.
+		return map[string]bool{"is_complete": false}, nil
+	}
+	return map[string]bool{"is_complete": true}, err
 }

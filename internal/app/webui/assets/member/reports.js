@@ -71,7 +71,7 @@ function renderRepeatButton({ id, message_id, category, state: reportState }) {
 
 export function renderReports() {
   const { reports } = state.overview;
-  const refreshReports = () => applyChange('refreshReports', {}).then(() => showToast(strings.reportsRefreshed));
+  const refreshReports = () => applyChange('refreshReports', {}).then(({ is_complete }) => showToast(is_complete ? strings.reportsRefreshed : strings.reportsRefreshing));
   const hasOpenCase = reports.some((report) => report.state === 'verified' || report.state === 'overdue');
   const isRecovering = Boolean(state.status?.is_recovering_reports);
   return renderPane(strings.reports, (hasOpenCase || isRecovering) && !state.status?.is_suspended && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),

@@ -66,6 +66,7 @@ export const english = {
   notices: {
     removed: (/** @type {string} */ name) => `An admin removed you from ${name}.`,
     change_failed: (/** @type {string} */ name) => `A change that you made in ${name} did not take effect. The chat says why.`,
+    request_unproven: (/** @type {string} */ name) => `Your request to ${name} is from an earlier version of Hush, and they may not see it. Ask again with their link.`,
     request_returned: (/** @type {string} */ name) => `The admin you asked can no longer add you to ${name}. Ask another admin for a link.`,
     resynchronized: (/** @type {string} */ name) => `You were cut off from ${name}, and are back. Posts may be missing, and your latest ones did not reach the group.`,
     group_diverged: (/** @type {string} */ name) => `You and an admin of ${name} do not get each other’s posts. Ask them for a link, and join again.`,
@@ -327,6 +328,7 @@ export const english = {
   noReports: 'You have made no reports. To make one, press the flag beside a message.',
   recoveringReports: 'Hush is still looking for reports that you made after your backup.',
   checkNow: 'Check now',
+  reportsRefreshing: 'Still checking. New answers appear here as they arrive.',
   reportsRefreshed: 'Your reports are up to date.',
   reportedAt: 'Reported',
   dueAt: 'Decision due',

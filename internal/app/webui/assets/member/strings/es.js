@@ -64,6 +64,7 @@ export const spanish = {
   notices: {
     removed: (name) => `Un administrador te quitó de ${name}.`,
     change_failed: (name) => `Un cambio que hiciste en ${name} no se aplicó. El chat explica por qué.`,
+    request_unproven: (name) => `Tu solicitud a ${name} es de una versión anterior de Hush, y puede que no la vea. Vuelve a pedirlo con su enlace.`,
     request_returned: (name) => `El administrador al que escribiste ya no puede añadirte a ${name}. Pide un enlace a otro administrador.`,
     resynchronized: (name) => `Perdiste la conexión con ${name} y ya la recuperaste. Pueden faltar mensajes, y los últimos tuyos no llegaron al grupo.`,
     group_diverged: (name) => `Tú y un administrador de ${name} no reciben los mensajes del otro. Pídele un enlace y únete de nuevo.`,
@@ -322,6 +323,7 @@ export const spanish = {
   noReports: 'No has hecho denuncias. Para hacer una, pulsa la bandera junto a un mensaje.',
   recoveringReports: 'Hush sigue buscando las denuncias que hiciste después de tu copia de seguridad.',
   checkNow: 'Consultar ahora',
+  reportsRefreshing: 'La comprobación continúa. Las respuestas nuevas aparecerán aquí.',
   reportsRefreshed: 'Tus denuncias están al día.',
   reportedAt: 'Denunciado',
   dueAt: 'Fecha límite',
