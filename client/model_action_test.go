@@ -3,12 +3,10 @@ package client
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"strings"
 	"time"
 
-	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
@@ -29,8 +27,9 @@ type modelWorld struct {
 }
 
 type modelProfileCopy struct {
-	items     []backupItem
-	runNumber int
+	items       []backupItem
+	runNumber   int
+	ownMessages []*modelMessage
 }
 
 func newModelWorld(areContacts bool) *modelWorld {
@@ -132,8 +131,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "toggleBlock":
 		isBlocked := !isModelBlocking(actor, target)
 		w.recordCall(actor.SetBlocked(fingerprint, isBlocked), "%v blocks %v: %t", getModelName(actor), getModelName(target), isBlocked)
-		o.hasBlocked[modelPair{actor, target}] = true
-		o.blocks[modelPair{actor, target}] = &modelBlock{isBlocked: isBlocked}
+		o.recordBlock(actor, target, isBlocked)
 	case "deleteChat":
 		isUnknown := findModelConversation(actor, chatID).State == ConversationPending && findModelConversation(target, chatID).ID == ""
 		if w.recordCall(actor.DeleteConversation(chatID), "%v deletes the chat with %v", getModelName(actor), getModelName(target)) {
@@ -195,9 +193,9 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "restoreBackup", "restoreFiles":
 		w.recordCall(nil, "%v: %s", getModelName(actor), action.kind)
 		w.restoreProfile(actor, action.kind == "restoreBackup")
-		o.recordRestore(actor, map[bool]int{false: w.profileCopies[actor].runNumber + 1}[action.kind == "restoreBackup"])
+		o.recordRestore(actor, map[bool]int{false: w.profileCopies[actor].runNumber + 1}[action.kind == "restoreBackup"], w.profileCopies[actor].ownMessages)
 	case "confirmRestore":
-		w.recordCall(actor.ConfirmRestore(), "%v confirms a restore", getModelName(actor))
+		w.confirmRestore(actor)
 	case "copyServers":
 		w.recordCall(nil, "the servers are copied")
 		w.serverCopyRound = w.round
@@ -217,28 +215,21 @@ func (w *modelWorld) applyAction(action modelAction) {
 	o.observeMembers()
 }
 
-func (w *modelWorld) advanceRounds(roundCount int) {
-	for _, m := range w.members {
-		m.trace.Stored = w.oracle.recordAcknowledgement
-	}
-	for range roundCount {
-		w.runRound()
-		w.oracle.observeMembers()
-		w.oracle.checkDeadlines()
-	}
-	w.recordCopyRounds()
+func (w *modelWorld) confirmRestore(m *member) {
+	w.recordCall(m.ConfirmRestore(), "%v confirms a restore", getModelName(m))
+	w.oracle.setAcceptancesHeld(m, false)
 }
 
-// recordCopyRounds reads the authors' stores, because no trace or event has the round of a copy.
-func (w *modelWorld) recordCopyRounds() {
-	for _, message := range w.oracle.messages {
-		if message.lossRound == 0 {
-			continue
+func (w *modelWorld) advanceRounds(roundCount int) {
+	for _, m := range w.members {
+		if m.trace.Stored = w.oracle.recordAcknowledgement; !m.isOffline {
+			w.oracle.persistBlocks(m)
 		}
-		var sent database.Transient[sentEnvelope]
-		if message.author.db.LoadValue(buildSentEnvelopeKey(parseIdentifier(message.conversationID), parseIdentifier(message.id)), &sent) && sent.Round > message.lossRound {
-			message.copyRounds = roundRange{sent.Value.FirstRound, sent.Round}
-		}
+	}
+	for range roundCount {
+		w.oracle.runRecordedRound()
+		w.oracle.observeMembers()
+		w.oracle.checkDeadlines()
 	}
 }
 
@@ -257,10 +248,51 @@ func (w *modelWorld) runOneShot(m *member) {
 
 // settleMembers runs a healthy network until the online members are idle, and then checks them.
 func (w *modelWorld) settleMembers() {
-	const requiredIdleRounds, maxRoundCount = 4, 1500
 	w.recordCall(nil, "settle")
 	wasLossy := w.isLossy
 	w.isLossy = false
+	if w.advanceUntilIdle(); w.oracle.isEveryoneOnline() {
+		w.releaseHeldWelcomes()
+		w.awaitTimerRetries()
+	}
+	w.isLossy = wasLossy
+	w.oracle.checkSettledMembers()
+}
+
+// releaseHeldWelcomes confirms the restore of an admin whose lost profile had accepted a member who is still pending.
+// A restored backup holds its outbox and its links until then, so checkGroup requires the welcome only afterwards.
+func (w *modelWorld) releaseHeldWelcomes() {
+	for _, admin := range w.members {
+		for _, m := range w.members {
+			if o := w.oracle; o.acceptances[modelPair{admin, m}] && o.isInRoster(admin, m) && findModelConversation(m, o.groupID).State == ConversationPending {
+				w.confirmRestore(admin)
+				w.advanceUntilIdle()
+			}
+		}
+	}
+}
+
+// awaitTimerRetries gives contacts modelRetryTimeout, once after each block, to agree on their timers. After a loss of
+// data a change may not decrypt, and the block may have discarded the request for it. checkTimers then allows no exception.
+func (w *modelWorld) awaitTimerRetries() {
+	o, lastRound := w.oracle, w.round
+	for pair := range o.retryRounds {
+		if o.retryRounds[pair] == 0 && !isModelBlocking(pair.first, pair.second) && !isModelBlocking(pair.second, pair.first) {
+			o.retryRounds[pair] = w.round + w.network.CountRounds(modelRetryTimeout)
+		}
+		if o.hasLostData(pair.first, pair.second) && (o.hasFalseTimer(pair.first, pair.second) || o.hasFalseTimer(pair.second, pair.first)) {
+			lastRound = max(lastRound, o.retryRounds[pair])
+		}
+	}
+	if lastRound > w.round {
+		w.recordCall(nil, "wait until round %d for a repeated request", lastRound)
+		w.advanceRounds(int(lastRound - w.round))
+		w.advanceUntilIdle()
+	}
+}
+
+func (w *modelWorld) advanceUntilIdle() {
+	const requiredIdleRounds, maxRoundCount = 4, 1500
 	for idleCount, roundCount := 0, 0; idleCount < requiredIdleRounds; roundCount++ {
 		if roundCount == maxRoundCount {
 			reportModelViolation("never_idle", "the members are busy after %d rounds", roundCount)
@@ -271,8 +303,6 @@ func (w *modelWorld) settleMembers() {
 			idleCount = 0
 		}
 	}
-	w.isLossy = wasLossy
-	w.oracle.checkSettledMembers()
 }
 
 func (w *modelWorld) settleAllMembers() {
@@ -288,7 +318,7 @@ func (w *modelWorld) finishRun() {
 	w.settleAllMembers()
 	w.recordCall(nil, "final check: no blocks, all requests accepted, a message in each conversation")
 	for _, m := range w.members {
-		w.recordCall(m.ConfirmRestore(), "%v confirms a restore", getModelName(m))
+		w.confirmRestore(m)
 		for _, blocked := range testutil.RequireValue(m.ListBlocked()) {
 			testutil.PanicOnError(m.SetBlocked(blocked, false))
 		}
@@ -358,10 +388,12 @@ func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 			if !w.recordCall(getError(m.AcceptRequest(request.ID, "")), "%v accepts %s (group: %t)", getModelName(m), request.Name, request.IsGroup) {
 				continue
 			}
-			// The admin's later choice replaces its removal.
-			maps.DeleteFunc(w.oracle.removals, func(pair modelPair, _ bool) bool {
-				return request.IsGroup && pair.first == m && getModelName(pair.second) == request.Name
-			})
+			for _, requester := range w.members {
+				if pair := (modelPair{m, requester}); request.IsGroup && getModelName(requester) == request.Name {
+					delete(w.oracle.removals, pair) // The admin's later choice replaces its removal.
+					w.oracle.acceptances[pair] = false
+				}
+			}
 		} else if w.recordCall(m.DeclineRequest(request.ID), "%v declines %s (group: %t)", getModelName(m), request.Name, request.IsGroup) && !request.IsGroup {
 			w.oracle.recordDeletion(m, request.ConversationID)
 		}
@@ -370,7 +402,8 @@ func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 
 func (w *modelWorld) copyProfile(m *member, isRunning bool) {
 	w.recordCall(nil, "%v copies its profile (running: %t)", getModelName(m), isRunning)
-	if w.profileCopies[m] = (modelProfileCopy{m.takeBackup(), w.oracle.runNumbers[m]}); !isRunning {
+	w.oracle.persistBlocks(m)
+	if w.profileCopies[m] = (modelProfileCopy{m.takeBackup(), w.oracle.runNumbers[m], w.oracle.listOwnMessages(m)}); !isRunning {
 		w.restartMember(m)
 		w.oracle.runNumbers[m]++
 	}

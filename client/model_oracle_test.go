@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -15,6 +16,9 @@ import (
 
 // modelDeadlineRounds is the promised number. It is not imported, so that a change to the client's shows.
 const modelDeadlineRounds = 3
+
+// modelRetryTimeout is the time within which a member asks for an envelope that does not decrypt. It is not imported either.
+const modelRetryTimeout = 30 * time.Second
 
 var (
 	// modelSplitNotices tell a member that a loss of data had left it on another channel than its group.
@@ -48,12 +52,10 @@ type modelMessage struct {
 	isMissingAtAuthor bool
 	// isUnlogged means that the servers have lost the message, and with it the profile log's evidence of its run.
 	isUnlogged bool
-	// lossRound is when the servers last lost the message, or 0. Every copy that they hold is from a later round.
-	lossRound uint64
-	// copyRounds stored the fragments of the newest copy after a loss.
-	copyRounds roundRange
-	// isErased means that neither the servers nor the author have the message.
-	isErased bool
+	// isAtAuthor means that no deletion or restore in the schedule has taken the message from its author, or that it has returned.
+	isAtAuthor bool
+	// authorRestore is the author's last restore since the message was sent, or nil.
+	authorRestore *modelRestore
 	// runNumber is that of the author's process when it sent the message.
 	runNumber  int
 	deliveries map[*member]*modelDelivery
@@ -74,11 +76,17 @@ type modelDelivery struct {
 	blockedRoundCount int
 	// forbiddenCause, if not empty, says why the member must never see the message.
 	forbiddenCause string
+	// restores holds the member's last restore since the message was sent, and the author's later ones.
+	restores []*modelRestore
 }
 
 // modelBlock is a member's last choice. isSettled means that the member has been online and idle since.
 // isUncertain means that a restore preceded that, so the profile log may or may not hold the choice.
-type modelBlock struct{ isBlocked, isSettled, isUncertain bool }
+type modelBlock struct {
+	isBlocked, isSettled, isUncertain bool
+	// previous is the choice to which a restore returns. It is nil once a round or a copy of the profile may hold this one.
+	previous *modelBlock
+}
 
 type modelOracle struct {
 	// hasBlocked holds the pairs whose first member has blocked the second, and so may have ignored a request to resend.
@@ -89,6 +97,13 @@ type modelOracle struct {
 	groupID    string
 	messages   []*modelMessage
 	runNumbers map[*member]int
+	// retryRounds holds the pairs whose first member has blocked the second, and the round by which the second has repeated
+	// a request that the block discarded. It is 0 until both have been online and idle after the block.
+	retryRounds map[modelPair]uint64
+	writes      []modelWrite
+	// acceptances holds each admin and the member whose current request it has accepted. The value is true while the admin's
+	// later restore of a backup awaits confirmation.
+	acceptances map[modelPair]bool
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
 	// and hasChanged all who ever had one.
 	isChanging, hasChanged map[*member]bool
@@ -104,7 +119,7 @@ func newModelOracle(network *simulation) *modelOracle {
 	return &modelOracle{
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
-		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{},
+		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, retryRounds: map[modelPair]uint64{}, acceptances: map[modelPair]bool{},
 	}
 }
 
@@ -156,7 +171,7 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 	conversationID, text := sent.ConversationID, sent.Text
 	message := &modelMessage{id: sent.ID, label: strings.TrimSpace(text), text: text, conversationID: conversationID, author: author, deliveries: map[*member]*modelDelivery{}}
 	message.wasPending = findModelConversation(author, conversationID).State == ConversationPending
-	message.runNumber = o.runNumbers[author]
+	message.runNumber, message.isAtAuthor = o.runNumbers[author], true
 	o.messages = append(o.messages, message)
 	for _, m := range o.network.members {
 		delivery := new(modelDelivery)
@@ -182,7 +197,7 @@ func (o *modelOracle) recordDeletion(m *member, conversationID string) {
 		if delivery := message.deliveries[m]; message.conversationID == conversationID && delivery != nil {
 			delivery.isOwed, delivery.isShown = false, false
 		} else if message.conversationID == conversationID && message.author == m {
-			message.isAbandoned, message.isMissingAtAuthor = true, false
+			message.isAbandoned, message.isMissingAtAuthor, message.isAtAuthor = true, false, false
 		}
 	}
 }
@@ -224,30 +239,70 @@ func (o *modelOracle) recordMembershipChange(m *member) {
 	}
 }
 
+// recordBlock follows m's choice to block or unblock other.
+func (o *modelOracle) recordBlock(m, other *member, isBlocked bool) {
+	pair := modelPair{m, other}
+	o.hasBlocked[pair], o.retryRounds[pair] = true, 0
+	o.blocks[pair] = &modelBlock{isBlocked: isBlocked, previous: o.blocks[pair]}
+}
+
+// persistBlocks follows a copy of m's profile, or a round in which m could log its choices.
+func (o *modelOracle) persistBlocks(m *member) {
+	for pair, block := range o.blocks {
+		if pair.first == m {
+			block.previous = nil
+		}
+	}
+}
+
+// listOwnMessages returns the messages of m that its profile holds.
+func (o *modelOracle) listOwnMessages(m *member) []*modelMessage {
+	return slices.DeleteFunc(slices.Clone(o.messages), func(message *modelMessage) bool { return message.author != m || !message.isAtAuthor })
+}
+
+// setAcceptancesHeld follows admin's restore of a backup, or its confirmation.
+func (o *modelOracle) setAcceptancesHeld(admin *member, isHeld bool) {
+	for pair := range o.acceptances {
+		if pair.first == admin {
+			o.acceptances[pair] = isHeld
+		}
+	}
+}
+
 // recordRestore owes the member again whatever its restored history lacks. A client cannot detect files that
 // were copied during its last run, so it must say that it lacks its own messages only from firstDetectableRun on.
-func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
+func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMessages []*modelMessage) {
+	restore := o.newRestore(m, firstDetectableRun)
+	o.setAcceptancesHeld(m, restore.isBackup)
 	o.runNumbers[m]++
 	o.hasRestored[m] = true
 	maps.Copy(o.isChanging, o.hasChanged) // The restored profile has yet to read those changes.
 	for _, other := range o.network.members {
-		if block := o.blocks[modelPair{m, other}]; block != nil && !block.isSettled {
+		pair := modelPair{m, other}
+		for o.blocks[pair] != nil && o.blocks[pair].previous != nil {
+			o.blocks[pair] = o.blocks[pair].previous
+		}
+		if block := o.blocks[pair]; block != nil && !block.isSettled {
 			block.isUncertain = true
 		}
-		delete(o.removals, modelPair{m, other})
+		delete(o.removals, pair)
 	}
 	for _, message := range o.messages {
 		history, _ := m.ListMessages(message.conversationID, Page{}) // The profile may lack the conversation.
 		isInHistory := slices.ContainsFunc(history, func(shown Message) bool { return shown.Text == message.text })
 		delivery := message.deliveries[m]
 		if message.isExposed = true; delivery == nil {
+			message.isAtAuthor, message.authorRestore = slices.Contains(copiedMessages, message), restore
+			for _, other := range message.deliveries {
+				other.restores = append(other.restores, restore)
+			}
 			message.isMissingAtAuthor = message.runNumber >= firstDetectableRun && (!message.isUnlogged || firstDetectableRun == 0) && !isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
 			if message.isAbandoned = true; message.isUnlogged && !isInHistory {
 				message.clearDeliveries()
 			}
 			continue
 		}
-		delivery.isOwed = delivery.isOwed || delivery.isShown && !message.isErased // Otherwise the restore has erased the last trace.
+		delivery.isOwed, delivery.restores = delivery.isOwed || delivery.isShown, []*modelRestore{restore}
 		delivery.isShown, delivery.blockedRoundCount, delivery.forbiddenCause = isInHistory, -1, ""
 	}
 }
@@ -257,16 +312,13 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 	clear(o.blocks)
 	for _, message := range o.messages {
 		message.isExposed = true
-		isLost := message.lossRound >= lastKeptRound // The trace has no acknowledgement of a copy.
 		for index, round := range message.storedRounds {
 			if round > lastKeptRound {
-				message.storedRounds[index], isLost = 0, true
-			}
-		}
-		if isLost {
-			message.isUnlogged, message.isMissingAtAuthor, message.lossRound = true, false, o.network.round
-			if message.isAbandoned && getError(message.author.GetMessage(message.id)) != nil {
-				message.clearDeliveries()
+				message.storedRounds[index] = 0
+				message.isUnlogged, message.isMissingAtAuthor = true, false
+				if message.isAbandoned && getError(message.author.GetMessage(message.id)) != nil {
+					message.clearDeliveries()
+				}
 			}
 		}
 	}
@@ -274,7 +326,6 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 
 // clearDeliveries follows the loss of the message by both the servers and its author.
 func (message *modelMessage) clearDeliveries() {
-	message.isErased = true
 	for _, delivery := range message.deliveries {
 		delivery.isOwed = false
 	}
@@ -319,7 +370,7 @@ func (o *modelOracle) observeMessage(m *member, event Event) {
 		reportModelViolation("wrong_author", "%s sees %s with another author or conversation", getModelName(m), message.label)
 	case delivery == nil:
 		message.state, message.round, message.tag, message.isMissingAtAuthor = event.Message.State, event.Message.Round, event.Message.Tag, false
-		message.isErased = false
+		message.isAtAuthor = true
 	case event.Kind != EventMessageReceived:
 	case delivery.forbiddenCause != "":
 		reportModelViolation("forbidden_read", "%s sees %s, although %s", getModelName(m), message.label, delivery.forbiddenCause)
@@ -446,17 +497,22 @@ func (o *modelOracle) checkSettledMembers() {
 			reportModelViolation("undone_block", "%s chose %t for its block of %s", getModelName(pair.first), block.isBlocked, getModelName(pair.second))
 		}
 	}
-	if !slices.ContainsFunc(o.network.members, func(m *member) bool { return m.isOffline }) {
+	if o.isEveryoneOnline() {
 		o.checkGroup()
 		o.checkTimers()
 		clear(o.isChanging)
+		clear(o.acceptances)
 	}
+}
+
+func (o *modelOracle) isEveryoneOnline() bool {
+	return !slices.ContainsFunc(o.network.members, func(m *member) bool { return m.isOffline })
 }
 
 func (o *modelOracle) checkMessage(message *modelMessage) {
 	isPost := message.conversationID == o.groupID
 	switch {
-	case message.isMissingAtAuthor && !o.hasGap(message.author, message) && !slices.ContainsFunc(o.network.members, func(m *member) bool { return m.isOffline }):
+	case message.isMissingAtAuthor && !o.hasGap(message.author, message) && o.isEveryoneOnline() && !o.isLossUndetectable(message, message.authorRestore):
 		reportModelViolation("silent_restore", "the restored profile of %s lacks its own %s, and does not say so", getModelName(message.author), message.label)
 	case message.isAbandoned:
 	case !message.state.IsFinal():
@@ -476,6 +532,9 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 		}
 		// A deleted chat shows no gap. Its notice of the unanswered resend request takes minutes, and finishRun checks the message again.
 		if !isPost && o.hasBlocked[modelPair{message.author, m}] && findModelConversation(m, message.conversationID).ID == "" {
+			continue
+		}
+		if o.isLossUndetectable(message, delivery.restores...) {
 			continue
 		}
 		// While its author has it and answers, only a loss of data may turn a message into a gap.
@@ -500,12 +559,8 @@ func (o *modelOracle) mayFail(message *modelMessage) bool {
 // hasGap reports whether m's history is marked as incomplete at the time of message.
 func (o *modelOracle) hasGap(m *member, message *modelMessage) bool {
 	gaps, _ := m.ListGaps(message.conversationID) // The profile may lack the conversation.
-	overlapsRounds := func(gap Gap, rounds roundRange) bool {
-		return !o.network.network.CloseTime(rounds.LastRound).Before(gap.Start) && !o.network.network.CloseTime(rounds.FirstRound).After(gap.End)
-	}
 	return slices.ContainsFunc(gaps, func(gap Gap) bool {
-		// A copy that does not decrypt shows only its own round.
-		return overlapsRounds(gap, roundRange{message.round, message.round}) || gap.Kind == GapLost && message.isAbandoned && overlapsRounds(gap, message.copyRounds)
+		return o.isRoundInGap(message.round, gap) || m != message.author && o.isGapAtCopy(gap, message)
 	})
 }
 
@@ -579,20 +634,18 @@ func (o *modelOracle) checkGroup() {
 	clear(o.removals)
 }
 
-// isRetryAwaited reports whether m shows unreadable envelopes of a contact whose block may have discarded the request
-// for them. They are in transit until m repeats that, after which finishRun checks again.
-func (o *modelOracle) isRetryAwaited(m, contact *member) bool {
-	gaps, _ := m.ListGaps(o.chatIDs[modelPair{m, contact}]) // The profile may lack the conversation.
-	return o.hasBlocked[modelPair{contact, m}] && slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.Kind == GapAwaitingResend })
+// hasFalseTimer reports whether m is promised disappearing messages, and contact does not apply that timer.
+func (o *modelOracle) hasFalseTimer(m, contact *member) bool {
+	id := o.chatIDs[modelPair{m, contact}]
+	own, peer := findModelConversation(m, id), findModelConversation(contact, id)
+	isPromised := own.CanSend && own.OwnTimerSeconds != 0 && own.OwnTimerSeconds == own.PeerTimerSeconds
+	return isPromised && peer.State == ConversationActive && !peer.IsBlocked && (peer.OwnTimerSeconds != own.OwnTimerSeconds || peer.PeerTimerSeconds != own.OwnTimerSeconds)
 }
 
 // checkTimers requires that a member who is promised disappearing messages has a contact who applies that timer.
 func (o *modelOracle) checkTimers() {
 	for pair, id := range o.chatIDs {
-		own, peer := findModelConversation(pair.first, id), findModelConversation(pair.second, id)
-		isPromised := own.CanSend && own.OwnTimerSeconds != 0 && own.OwnTimerSeconds == own.PeerTimerSeconds
-		if isPromised && !o.isRetryAwaited(pair.first, pair.second) && !o.isRetryAwaited(pair.second, pair.first) &&
-			peer.State == ConversationActive && !peer.IsBlocked && (peer.OwnTimerSeconds != own.OwnTimerSeconds || peer.PeerTimerSeconds != own.OwnTimerSeconds) {
+		if peer := findModelConversation(pair.second, id); o.hasFalseTimer(pair.first, pair.second) {
 			reportModelViolation("false_timer", "%s sees an agreed timer, but %s has %d and %d s", getModelName(pair.first), getModelName(pair.second), peer.OwnTimerSeconds, peer.PeerTimerSeconds)
 		}
 	}

@@ -20,13 +20,13 @@ func TestModelRegressions(t *testing.T) {
 		"commands":             {3100215},
 		"contacts":             {3100198, 3100282},
 		"groupFloods":          {3100388, 3100705},
-		"groupRestores":        {3100028},
+		"groupRestores":        {3100028, 6300168},
 		"memberRestores":       {3100082, 3100713, 6100228, 6100404, 6400082},
 		"groupLosses":          {1025},
 		"groupRollbacks":       {189, 321, 411, 565, 10028, 10096, 10104, 10107, 10133, 3100072, 3100683, 5200103},
 		"restoresAndRollbacks": {10060, 10062, 11068, 3100216, 3100236, 3100252},
 		"restores":             {800057},
-		"contactRestores":      {700052, 950129, 3100085},
+		"contactRestores":      {700052, 950129, 3100085, 6300184},
 		"contactRollbacks":     {3100042, 3100103},
 	} {
 		for _, seed := range seeds {

@@ -15,6 +15,7 @@ import (
 //	model_test.go         draws a schedule, runs it, and minimizes it after a violation
 //	model_process_test.go runs each schedule in a process whose random numbers follow from the seed
 //	model_action_test.go  applies each kind of action
+//	model_record_test.go  tracks which records the mailboxes hold, and so which losses a client can detect
 //	model_oracle_test.go  decides what each member must and must not see, from the exported API alone
 
 var (
