@@ -3,8 +3,10 @@ package client
 import (
 	"bytes"
 	"slices"
+	"testing"
 
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -102,4 +104,18 @@ func (o *modelOracle) isGapAtCopy(gap Gap, message *modelMessage) bool {
 func (o *modelOracle) isRoundInGap(round uint64, gap Gap) bool {
 	storedAt := o.network.network.CloseTime(round)
 	return !storedAt.Before(gap.Start) && !storedAt.After(gap.End)
+}
+
+// In each schedule the servers and the author lose a post, but keep a log entry that reveals the last restore.
+func TestModelRequiresANoticeWhileTheLogSurvives(t *testing.T) {
+	t.Parallel()
+	const a, b = 0, 1
+	settle, rollBack := modelAction{kind: "settle"}, modelAction{kind: "rollBackServers"}
+	start := []modelAction{{"copyProfile", a, b, 1}, {"copyProfile", b, a, 1}, settle, {kind: "copyServers"}, {"post", a, b, 0}, settle, rollBack}
+	for name, end := range map[string][]modelAction{
+		"reader": {{"restoreBackup", a, b, 0}, {"restoreFiles", b, a, 0}},
+		"author": {settle, {"restoreFiles", a, b, 0}, rollBack},
+	} {
+		t.Run(name, func(t *testing.T) { testutil.RequireNoError(t, checkModelSchedule(slices.Concat(start, end), false)) })
+	}
 }
