@@ -96,19 +96,23 @@ func TestLostRenewalIsWrittenAgain(t *testing.T) {
 
 func TestLateMembersShareOneRenewal(t *testing.T) {
 	s, post := postBeforeLateWelcome(t, 4)
-	author, renewalCount := s.members[1], 0
+	author, renewalCount, checkCount := s.members[1], 0, 0
 	sent := author.outbox.findSentEnvelope(&outboxEntry{ConversationID: parseIdentifier(post.ConversationID), ResentID: parseIdentifier(post.ID)})
-	s.alterSlot = func(_ *member, slot *session.Slot) {
+	s.alterSlot = func(m *member, slot *session.Slot) {
 		if bytes.Equal(slot.Content, sent.Content) {
 			renewalCount++
+		}
+		for _, check := range author.outbox.listEntries(author.conversations.byID[sent.ConversationID], routeCheck) {
+			if m == author && slot.Operation.Kind == onion.OperationWrite && slot.Operation.Address == check.Fragments[0].Mailbox.DeriveAddress() {
+				checkCount++
+			}
 		}
 	}
 	previousCount := author.operationCount[onion.OperationWrite]
 	s.runOnly(s.members...)
 	expectEqual(t, "renewal count", renewalCount, 1)
-	if writeCount := author.operationCount[onion.OperationWrite] - previousCount; writeCount > 2 {
-		t.Fatalf("the author has %d writes, expected the renewal and at most one version check", writeCount)
-	}
+	// After its absence the author may also check its version, as it would with one joiner.
+	expectEqual(t, "the author's write count", author.operationCount[onion.OperationWrite]-previousCount, 1+min(checkCount, 1))
 	for _, joiner := range s.members[2:] {
 		expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
 	}
