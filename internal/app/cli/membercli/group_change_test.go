@@ -68,7 +68,7 @@ func TestJoinAsksAgainAfterAnUnreadRemoval(t *testing.T) {
 		return nil
 	})
 	// JoinGroup takes a member's request only after a gap in its broadcast index. Otherwise retryAfterSync finds the removal.
-	runCommand(admin, func(i *invocation) error { return i.SetAnnouncementOnly(groupID, true) })
+	time.Sleep(20 * cluster.Network.RoundInterval) // The entry replays 16 rounds.
 	runCommand(member, (*invocation).syncBriefly)
 	runCommand(admin, func(i *invocation) error { return i.RemoveGroupMember(groupID, fingerprint) })
 	requestMembership()
