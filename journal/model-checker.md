@@ -68,19 +68,7 @@ Files that were copied during the last run cannot be told from current ones, so 
 
 After a rollback, admins who missed an erased departure list that member until they remove it.
 
-## Four corrections of the oracle
+## Corrections of the oracle
 
-Seeds from 3100000 on failed in 16 schedules. Eight passed after other fixes of the same day, and four were bugs of [requests](bug-request-with-erased-key.md) and [departed authors](bug-post-of-departed-author.md). The rest asked for what no client can know:
-
-| Seed | The oracle required | Why that is impossible |
-| --- | --- | --- |
-| `restoresAndRollbacks/3100216`, `3100236` | A text or a gap, after the servers, the author and then the reader each returned to a copy from before it | No party holds a trace of the text. The oracle already excused the other orders |
-| `restoresAndRollbacks/3100252` | That copied files say that they lack a post, after a second rollback erased its copy and the log | The same. The oracle had noticed only the loss of the original |
-| `contactRollbacks/3100103` | A gap at the round of a deleted text whose original was lost, and whose copy does not decrypt | The reader marks the copy's round. Only the plaintext has the original's |
-
-Later, `memberRestores/6100228` and `6100404` required a restored member to know a timer whose change it could not decrypt, just after a block had discarded its request. The oracle took a member with a scheduled retry for a settled one.
-`TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking` shows that the change applies within 30 s, and that a text from that time is kept by both, as when a change is in transit.
-Dropping the timer meanwhile was rejected: after an ordinary restore, texts would be kept although both members had agreed to a timer.
-
-Two more seeds still fail the oracle, which was not widened for them. In `groupRestores/6300168`, a welcome [waits for the confirmation of a restore](bug-restored-admin-omits-welcome.md), and then arrives.
-In `contactRestores/6300184`, a block is lost with its profile before any round, so the client follows the logged unblocking.
+Seeds from 3100000 on failed in 16 schedules. Eight passed after other fixes of the same day, and four were bugs of [requests](bug-request-with-erased-key.md) and [departed authors](bug-post-of-departed-author.md).
+The rest, and four later ones, asked for more than a client can know. The first exemptions for them [were too wide](bug-model-excuses-too-much.md).
