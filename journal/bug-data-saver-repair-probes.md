@@ -8,6 +8,8 @@
 
 **Fix.** None is possible within the slot schedule. Four groups need 160 s of the 180 s, so any other read in that turn exceeds the limit, however the probes are spread. Without the probes, a member who missed a notice would read a superseded channel for good. More slots would cost the data that Data saver exists to save.
 
+Spreading the probes was tried later. Four posts then took 200 s each, instead of one that took 320 s, so the limit was missed four times as often. The change was undone.
+
 **Cost.** None.
 
 **Test.** `client.TestDataSaverReadsFourQuietGroupsWithinThreeMinutesAtAnyTime` is an expected failure.

@@ -21,6 +21,8 @@
 
 The third was then tried, with a renewal delay of 24 hours. `TestUnresolvedReportRenewsItsToken` failed, because every renewal came after the day's end, and the change was undone.
 
+The first was tried too. The renewal then had the priority of a second token, so that test failed again, and the change was undone.
+
 No schedule meets both bounds. To be 21st at the start of tomorrow, the old report must hold today's first token before today ends. To be 11th, a threat in today's last minute needs that token too, and the client cannot foresee it. Moving a spent token to the new report would show moderation that both have one reporter.
 
 Tokens are anonymous, so whatever lets an honest member hold two leading places gives each flooder two. Both bounds need another design, such as a queue that serves the oldest first token in turn with the newest.
