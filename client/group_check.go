@@ -125,7 +125,7 @@ func (c *groupChecks) recordInterruptions(index session.Index) {
 		if committed.Round >= firstIdleRound+c.network.CountRoundsCeil(minInterruption) {
 			for _, conversation := range scanByID(c.conversations.byID) {
 				if g := conversation.Group; g != nil && g.state != nil {
-					g.InterruptionRound = firstIdleRound
+					g.InterruptionRound, g.LastNoticelessRound = firstIdleRound, committed.Round+c.network.CountRoundsCeil(maxGroupLag)
 					c.db.SaveRecord(conversation)
 				}
 			}
@@ -193,9 +193,11 @@ func (c *groupChecks) maintainGroups() {
 		}
 		c.intents.repeatOldNotice(conversation)
 		c.changes.repeatCopies(conversation)
+		c.reconcileForkWarning(conversation)
 		c.announcer.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
-		if g := conversation.Group; len(g.Intents) > 0 || (len(g.Departed) > 0 && g.ProposalID.isZero() || !g.state.IsGuarded()) && c.profile.isAdmin(conversation) {
+		if g := conversation.Group; len(g.Intents) > 0 || c.intents.lacksDeparture(conversation) ||
+			(len(g.Departed) > 0 && g.ProposalID.isZero() || !g.state.IsGuarded()) && c.profile.isAdmin(conversation) {
 			c.intents.reconcileGroup(conversation)
 		}
 	}

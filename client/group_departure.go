@@ -40,6 +40,11 @@ func (gi *groupIntents) reconcileDeparture(conversation *conversationRecord) {
 	}
 }
 
+// lacksDeparture reports whether this member has left, and has neither queued nor stored that. A restore deletes its intentLeave.
+func (gi *groupIntents) lacksDeparture(conversation *conversationRecord) bool {
+	return conversation.State == ConversationLeft && conversation.Group.DepartureRound == 0 && !gi.outbox.hasEntry(conversation, routeChange)
+}
+
 // recordDeparture takes a finished entry of the group.
 func (gi *groupIntents) recordDeparture(conversation *conversationRecord, entry *outboxEntry) {
 	if g := conversation.Group; entry.Route.Kind == routeChange && entry.isStored() && g.state != nil && g.state.IsGuarded() && entry.Route.Key == g.state.Key {

@@ -120,7 +120,7 @@ func (w *forkWatch) isContradicted() bool {
 
 // isPossiblyStale is Conversation.MayBeStale.
 func (g *groupRecord) isPossiblyStale() bool {
-	return g.MayBeStale || slices.ContainsFunc(g.ForkWatches, (*forkWatch).isContradicted)
+	return g.MayBeStale || g.ForkWarning.Round != 0 || slices.ContainsFunc(g.ForkWatches, (*forkWatch).isContradicted)
 }
 
 func (g *groupRecord) findForkWatch(key channel.Key) *forkWatch {

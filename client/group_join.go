@@ -259,6 +259,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
 	g.MayBeStale, g.Divergence, g.WelcomerKey, g.WelcomeRound = false, nil, joining.AdminKey, joining.WelcomeRound
+	g.ForkWarning = forkWarning{}
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		member, _ := previous.FindMember(memberKey)
 		role := state.FindRole(member)

@@ -121,18 +121,3 @@ func TestSkippedPostOfARestrictedAuthorIsShown(t *testing.T) {
 	expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
 	expectGroupIssue(t, "a member whose welcome skips versions gets their posts only from authors who can still post", len(requester.listTexts(id)), 1)
 }
-
-func TestNewMemberOfAForkedGroupIsWarned(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second")
-	first, second, backupRound := s.members[0], s.members[1], s.round
-	testutil.PanicOnError(first.SetAnnouncementOnly(id, false))
-	s.runOnly(first)
-	s.restoreServers(backupRound)
-	testutil.PanicOnError(second.RemoveGroupMember(id, first.GetProfile().Member))
-	s.runOnly(second)
-	s.runOnly(first, second)
-	expectEqual(t, "the admin's notice", second.hasNoticeKind(NoticeGroupDiverged), true)
-	joiner := s.addMember("Joiner")
-	s.joinGroup(id, second, joiner)
-	expectGroupIssue(t, "a member who joins a forked group has no warning", joiner.hasNoticeKind(NoticeGroupDiverged), true)
-}

@@ -99,23 +99,28 @@ func TestDepartureSurvivesALossAfterItsChatIsDeleted(t *testing.T) {
 
 // A poster who has read no notice takes its post for delivered without reading the channel of changes.
 func TestChangeFollowsARepetitionOfItsLostNotice(t *testing.T) {
-	for _, variant := range []string{"outage", "new session", "second outage"} {
+	for _, variant := range []string{"outage", "new session", "second outage", "background"} {
 		s, id := newGroupWithAdmins(t, 1, "Admin", "Poster")
 		admin, poster, backupRound := s.members[0], s.members[1], s.round
 		conversation := admin.conversations.byID[parseIdentifier(id)]
 		testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
-		poster.isOffline = true
+		poster.isOffline, admin.connection.isBackground = true, variant == "background"
+		admin.Client.events.invalidateStatus()
 		s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeNotice) })
 		if variant == "second outage" {
 			s.skipTime(time.Minute)
 			s.runUntil(func() bool { return admin.outbox.hasEntry(conversation, routeNotice) })
 			s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeNotice) })
 		}
-		if variant == "new session" {
+		switch variant {
+		case "new session":
 			s.rollBackServers(backupRound)
 			s.skipTime(time.Second)
 			admin.connection.status.SyncRound = s.round
-		} else {
+		case "background":
+			s.rollBackServers(backupRound)
+			s.skipTime(minInterruption + time.Second)
+		default:
 			s.restoreServers(backupRound)
 		}
 		s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeChange) })

@@ -50,6 +50,13 @@ func (o *groupOrder) hasReadChanges(conversation *conversationRecord, round uint
 	return round < o.findUnreadChangeRound(conversation)
 }
 
+// mayLackChange reports whether a change of round or earlier may be unread, also one whose notice is lost.
+func (o *groupOrder) mayLackChange(conversation *conversationRecord, round uint64) bool {
+	g := conversation.Group
+	return !o.hasReadChanges(conversation, round) ||
+		g.LastNoticelessRound > g.VersionRound && !o.hasReadChannel(conversation, g.state.GetChangeKey(), min(round, g.LastNoticelessRound))
+}
+
 // isChangeExpected reports whether r reads the changes of a version that has had a notice.
 func (o *groupOrder) isChangeExpected(r *reader) bool {
 	return r.kind == channelChange && o.conversations.byID[r.ownerID].Group.IsChangeExpected

@@ -131,7 +131,7 @@ func (o *groupOutcomes) settlePosts(conversation *conversationRecord) {
 		switch deadline, state := entry.Deadline, conversation.Group.state; {
 		case deadline != nil && deadline.excludesEntry(entry):
 			o.outbox.finishEntry(entry, MessageFailed)
-		case deadline == nil && state != nil && !o.groupOrder.hasReadChanges(conversation, entry.getCompletionRound()-1):
+		case deadline == nil && state != nil && o.groupOrder.mayLackChange(conversation, entry.getCompletionRound()-1):
 		case conversation.Group.lacksCopy(entry):
 			o.reconcileRewrite(conversation, entry)
 		default:

@@ -36,6 +36,7 @@ type groupPosts struct {
 	authors         *authorTable
 	timeline        *timeline
 	messages        *messageTable
+	reports         *reportTable
 	verifier        *contentVerifier
 	readers         *readerTable
 	contactRequests *contactHandshake
@@ -119,6 +120,7 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 		g.IsChangeExpected = true
 		p.db.SaveRecord(conversation)
 	}
+	p.forks.receiveForkWarning(conversation, post)
 	switch {
 	case !post.isCurrent:
 	case post.author.IsAdmin && post.payload.GetIsAbandoned():
@@ -175,6 +177,7 @@ func (p *groupPosts) applyText(conversation *conversationRecord, message *messag
 		p.messages.insertText(conversation, message)
 	case p.messages.prefersCopy(stored, message.Round):
 		p.messages.replaceEvidence(stored, message)
+		p.reports.renewExpiredReport(stored.ID)
 	default:
 		p.messages.settleHeldMessage(stored, message.Round)
 	}

@@ -41,6 +41,8 @@ type groupRecord struct {
 	ProposalID identifier
 	// IsChangeExpected means that the current version has had a change notice.
 	IsChangeExpected bool `cbor:",omitzero"`
+	// LastNoticelessRound is the last round in which a background admin may write a change whose notice an interruption has erased.
+	LastNoticelessRound uint64 `cbor:",omitzero"`
 	// NoticeRound stored the first notice of this member's proposal, or precedes that. It is 0 once the notice is repeated.
 	NoticeRound uint64 `cbor:",omitzero"`
 	// NameRound is the round of the post that named the group.
@@ -49,6 +51,7 @@ type groupRecord struct {
 	announcementRecord
 	splitRecord
 	forkRecord
+	forkWarningRecord
 	copyRecord
 	readmissionRecord
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestRestoreSendsALoggedDepartureWhilePostsAreQueued(t *testing.T) {
@@ -30,4 +32,15 @@ func TestRestoreSendsALoggedDepartureWhilePostsAreQueued(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestoreSendsADepartureThatWaitedForAPost(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Leaver")
+	admin, leaver := s.members[0], s.members[1]
+	leaver.sendText(id, "unsent")
+	testutil.PanicOnError(leaver.LeaveGroup(id))
+	restored := s.restoreItems(leaver.takeBackup())
+	s.runOnly(admin, restored)
+	expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
+	expectEqual(t, "the keys are erased", restored.getGroup(id).state == nil, true)
 }

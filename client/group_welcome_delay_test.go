@@ -128,7 +128,7 @@ func TestExpiredReportIsRepeatedWithItsRenewal(t *testing.T) {
 	s.runUntil(func() bool { return testutil.RequireValue(joiner.GetReport(post.ID)).State == ReportExpired })
 	expectEqual(t, "state without a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportExpired)
 	s.runOnly(author, joiner)
-	expectEqual(t, "state with a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportQueued)
+	expectEqual(t, "state with a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportSubmitted)
 	s.runUntilIdle()
 	submitted := testutil.RequireValue(franking.ParseReport(s.intake[len(s.intake)-1].Report))
 	expectEqual(t, "round of the evidence", submitted.Round, testutil.RequireValue(joiner.GetMessage(post.ID)).Round)

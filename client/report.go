@@ -124,6 +124,8 @@ type reportTable struct {
 
 	// open holds those without a final answer.
 	open []*reportRecord
+	// answered includes those that the current transaction has answered, and so stores at its end.
+	answered []*reportRecord
 }
 
 func (t *reportTable) loadReports() {
@@ -170,6 +172,17 @@ func (t *reportTable) repeatReport(existing *reportRecord, category Category) (R
 		t.replaceReportID(existing)
 	}
 	return repeated, err
+}
+
+// renewExpiredReport repeats the report of messageID if that is expired, and the message has other evidence by now.
+func (t *reportTable) renewExpiredReport(messageID identifier) {
+	report := t.findReport(messageID)
+	if index := slices.IndexFunc(t.answered, func(answered *reportRecord) bool { return answered.ID == messageID && t.db.IsDirty(answered) }); index >= 0 {
+		report = t.answered[index]
+	}
+	if report != nil && report.Answer.Verdict == franking.VerdictExpired {
+		_, _ = t.repeatReport(report, t.presentReport(report).Category) // At MaxOutboxSize open reports, it stays expired.
+	}
 }
 
 func (t *reportTable) submitEncodedReport(encoded []byte, category Category) (Report, error) {
@@ -356,5 +369,6 @@ func (t *reportTable) setAnswer(report *reportRecord, answer reportwire.Answer) 
 	t.db.DeleteRecord(report) // A final answer changes its key.
 	report.Answer, report.Sending = answer, nil
 	t.saveReport(report)
+	t.answered = append(slices.DeleteFunc(t.answered, func(other *reportRecord) bool { return !t.db.IsDirty(other) }), report)
 	t.open = slices.DeleteFunc(t.open, func(open *reportRecord) bool { return open.Answer.IsFinal() })
 }

@@ -243,6 +243,7 @@ func (s *reportSender) applyAnswer(report *reportRecord, answer reportwire.Answe
 		report.IsResendExpired, report.VerdictDeadlineRound = true, round+s.network.CountRoundsCeil(verdictTimeout)
 	case answer.Supersedes(report.Answer):
 		s.reports.setAnswer(report, answer)
+		s.reports.renewExpiredReport(report.MessageID)
 	}
 }
 

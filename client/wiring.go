@@ -193,7 +193,7 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 	l.posts = groupPosts{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, timeline: &tables.timeline,
 		messages: &tables.messages, verifier: &channels.verifier, readers: &channels.readers, contactRequests: &direct.contactRequests,
-		forks: &l.forks, outcomes: &l.outcomes, changes: &l.changes,
+		forks: &l.forks, outcomes: &l.outcomes, changes: &l.changes, reports: &tables.reports,
 	}
 }
 

@@ -8,4 +8,12 @@
 
 **Fix.** None, by argument. The second admin cannot wait for the lost change, because its witnesses may be offline for any time. Afterwards no key exists that may sign a change, so the members must create a new group.
 
+A second attempt went through these designs, and built none:
+
+| Design | Why not |
+| --- | --- |
+| The leaver signs a contingent change that promotes a member | A change binds only a version number, and needs the roster and the subgroups of a version that the leaver has never seen |
+| Readers promote a member when they read the last admin's departure | They read departures at different times, and so choose different members. Earlier releases would not follow. Either splits a group whose posts still reach everyone |
+| The leaver keeps its author key, and a member welcomes it back | Nobody with authority can sign that, so any member could return a leaver to a group with a forged roster |
+
 **Test.** `client.TestGroupKeepsAnAdminWhenBothLeaveAroundALoss` is an expected failure.

@@ -10,6 +10,6 @@
 
 **Cost.** After moves through links, the warning stays until every member has posted.
 
-**Open.** The seed still fails, because the member who moved, and one who joined after the fork, have no warning. `TestNewMemberOfAForkedGroupIsWarned` is expected to fail.
+**Left.** The seed also needed a [warning for a member who joins after the fork](bug-joiner-of-forked-group.md).
 
 **Test.** `client.TestMemberWhoChangesBranchesThroughALinkEndsNoWarning`, which fails without the fix.

@@ -15,7 +15,8 @@ judging something against whichever version the client held at that moment.
 | Its own version, and the next if the post is in a later round than the change (chosen) | Readers agree. The author must read the channel before it reports `delivered` |
 
 Comparing record indexes would have made every author read its own post back. With rounds, it reads only up to the round before, which in a quiet
-group it has already done. One case stays inexact, on the safe side: a post that spans two changes can be `failed` and still be shown.
+group it has already done. A post that spanned two changes could be `failed` and still be shown, until readers judged it by every later version.
+`client.TestPostThatSpansAChangeAndARemovalIsShownOnlyIfDelivered` moves a removal across the fragments of such a post, and the state matches what readers show at each offset.
 
 ## Actions
 

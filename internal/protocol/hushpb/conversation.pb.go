@@ -122,6 +122,7 @@ type Payload struct {
 	//	*Payload_IsAbandoned
 	//	*Payload_HasLeft
 	//	*Payload_MissedPosts
+	//	*Payload_ForkRound
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -392,6 +393,15 @@ func (x *Payload) GetMissedPosts() *MissedPosts {
 	return nil
 }
 
+func (x *Payload) GetForkRound() uint64 {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_ForkRound); ok {
+			return x.ForkRound
+		}
+	}
+	return 0
+}
+
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -469,6 +479,11 @@ type Payload_MissedPosts struct {
 	MissedPosts *MissedPosts `protobuf:"bytes,25,opt,name=missed_posts,json=missedPosts,proto3,oneof"`
 }
 
+type Payload_ForkRound struct {
+	// The author, an admin, knows of a rival to its branch's change of this round. 0 withdraws that.
+	ForkRound uint64 `protobuf:"varint,27,opt,name=fork_round,json=forkRound,proto3,oneof"`
+}
+
 func (*Payload_ContactRequest) isPayload_Control() {}
 
 func (*Payload_TimerSeconds) isPayload_Control() {}
@@ -500,6 +515,8 @@ func (*Payload_IsAbandoned) isPayload_Control() {}
 func (*Payload_HasLeft) isPayload_Control() {}
 
 func (*Payload_MissedPosts) isPayload_Control() {}
+
+func (*Payload_ForkRound) isPayload_Control() {}
 
 // GroupRemoval names the admin and the round of a change that removed a member.
 type GroupRemoval struct {
@@ -1300,7 +1317,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x8b\t\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xac\t\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1335,7 +1352,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"resentPost\x12#\n" +
 	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandoned\x12\x1b\n" +
 	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeft\x129\n" +
-	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPostsB\t\n" +
+	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPosts\x12\x1f\n" +
+	"\n" +
+	"fork_round\x18\x1b \x01(\x04H\x00R\tforkRoundB\t\n" +
 	"\acontrol\"A\n" +
 	"\fGroupRemoval\x12\x1b\n" +
 	"\tadmin_key\x18\x01 \x01(\fR\badminKey\x12\x14\n" +
@@ -1485,6 +1504,7 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_IsAbandoned)(nil),
 		(*Payload_HasLeft)(nil),
 		(*Payload_MissedPosts)(nil),
+		(*Payload_ForkRound)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
