@@ -121,3 +121,44 @@ func TestSkippedPostOfARestrictedAuthorIsShown(t *testing.T) {
 	expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
 	expectGroupIssue(t, "a member whose welcome skips versions gets their posts only from authors who can still post", len(requester.listTexts(id)), 1)
 }
+
+func TestSkippedPostOfAnAbsentAuthorIsShown(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Author")
+	first, second, author, requester := s.members[0], s.members[1], s.members[2], s.addMember("Requester")
+	s.requestToJoin(id, first, requester)
+	s.acceptWithoutSnapshot(id, first)
+	author.sendText(id, "after the addition")
+	s.runUntilIdle()
+	testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
+	s.runOnly(second, requester)
+	s.requestToJoin(id, second, requester)
+	expectEqual(t, "gaps", requester.formatGaps(id), string(GapLateWelcome))
+	expectGroupIssue(t, "a member whose welcome skips versions gets their posts only from authors who return", len(requester.listTexts(id)), 1)
+}
+
+func TestPostOnADiscardedBranchOutlivesItsAuthorsDeparture(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author := s.members[0], s.members[1]
+	s.forkByRollback(id, admin)
+	post := author.sendText(id, "on the superseded version")
+	testutil.PanicOnError(author.LeaveGroup(id))
+	s.runOnly(author)
+	expectEqual(t, "state", author.getState(post), MessageDelivered)
+	s.runOnly(admin, author)
+	expectGroupIssue(t, "a post on a discarded branch is missing if its author has left", len(admin.listTexts(id)), 1)
+}
+
+func TestSilentMemberKeepsNoWarningOfAnEmptyBranch(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Silent")
+	first, second, backupRound := s.members[0], s.members[1], s.round
+	testutil.PanicOnError(first.SetAnnouncementOnly(id, false))
+	s.runOnly(first)
+	s.restoreServers(backupRound)
+	testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
+	s.runOnly(second)
+	testutil.PanicOnError(first.LeaveGroup(id))
+	s.runOnly(first)
+	s.runOnly(second)
+	expectEqual(t, "roster", second.describeRoster(id), "Second* Silent")
+	expectGroupIssue(t, "the warning of a fork stays until every member has been heard from", second.hasNoticeKind(NoticeGroupDiverged), false)
+}

@@ -44,3 +44,19 @@ func TestRestoreSendsADepartureThatWaitedForAPost(t *testing.T) {
 	expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
 	expectEqual(t, "the keys are erased", restored.getGroup(id).state == nil, true)
 }
+
+func TestRestoredDepartureOfTheOnlyAdminFails(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Other")
+	admin, other, restored := s.members[0], s.members[1], s.restoreAfterLoggedDeparture(id)
+	testutil.PanicOnError(admin.SetGroupAdmin(id, restored.GetProfile().Member, true))
+	s.runOnly(admin)
+	testutil.PanicOnError(admin.LeaveGroup(id))
+	s.runOnly(admin, other)
+	s.runOnly(other, restored)
+	expectEqual(t, "state", restored.findConversation(id).State, ConversationActive)
+	expectEqual(t, "notice", restored.hasNoticeKind(NoticeChangeFailed), true)
+	restored.sendText(id, "queued before a restart")
+	s.restartMember(restored)
+	s.runOnly(other, restored)
+	s.expectTexts(other, id, "queued before a restart")
+}

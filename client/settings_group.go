@@ -132,7 +132,7 @@ func (s *settingImporter) closeEndedMemberships() {
 			continue
 		}
 		if stored := s.settings.byKey[buildGroupSettingKey(conversation)]; stored != nil && stored.IsEnded && !s.awaitGroup(id, max(stored.LoggedRound, s.profile.OtherCopyRound)) &&
-			!s.startDeparture(conversation) {
+			!s.startDeparture(conversation, stored) {
 			s.closeMembership(conversation, ConversationLeft)
 		}
 	}
@@ -140,7 +140,7 @@ func (s *settingImporter) closeEndedMemberships() {
 
 // startDeparture reports whether a departure is being sent, because the other copy may have logged one and not stored it.
 // No queued post becomes delivered: the membership may have ended otherwise.
-func (s *settingImporter) startDeparture(conversation *conversationRecord) bool {
+func (s *settingImporter) startDeparture(conversation *conversationRecord, stored *settingRecord) bool {
 	g := conversation.Group
 	if g.state == nil || len(g.listMembers()) < 2 {
 		return false
@@ -148,5 +148,10 @@ func (s *settingImporter) startDeparture(conversation *conversationRecord) bool 
 	s.intents.outbox.markAttemptedPostsHeld(conversation)
 	s.outcomes.setPostDeadline(conversation, postDeadline{Key: g.state.Key})
 	s.intents.outbox.abandonPosts(conversation)
-	return conversation.State == ConversationLeft || g.hasIntent(intentLeave) || s.intents.leaveGroup(conversation.ID.String()) == nil
+	stored.IsEnded = false // The departure ends the membership, or fails if this member has become the only admin.
+	s.settings.putSetting(stored)
+	if conversation.State == ConversationActive && !g.hasIntent(intentLeave) {
+		s.intents.addIntent(conversation, intent{Kind: intentLeave})
+	}
+	return true
 }
