@@ -200,7 +200,11 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 	}
 	j.conversations.saveConversation(conversation)
 	j.readers.updateReaders(conversation)
-	j.readers.probeChannel(j.readers.findReader(conversation.ID, joining.SnapshotKey), joining.Round, j.clock.BroadcastRound)
+	lastRound := j.clock.BroadcastRound
+	if j.groupOrder.connection.isBackground { // Its next probe of all channels can take 20 minutes.
+		lastRound = max(lastRound, envelope.completionRound)
+	}
+	j.readers.probeChannel(j.readers.findReader(conversation.ID, joining.SnapshotKey), joining.Round, lastRound)
 	return true
 }
 
