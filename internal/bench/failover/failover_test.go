@@ -92,6 +92,26 @@ func TestSilentMachineDelaysTextsByAboutOneSecondAtMost(t *testing.T) {
 	})
 }
 
+func TestEntryNodeThatCannotReachTheMailboxTierReleasesItsMembers(t *testing.T) {
+	runSimulation(t, provision.Shape{FrontCount: 3}, nil, func(t *testing.T, s *simulation) {
+		mailboxNodes := s.store.Topology(directory.Mailbox).Control
+		for _, fault := range []struct {
+			name     string
+			findNode func() string
+		}{
+			{"entry control follower", func() string { return s.findReplica(directory.Entry, role.RoundsGroup, false) }},
+			{"entry control leader", func() string { return s.findReplica(directory.Entry, role.RoundsGroup, true) }},
+			{"front", func() string { return s.store.Topology(directory.Entry).Fronts[0] }},
+			{"relay front", func() string { return s.store.Topology(directory.Entry).Fronts[2] }},
+		} {
+			heal := s.network.partitionHosts([]string{fault.findNode()}, mailboxNodes)
+			s.expectDelay(t, fault.name, 2*settleTime, 2*time.Second)
+			heal()
+			time.Sleep(settleTime)
+		}
+	})
+}
+
 func TestSiteOutageDelaysTextsByAboutOneSecond(t *testing.T) {
 	shape := provision.Shape{DedicatedControl: true, EntryShardCount: 3, PartitionCount: 2, ExtraWorkerCount: 6, FrontCount: 3}
 	runSimulation(t, shape, []string{"a", "b", "c"}, func(t *testing.T, s *simulation) {

@@ -35,17 +35,22 @@ type network struct {
 }
 
 type partition struct {
-	hosts    []string
+	hosts []string
+	// peers holds the hosts that they cannot reach, or is nil for all others.
+	peers    []string
 	start    time.Time
 	healed   chan struct{}
 	hasReset bool
 }
 
 // isolateHosts cuts hosts off from all others, silently, until heal is called.
-func (n *network) isolateHosts(hosts []string) (heal func()) {
+func (n *network) isolateHosts(hosts []string) (heal func()) { return n.partitionHosts(hosts, nil) }
+
+// partitionHosts is isolateHosts for the links to peers.
+func (n *network) partitionHosts(hosts, peers []string) (heal func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	cut := &partition{hosts: hosts, start: time.Now(), healed: make(chan struct{})}
+	cut := &partition{hosts: hosts, peers: peers, start: time.Now(), healed: make(chan struct{})}
 	n.current = cut
 	return sync.OnceFunc(func() {
 		n.mutex.Lock()
@@ -60,6 +65,9 @@ func (n *network) findPartition(firstHost, secondHost string) *partition {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.current == nil || slices.Contains(n.current.hosts, firstHost) == slices.Contains(n.current.hosts, secondHost) {
+		return nil
+	}
+	if peers := n.current.peers; peers != nil && !slices.Contains(peers, firstHost) && !slices.Contains(peers, secondHost) {
 		return nil
 	}
 	return n.current

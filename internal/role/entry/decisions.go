@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -38,6 +39,9 @@ type decisionFeed struct {
 
 	mutex  sync.Mutex
 	recent []decision // ascending, at most recentDecisionCount
+	// relayed is the newest decision that came with a plan, at relayedTime. It has no index and no round key.
+	relayed     *hushpb.Decision
+	relayedTime time.Time
 }
 
 func newDecisionFeed(env *role.Environment) *decisionFeed {
@@ -84,6 +88,26 @@ func (f *decisionFeed) getNewest() decision {
 }
 
 func (f *decisionFeed) isSettled(round uint64) bool { return round <= f.getNewest().GetRound() }
+
+// observeRelayedDecision takes the last decision that the control group knows, which may be nil.
+func (f *decisionFeed) observeRelayedDecision(signed *hushpb.Signed) {
+	relayed, _ := hushpb.Unmarshal[hushpb.Decision](signed.GetPayload()) // The control group has verified it.
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if relayed.GetRound() > f.relayed.GetRound() {
+		f.relayed, f.relayedTime = relayed, time.Now()
+	}
+}
+
+// isPartitioned reports whether this node reaches no mailbox control replica, while the control group still receives
+// decisions. When the mailbox tier itself fails, any node can miss its last decision.
+func (f *decisionFeed) isPartitioned() bool {
+	f.mutex.Lock()
+	previousRound, age := f.relayed.GetPreviousRound(), time.Since(f.relayedTime)
+	f.mutex.Unlock()
+	return age < f.env.Network.RoundInterval+evictionTimeout && !f.isSettled(previousRound) &&
+		f.env.Pool.IsIsolatedFrom(f.env.Store.Topology(directory.Mailbox).GetControl())
+}
 
 // waitForDecision returns the decision that settles round. It fails only when ctx ends.
 func (f *decisionFeed) waitForDecision(ctx context.Context, round uint64) (decision, error) {

@@ -55,7 +55,7 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 		})
 	})
 	workers.Go(func() {
-		followPlans(ctx, d.env, func(response *hushpb.WatchPlansResponse) error {
+		followPlans(ctx, d.env, d.decisions, func(response *hushpb.WatchPlansResponse) error {
 			d.port.front.AddPlan(response.Plan, response.SlotAllowance)
 			d.planCount.Add(1)
 			return nil
@@ -88,7 +88,7 @@ func (d *DedicatedFront) storeSuspensions(signed *hushpb.Signed, list *hushpb.Su
 	return nil
 }
 
-// monitorHealth sends members to other fronts while this one is cut off from the plans, or is much slower than its peers.
+// monitorHealth sends members to other fronts while this one is cut off from the plans or the decisions, or is much slower than its peers.
 func (d *DedicatedFront) monitorHealth(ctx context.Context) {
 	var planCount uint64
 	for lastPlanTime := time.Now(); ; {
@@ -96,7 +96,7 @@ func (d *DedicatedFront) monitorHealth(ctx context.Context) {
 			planCount, lastPlanTime = count, time.Now()
 		}
 		isIsolated := time.Since(lastPlanTime) > d.env.Network.RoundInterval+retryInterval && d.env.Pool.IsIsolatedFrom(d.env.Topology().Control)
-		d.isServing.Store(!isIsolated && d.env.Outlier.GetLevel() != health.LevelEjected)
+		d.isServing.Store(!isIsolated && !d.decisions.isPartitioned() && d.env.Outlier.GetLevel() != health.LevelEjected)
 		if notify.Sleep(ctx, retryInterval) != nil {
 			return
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // monitorHealth sends members to other replicas while this one has no leader, lacks a decision on
-// which its peers have already acted, or is much slower than they are.
+// which its peers have already acted, is partitioned from the mailbox tier, or is much slower than its peers.
 func (m *memberRegistry) monitorHealth(ctx context.Context) {
 	var lastHealthy time.Time
 	for {
@@ -20,7 +20,7 @@ func (m *memberRegistry) monitorHealth(ctx context.Context) {
 		} else if m.env.Pool.IsIsolatedFrom(m.env.Topology().FindShard(m.log.number).GetReplicas()) {
 			timeout = isolatedEvictionTimeout
 		}
-		isServing := m.log.hasSuspensions() && time.Since(lastHealthy) < timeout && m.env.Outlier.GetLevel() != health.LevelEjected
+		isServing := m.log.hasSuspensions() && time.Since(lastHealthy) < timeout && !m.decisions.isPartitioned() && m.env.Outlier.GetLevel() != health.LevelEjected
 		m.isServing.Store(isServing)
 		if !isServing {
 			for _, conn := range m.members.listConnections() {

@@ -124,7 +124,7 @@ func (s *Shard) publishDecision(ctx context.Context, next decision, response *hu
 
 // followPlans copies this shard's plans into its log. Every replica does so, and any one suffices.
 func (s *Shard) followPlans(ctx context.Context) {
-	followPlans(ctx, s.env, func(response *hushpb.WatchPlansResponse) error {
+	followPlans(ctx, s.env, s.decisions, func(response *hushpb.WatchPlansResponse) error {
 		plan := response.Plan
 		slotAllowance := s.runner.load.limitAllowance(plan.Round, response.SlotAllowance)
 		s.port.front.AddPlan(plan, slotAllowance)
@@ -138,7 +138,7 @@ func (s *Shard) followPlans(ctx context.Context) {
 }
 
 // followPlans passes each response that has a plan to handle, until ctx ends. After an error, it passes that plan again.
-func followPlans(ctx context.Context, env *role.Environment, handle func(*hushpb.WatchPlansResponse) error) {
+func followPlans(ctx context.Context, env *role.Environment, decisions *decisionFeed, handle func(*hushpb.WatchPlansResponse) error) {
 	var afterRound uint64
 	role.FollowStream(ctx, env, "plans", resubscribeDelay, transport.Subscription[hushpb.WatchPlansResponse]{
 		ListNodes:   func() []string { return env.Topology().Control },
@@ -147,6 +147,7 @@ func followPlans(ctx context.Context, env *role.Environment, handle func(*hushpb
 			return hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound})
 		},
 		Handle: func(response *hushpb.WatchPlansResponse) error {
+			decisions.observeRelayedDecision(response.LastDecision)
 			if response.Plan == nil {
 				return nil
 			}

@@ -106,19 +106,44 @@ func (r *relay) addDecision(decision *hushpb.Decision, roundKey []byte) {
 	r.decidedSignal.Broadcast()
 }
 
+var errMailboxUnreachable = errors.New("the relay reaches no mailbox control replica")
+
+// limitWait returns a context that ends after getFetchTimeout, or with the cause errMailboxUnreachable.
+func (r *relay) limitWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, getFetchTimeout(r.env))
+	ctx, cancelWithCause := context.WithCancelCause(ctx)
+	go func() {
+		defer cancelWithCause(errMailboxUnreachable)
+		for notify.Sleep(ctx, heartbeatInterval) == nil {
+			if r.env.Pool.IsIsolatedFrom(r.env.Store.Topology(directory.Mailbox).GetControl()) {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// selectFailureCode takes a context of limitWait. A failure is final unless another relay may reach the mailbox tier.
+func selectFailureCode(ctx context.Context) codes.Code {
+	if errors.Is(context.Cause(ctx), errMailboxUnreachable) {
+		return codes.Unavailable
+	}
+	return codes.Aborted
+}
+
 func (r *relay) serveOutcome(ctx context.Context, request []byte, response *transport.BulkConn) error {
 	requested, err := hushpb.Unmarshal[hushpb.LiveOutcome](request)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, "expected a LiveOutcome")
 	}
-	ctx, cancel := context.WithTimeout(ctx, getFetchTimeout(r.env))
+	ctx, cancel := r.limitWait(ctx)
 	defer cancel()
 	var outcome *hushpb.LiveOutcome
 	if err := r.decidedSignal.WaitUntil(ctx, func() bool {
 		outcome = r.decided.findOutcome(requested.Round)
 		return outcome != nil
 	}); err != nil {
-		return status.Errorf(codes.Aborted, "this relay has no outcome of round %d", requested.Round)
+		return status.Errorf(selectFailureCode(ctx), "this relay has no outcome of round %d", requested.Round)
 	}
 	return response.WriteFrame(hushpb.Marshal(outcome))
 }
@@ -130,11 +155,12 @@ func (r *relay) serveRequest(ctx context.Context, request []byte, response *tran
 	}
 	relayed, isNew := r.findSegment(plan)
 	if isNew {
-		ctx, cancel := context.WithTimeout(ctx, getFetchTimeout(r.env))
+		ctx, cancel := r.limitWait(ctx)
 		defer cancel()
 		if fetched, err := segments.FetchBroadcast(ctx, r.env.Dataflow, plan); err != nil {
-			// The fetch has already tried every publisher.
-			relayed.err = status.Error(codes.Aborted, err.Error())
+			if relayed.err = status.Error(selectFailureCode(ctx), err.Error()); status.Code(relayed.err) != codes.Aborted {
+				r.removeSegment(relayed)
+			}
 		} else {
 			relayed.encoded = hushpb.Marshal(fetched)
 		}
@@ -158,4 +184,10 @@ func (r *relay) findSegment(plan *hushpb.RoundPlan) (_ *relayedSegment, isNew bo
 	added := &relayedSegment{plan: plan, done: make(chan struct{})}
 	r.recent = append(r.recent[max(len(r.recent)+1-maxRelayedCount, 0):], added)
 	return added, true
+}
+
+func (r *relay) removeSegment(relayed *relayedSegment) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recent = slices.DeleteFunc(r.recent, func(other *relayedSegment) bool { return other == relayed })
 }
