@@ -9,6 +9,6 @@
 **Fix.** A shard or front without a list admits nobody, and the shard's status names the cause. A starting shard also adopts any newer list of another shard.
 Moderation gives every network a first list, so that "none" is distinct from "empty".
 
-**Cost.** If every shard is wiped while moderation is down, delivery waits for moderation. A single shard that is rolled back during such an outage still uses its old list.
+**Cost.** If every shard is wiped while moderation is down, delivery waits for moderation. For a shard that is rolled back, see [the later fix](bug-rolled-back-shard-admits-suspended.md).
 
 **Test.** `entry.TestEmptyShardAdmitsNoSuspendedMember`.

@@ -298,7 +298,9 @@ type GetHeldSuspensionsResponse struct {
 	// The newest signed SuspensionList that the shard has committed, if any.
 	List *Signed `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
 	// The agreed time since which this replica has been running, or 0 if it is still starting.
-	StartUnixMs   uint64 `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	StartUnixMs uint64 `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	// The replica has yet to learn that its shard has lost no newer list.
+	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *GetHeldSuspensionsResponse) GetStartUnixMs() uint64 {
 		return x.StartUnixMs
 	}
 	return 0
+}
+
+func (x *GetHeldSuspensionsResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 // MemberStanding is one member's sanctions. Two standings merge by their times, so the entry's copy
@@ -807,10 +816,11 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"Revocation\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x04R\rexpiresUnixMs\"\x1b\n" +
-	"\x19GetHeldSuspensionsRequest\"e\n" +
+	"\x19GetHeldSuspensionsRequest\"\x8c\x01\n" +
 	"\x1aGetHeldSuspensionsResponse\x12#\n" +
 	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\x12\"\n" +
-	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\"\x91\x02\n" +
+	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x12%\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\x91\x02\n" +
 	"\x0eMemberStanding\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1c\n" +

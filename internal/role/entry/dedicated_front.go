@@ -2,6 +2,7 @@ package entry
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,7 +68,7 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 			return nil
 		}
 	}
-	workers.Go(func() { followSuspensions(ctx, d.env, d.suspensions.Load, d.storeSuspensions) })
+	workers.Go(func() { followSuspensions(ctx, d.env, d.suspensions.Load, d.storeSuspensions, func() {}) })
 	d.monitorHealth(ctx)
 	return nil
 }
@@ -76,11 +77,14 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 func (d *DedicatedFront) loadSuspensions(ctx context.Context, attemptCount int) error {
 	topology := d.env.Topology()
 	firstIndex := slices.Index(topology.Shards, topology.AssignShard([]byte(d.env.NodeName)))
-	signed, list, err := fetchHeldSuspensions(ctx, d.env, topology.Shards[(firstIndex+attemptCount)%len(topology.Shards)].Replicas)
+	response, list, err := fetchHeldSuspensions(ctx, d.env, topology.Shards[(firstIndex+attemptCount)%len(topology.Shards)].Replicas)
 	if err != nil {
 		return err
 	}
-	return d.storeSuspensions(signed, list)
+	if response.IsUnconfirmed {
+		return errors.New("the entry shard's suspension list is unconfirmed")
+	}
+	return d.storeSuspensions(response.List, list)
 }
 
 func (d *DedicatedFront) storeSuspensions(signed *hushpb.Signed, list *hushpb.SuspensionList) error {

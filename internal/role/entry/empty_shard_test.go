@@ -1,9 +1,11 @@
 package entry_test
 
 import (
-	"errors"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -54,40 +57,68 @@ func TestEmptyShardAdmitsNoSuspendedMember(t *testing.T) {
 	expectSuspension(members[1], secondShard[0])
 }
 
-func TestRolledBackShardAdmitsNoSuspendedMember(t *testing.T) {
+func TestRolledBackShardAdmitsNoSuspendedMember(t *testing.T) { testRolledBackEntry(t, 1) }
+
+func TestRolledBackShardsDoNotConfirmEachOthersList(t *testing.T) { testRolledBackEntry(t, 2) }
+
+func testRolledBackEntry(t *testing.T, shardCount int) {
 	t.Parallel()
 	moderation := new(fakeModeration)
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
-		if env.Operator == directory.Entry {
+	options := nodetest.Options{ShardCount: shardCount, ReplicatedOperators: []directory.Operator{directory.Entry}, BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		if env.Operator != directory.Moderation || moderation.list.Load() == nil {
 			return server.BuildRoles(env)
 		}
 		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
 		return nil, nil
-	}})
-	member, dataRoot, oldDisks := newMember(t, cluster, 1), filepath.Dir(cluster.GetDataDirectory(firstShard[0])), t.TempDir()
+	}}
+	if shardCount > 1 {
+		options.ReplicatedOperators, options.IsUnreplicated = nil, true
+	}
+	cluster := nodetest.Start(t, options)
+	cluster.WaitReady()
+	entryNodes, moderationNodes := cluster.ListNodes(directory.Entry), cluster.ListNodes(directory.Moderation)
+	member, other, dataRoot, oldDisks := newMember(t, cluster, 1), newMember(t, cluster, 1), filepath.Dir(cluster.GetDataDirectory(firstShard[0])), t.TempDir()
 	copyDisks := func(source, destination string) {
-		runOnNodes(firstShard, cluster.StopNode)
-		for _, name := range firstShard {
+		runOnNodes(entryNodes, cluster.StopNode)
+		for _, name := range entryNodes {
 			testutil.RequireNoError(t, os.RemoveAll(filepath.Join(destination, name)))
 			testutil.RequireNoError(t, os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(source, name))))
 		}
-		runOnNodes(firstShard, cluster.StartNode)
+		runOnNodes(entryNodes, cluster.StartNode)
 	}
-	key, identityKey := member.getPublicKey(), cluster.IdentityKeys[directory.Moderation]
-	moderation.list.Store(cluster.Network.Sign(identityKey, &hushpb.SuspensionList{Version: 1}))
-	member.connectNode(firstShard[0])
+
+	// A restart without a rollback needs no moderation.
+	member.connectNode(firstShard[0]).deliverWrite()
+	runOnNodes(moderationNodes, cluster.StopNode)
 	copyDisks(dataRoot, oldDisks)
 	link := member.connectNode(firstShard[0])
-	moderation.list.Store(cluster.Network.Sign(identityKey, &hushpb.SuspensionList{Version: 2, Standings: []*hushpb.MemberStanding{{MemberKey: key[:], Suspended: true}}}))
-	link.expectRefusal(0, hushpb.Refusal_REASON_SUSPENDED)
+	link.deliverWrite()
 
-	runOnNodes(cluster.ListNodes(directory.Moderation), cluster.StopNode)
+	key := member.getPublicKey()
+	list := &hushpb.SuspensionList{Version: math.MaxInt64, Standings: []*hushpb.MemberStanding{{MemberKey: key[:], Suspended: true}}}
+	moderation.list.Store(cluster.Network.Sign(cluster.IdentityKeys[directory.Moderation], list))
+	runOnNodes(moderationNodes, cluster.StartNode)
+	link.expectRefusal(0, hushpb.Refusal_REASON_SUSPENDED)
+	other.connectNode(firstShard[0]).deliverWrite()
+
+	runOnNodes(moderationNodes, cluster.StopNode)
 	copyDisks(oldDisks, dataRoot)
-	var checkErr error
-	if _, answer := member.sendHello(firstShard[0]); answer.Welcome != nil {
-		checkErr = errors.New("the shard welcomed a suspended member")
+	var returns sync.WaitGroup
+	defer returns.Wait()
+	nodetest.WaitUntil(t, "the entry's groups are ready", func() bool {
+		return !slices.ContainsFunc(entryNodes, func(name string) bool {
+			groups := cluster.GetNode(name).GetStatus().Groups
+			return len(groups) == 0 || slices.ContainsFunc(groups, func(group replica.Status) bool { return !group.Ready })
+		})
+	})
+	returns.Go(func() {
+		time.Sleep(2 * time.Second)
+		runOnNodes(moderationNodes, cluster.StartNode)
+	})
+	if _, answer := member.sendHello(firstShard[0]); answer.Refusal.GetReason() != hushpb.Refusal_REASON_SUSPENDED {
+		t.Errorf("the shard answered a suspended member with the refusal %v, expected SUSPENDED", answer.Refusal)
 	}
-	testutil.ExpectFailure(t, "a sole entry shard that is rolled back while moderation is down uses its old suspension list", checkErr)
+	other.connectNode(firstShard[0])
 }
 
 // After a rollback of moderation, a shard's list may be the only record of a suspension.

@@ -99,11 +99,15 @@ func (s *Shard) Run(ctx context.Context) error {
 	s.log.hasRecovered.Store(true)
 	s.log.startUnixMs.Store(uint64(s.env.Clock.Now().UnixMilli()))
 	for _, run := range []func(context.Context){
-		s.followPlans, s.log.followSuspensions, s.log.copyPeerSuspensions, s.admitter.batchSubmissions, s.runner.startRounds,
-		s.runner.sendReports, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
+		s.log.followSuspensions, s.log.copyPeerSuspensions, s.log.confirmSuspensionsByDecisions, s.admitter.batchSubmissions,
+		s.runner.startRounds, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
 		s.registry.announceStalls,
 	} {
 		s.workers.Go(func() { run(ctx) })
+	}
+	if s.log.confirmationSignal.WaitUntil(ctx, s.log.hasSuspensions) == nil {
+		s.workers.Go(func() { s.followPlans(ctx) })
+		s.workers.Go(func() { s.runner.sendReports(ctx) })
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
@@ -32,6 +33,9 @@ type shardLog struct {
 	hasRecovered atomic.Bool
 	// startUnixMs is the agreed time at which hasRecovered was set, or 0.
 	startUnixMs atomic.Uint64
+	// confirmationSignal is broadcast when areSuspensionsConfirmed is set.
+	areSuspensionsConfirmed atomic.Bool
+	confirmationSignal      notify.Signal
 }
 
 // getLane returns the lane to which this replica admits onions.

@@ -15,33 +15,74 @@ import (
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
-// suspensionWait is the role.Waiter.DescribeWait of a shard without a suspension list.
+// A new, wiped or rolled-back shard may lack suspensions. So a starting replica serves only once its list is confirmed: by
+// moderation, by another shard, or by the mailbox tier's decisions. Until then it opens no round, which would hide a rollback.
+
+// suspensionWait is the role.Waiter.DescribeWait of a shard without a confirmed suspension list.
 const suspensionWait = "waits for the suspension list, from moderation or from an entry shard that holds it"
 
 // followSuspensions copies moderation's suspension list into the log, where it outlives restarts.
 func (l *shardLog) followSuspensions(ctx context.Context) {
 	followSuspensions(ctx, l.env, l.state.GetSuspensions, func(signed *hushpb.Signed, _ *hushpb.SuspensionList) error {
 		return l.proposeSuspensions(ctx, signed)
-	})
+	}, l.confirmSuspensions)
 }
 
 func (l *shardLog) proposeSuspensions(ctx context.Context, signed *hushpb.Signed) error {
 	return l.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: signed}})
 }
 
-// hasSuspensions is false for a new or wiped shard, which must not admit members yet.
-func (l *shardLog) hasSuspensions() bool { return l.state.GetSuspensions().Signed != nil }
+// confirmSuspensions has no effect without a list.
+func (l *shardLog) confirmSuspensions() {
+	if l.state.GetSuspensions().Signed != nil && !l.areSuspensionsConfirmed.Swap(true) {
+		l.confirmationSignal.Broadcast()
+	}
+}
 
-// copyPeerSuspensions adopts a superseding list of another shard, because moderation may be down while this one is new,
-// wiped or rolled back. It asks each other shard once, and repeats that while this one has no list.
+// hasSuspensions is false while this replica must not admit members.
+func (l *shardLog) hasSuspensions() bool { return l.areSuspensionsConfirmed.Load() }
+
+// confirmSuspensionsByDecisions confirms the list once the log has the newest committed round.
+func (l *shardLog) confirmSuspensionsByDecisions(ctx context.Context) {
+	for !l.hasSuspensions() {
+		if hasMissed, err := l.hasMissedCommittedRound(ctx); err == nil && !hasMissed {
+			l.confirmSuspensions()
+		}
+		if notify.Sleep(ctx, resubscribeDelay) != nil {
+			return
+		}
+	}
+}
+
+func (l *shardLog) hasMissedCommittedRound(ctx context.Context) (bool, error) {
+	return callControl(ctx, l.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (bool, error) {
+		newest, _, err := l.env.FetchDecision(ctx, connection, 0, func(*hushpb.Decision) bool { return true })
+		if err == nil {
+			err = l.group.ReadBarrier(ctx)
+		}
+		lastRound := max(l.state.BuildReport().LastRound, firstRound-1)
+		if err != nil || newest.Round <= lastRound {
+			return false, err
+		}
+		missed, _, err := l.env.FetchDecision(ctx, connection, lastRound, func(next *hushpb.Decision) bool { return next.Committed || next.Round >= newest.Round })
+		return missed.GetCommitted(), err
+	})
+}
+
+// copyPeerSuspensions adopts a superseding list of another shard, because moderation may be down.
+// It asks each other shard once, and repeats that until the list is confirmed.
 func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
 	for {
 		var calls sync.WaitGroup
 		for _, shard := range l.env.Topology().Shards {
 			if shard.Number != l.number {
 				calls.Go(func() {
-					if signed, list, err := fetchHeldSuspensions(ctx, l.env, shard.Replicas); err == nil && l.state.GetSuspensions().IsSupersededBy(list) {
-						_ = l.proposeSuspensions(ctx, signed) // Without a list, the next pass repeats it.
+					response, list, err := fetchHeldSuspensions(ctx, l.env, shard.Replicas)
+					if err == nil && l.state.GetSuspensions().IsSupersededBy(list) {
+						err = l.proposeSuspensions(ctx, response.List)
+					}
+					if err == nil && !response.IsUnconfirmed {
+						l.confirmSuspensions()
 					}
 				})
 			}
@@ -54,7 +95,7 @@ func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
 }
 
 // fetchHeldSuspensions returns the verified list of the shard with replicas, or an error if it has none.
-func fetchHeldSuspensions(ctx context.Context, env *role.Environment, replicas []string) (*hushpb.Signed, *hushpb.SuspensionList, error) {
+func fetchHeldSuspensions(ctx context.Context, env *role.Environment, replicas []string) (*hushpb.GetHeldSuspensionsResponse, *hushpb.SuspensionList, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response, err := transport.Call(ctx, env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
@@ -67,11 +108,12 @@ func fetchHeldSuspensions(ctx context.Context, env *role.Environment, replicas [
 		return nil, nil, errors.New("the entry shard holds no suspension list")
 	}
 	list := new(hushpb.SuspensionList)
-	return response.List, list, env.Network.Verify(directory.Moderation, response.List, list)
+	return response, list, env.Network.Verify(directory.Moderation, response.List, list)
 }
 
-// followSuspensions passes each verified list that is newer than getHeld's to storeList, until ctx ends.
-func followSuspensions(ctx context.Context, env *role.Environment, getHeld func() *entrystate.SuspensionList, storeList func(*hushpb.Signed, *hushpb.SuspensionList) error) {
+// followSuspensions passes each verified list that is newer than getHeld's to storeList, until ctx ends. It calls
+// confirmList whenever the held list is moderation's newest.
+func followSuspensions(ctx context.Context, env *role.Environment, getHeld func() *entrystate.SuspensionList, storeList func(*hushpb.Signed, *hushpb.SuspensionList) error, confirmList func()) {
 	role.FollowStream(ctx, env, "suspensions", resubscribeDelay, transport.Subscription[hushpb.WatchSuspensionsResponse]{
 		ListNodes:   func() []string { return env.Store.Topology(directory.Moderation).Control },
 		IdleTimeout: suspensionIdleTimeout,
@@ -79,14 +121,16 @@ func followSuspensions(ctx context.Context, env *role.Environment, getHeld func(
 			return hushpb.NewModerationMembersClient(connection).WatchSuspensions(ctx, &hushpb.WatchSuspensionsRequest{HeldList: getHeld().Signed})
 		},
 		Handle: func(response *hushpb.WatchSuspensionsResponse) error {
-			if response.List == nil {
-				return nil
+			var err error
+			if list := new(hushpb.SuspensionList); response.List != nil {
+				if err = env.Network.Verify(directory.Moderation, response.List, list); err == nil && list.Version > getHeld().Version {
+					err = storeList(response.List, list)
+				}
 			}
-			list := new(hushpb.SuspensionList)
-			if err := env.Network.Verify(directory.Moderation, response.List, list); err != nil || list.Version <= getHeld().Version {
-				return err
+			if err == nil {
+				confirmList()
 			}
-			return storeList(response.List, list)
+			return err
 		},
 	})
 }
@@ -101,7 +145,8 @@ func (s suspensionService) GetHeldSuspensions(ctx context.Context, _ *hushpb.Get
 	if err := s.log.group.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	return &hushpb.GetHeldSuspensionsResponse{List: s.log.state.GetSuspensions().Signed, StartUnixMs: s.log.startUnixMs.Load()}, nil
+	isUnconfirmed := !s.log.hasSuspensions() // A confirmation follows the list that it confirms.
+	return &hushpb.GetHeldSuspensionsResponse{List: s.log.state.GetSuspensions().Signed, StartUnixMs: s.log.startUnixMs.Load(), IsUnconfirmed: isUnconfirmed}, nil
 }
 
 // enforceSuspensions passes on warnings, and ends the connections of suspended members.
