@@ -104,8 +104,29 @@ func TestEntryNodeThatCannotReachTheMailboxTierReleasesItsMembers(t *testing.T) 
 			{"front", func() string { return s.store.Topology(directory.Entry).Fronts[0] }},
 			{"relay front", func() string { return s.store.Topology(directory.Entry).Fronts[2] }},
 		} {
-			heal := s.network.partitionHosts([]string{fault.findNode()}, mailboxNodes)
+			heal := s.network.startPartition(&partition{hosts: []string{fault.findNode()}, peers: mailboxNodes})
 			s.expectDelay(t, fault.name, 2*settleTime, 2*time.Second)
+			heal()
+			time.Sleep(settleTime)
+		}
+	})
+}
+
+func TestDeliveryResumesDuringAFaultThatHeartbeatsPass(t *testing.T) {
+	runSimulation(t, provision.Shape{}, nil, func(t *testing.T, s *simulation) {
+		findShardReplica := func(isLeader bool) []string {
+			return []string{s.findReplica(directory.Entry, role.ShardGroup(1), isLeader)}
+		}
+		for _, fault := range []struct {
+			name string
+			cut  *partition
+		}{
+			{"follower that cannot connect to its leader", &partition{hosts: findShardReplica(false), peers: findShardReplica(true), isOutbound: true}},
+			{"worker whose link drops large packets", &partition{hosts: s.store.Topology(directory.Entry + 2).Workers[:1], minWriteSize: 4000}},
+		} {
+			heal := s.network.startPartition(fault.cut)
+			time.Sleep(4 * settleTime)
+			s.expectDelay(t, fault.name, settleTime, time.Second)
 			heal()
 			time.Sleep(settleTime)
 		}

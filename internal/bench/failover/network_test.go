@@ -37,20 +37,25 @@ type network struct {
 type partition struct {
 	hosts []string
 	// peers holds the hosts that they cannot reach, or is nil for all others.
-	peers    []string
-	start    time.Time
-	healed   chan struct{}
-	hasReset bool
+	peers []string
+	// isOutbound limits the partition to the connections that hosts open.
+	isOutbound bool
+	// minWriteSize is the size of the smallest write that the partition holds.
+	minWriteSize int
+	start        time.Time
+	healed       chan struct{}
+	hasReset     bool
 }
 
 // isolateHosts cuts hosts off from all others, silently, until heal is called.
-func (n *network) isolateHosts(hosts []string) (heal func()) { return n.partitionHosts(hosts, nil) }
+func (n *network) isolateHosts(hosts []string) (heal func()) {
+	return n.startPartition(&partition{hosts: hosts})
+}
 
-// partitionHosts is isolateHosts for the links to peers.
-func (n *network) partitionHosts(hosts, peers []string) (heal func()) {
+func (n *network) startPartition(cut *partition) (heal func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	cut := &partition{hosts: hosts, peers: peers, start: time.Now(), healed: make(chan struct{})}
+	cut.start, cut.healed = time.Now(), make(chan struct{})
 	n.current = cut
 	return sync.OnceFunc(func() {
 		n.mutex.Lock()
@@ -60,14 +65,17 @@ func (n *network) partitionHosts(hosts, peers []string) (heal func()) {
 	})
 }
 
-// findPartition returns nil if the two hosts reach each other.
-func (n *network) findPartition(firstHost, secondHost string) *partition {
+// findPartition returns nil if a connection from firstHost to secondHost carries a write of writeSize bytes.
+func (n *network) findPartition(firstHost, secondHost string, writeSize int) *partition {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.current == nil || slices.Contains(n.current.hosts, firstHost) == slices.Contains(n.current.hosts, secondHost) {
 		return nil
 	}
 	if peers := n.current.peers; peers != nil && !slices.Contains(peers, firstHost) && !slices.Contains(peers, secondHost) {
+		return nil
+	}
+	if writeSize < n.current.minWriteSize || n.current.isOutbound && !slices.Contains(n.current.hosts, firstHost) {
 		return nil
 	}
 	return n.current
@@ -109,7 +117,7 @@ func (n *network) newDialer(host string) func(context.Context, string) (net.Conn
 		if server == nil {
 			return nil, syscall.ECONNREFUSED
 		}
-		for n.findPartition(host, server.host) != nil {
+		for n.findPartition(host, server.host, 0) != nil {
 			if err := notify.Sleep(ctx, time.Second); err != nil { // TCP resends a SYN after 1 s.
 				return nil, err
 			}
@@ -167,7 +175,7 @@ func (c *conn) sendSegment(data []byte) {
 	if c.hosts[0] == memberHost && c.isDialed {
 		delay += time.Duration(c.network.uplinkDelay.Load())
 	}
-	sent := segment{data, time.Now().Add(delay), c.network.findPartition(c.hosts[0], c.hosts[1])}
+	sent := segment{data, time.Now().Add(delay), c.network.findPartition(c.hosts[0], c.hosts[1], len(data))}
 	c.peer.update(func() { c.peer.incoming = append(c.peer.incoming, sent) })
 }
 

@@ -30,6 +30,10 @@ const (
 	// watchRoundCount is how long after a call its node is probed in the background.
 	watchRoundCount = 6
 
+	// probePaddingSize fills a jumbo frame. A call that has waited for paddedProbeInterval causes such a probe, once in that interval.
+	probePaddingSize    = 9000
+	paddedProbeInterval = 2 * time.Second
+
 	// pollInterval is how often a waiting call looks at the failure detector.
 	pollInterval = health.ProbeInterval / 2
 	// These bound the time between a failed attempt and the next on the same node.

@@ -146,6 +146,7 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-ch
 					unresponsive = attempt.link.unresponsive.Changed()
 				}
 				workers.Go(func() {
+					defer time.AfterFunc(paddedProbeInterval, attempt.link.probePath).Stop()
 					value, err := call(ctx, attempt)
 					outcomes <- outcome{attempt, value, err}
 				})

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
@@ -29,10 +30,13 @@ type link struct {
 	hasStatusStream atomic.Bool
 	// isWarming is true while WarmNodes dials.
 	isWarming atomic.Bool
+	// needsPaddedProbe is true while the last padded probe has no answer.
+	needsPaddedProbe atomic.Bool
 
-	mutex     sync.Mutex
-	isClosed  bool
-	idleConns []*BulkConn
+	mutex         sync.Mutex
+	isClosed      bool
+	idleConns     []*BulkConn
+	pathProbeTime time.Time
 }
 
 func (l *link) close() {
@@ -85,11 +89,34 @@ func (l *link) probe() bool {
 	return isSuspected
 }
 
-func (l *link) checkHealth() {
+// probePath sends a padded probe. A path that drops only large packets passes all other probes, until this one blocks the connection.
+func (l *link) probePath() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isLocal && time.Since(l.pathProbeTime) >= paddedProbeInterval {
+		l.pathProbeTime = time.Now()
+		go l.sendProbe(true)
+	}
+}
+
+func (l *link) sendProbe(isPadded bool) (isAnswered bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), health.ProbeTimeout)
 	defer cancel()
-	_, err := grpc_health_v1.NewHealthClient(l.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	if l.detector.FinishProbe(time.Now(), err == nil) {
+	request := new(grpc_health_v1.HealthCheckRequest)
+	if isPadded {
+		field := protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.BytesType)
+		request.ProtoReflect().SetUnknown(protowire.AppendBytes(field, make([]byte, probePaddingSize)))
+	}
+	_, err := grpc_health_v1.NewHealthClient(l.connection).Check(ctx, request)
+	if isPadded {
+		l.needsPaddedProbe.Store(err != nil)
+	}
+	return err == nil
+}
+
+func (l *link) checkHealth() {
+	isAnswered := l.sendProbe(l.needsPaddedProbe.Load())
+	if l.detector.FinishProbe(time.Now(), isAnswered) {
 		// They have no HTTP/2 keepalive. If they stayed stalled after gRPC reconnected, no call on them would be hedged.
 		l.closeIdleConns()
 	} else {

@@ -9,13 +9,13 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// monitorHealth sends members to other replicas while this one has no leader, lacks a decision on
+// monitorHealth sends members to other replicas while this one reaches no leader, lacks a decision on
 // which its peers have already acted, is partitioned from the mailbox tier, or is much slower than its peers.
 func (m *memberRegistry) monitorHealth(ctx context.Context) {
 	var lastHealthy time.Time
 	for {
 		timeout := evictionTimeout
-		if m.log.group.Status().Ready && !m.env.Outlier.IsBehind() && m.decisions.isSettled(m.log.state.GetReleasedRound()) {
+		if m.log.reachesLeader() && !m.env.Outlier.IsBehind() && m.decisions.isSettled(m.log.state.GetReleasedRound()) {
 			lastHealthy = time.Now()
 		} else if m.env.Pool.IsIsolatedFrom(m.env.Topology().FindShard(m.log.number).GetReplicas()) {
 			timeout = isolatedEvictionTimeout

@@ -44,6 +44,13 @@ func (l *shardLog) getLane() uint32 {
 	return uint32(max(index, 0)) % dataflow.LaneCount
 }
 
+// reachesLeader is false for a follower that cannot connect to its leader. It stays ready while the leader's
+// heartbeats arrive, although it neither proposes nor receives commands.
+func (l *shardLog) reachesLeader() bool {
+	current := l.group.Status()
+	return current.Ready && !l.env.Pool.IsIsolatedFrom([]string{current.Leader})
+}
+
 // measureAge returns the time since round's close.
 func (l *shardLog) measureAge(round uint64) time.Duration {
 	return l.env.Clock.Now().Sub(l.env.Network.CloseTime(round))
@@ -85,7 +92,7 @@ func (l *shardLog) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, pa
 		switch current := l.group.Status(); {
 		case !current.Ready:
 			return nil, status.Errorf(codes.Unavailable, "node %s has no leader for entry shard %d", l.env.NodeName, shard)
-		case current.AppliedIndex > appliedIndex || current.AppliedIndex >= current.CommitIndex:
+		case current.AppliedIndex > appliedIndex || current.AppliedIndex >= current.CommitIndex && l.reachesLeader():
 			appliedIndex, progressTime = current.AppliedIndex, time.Now()
 		case time.Since(progressTime) > applyTimeout:
 			return nil, status.Errorf(codes.Unavailable, "node %s has applied no committed command of entry shard %d for %v", l.env.NodeName, shard, applyTimeout)
