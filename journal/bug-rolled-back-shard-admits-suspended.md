@@ -6,15 +6,16 @@
 
 **Cause.** A shard that held any list took it for the newest. Its own disks cannot tell a rollback from a restart.
 
-**Fix.** The mailbox tier can: a round commits only after its shards have sealed it. A starting replica serves once moderation has answered, a serving shard has
+**Fix.** The mailbox tier can: a round commits only after its shards have sealed it. A starting replica serves once moderation has answered, a serving replica has
 given it a list, or no round after its log's last has committed. Until then it copies no plan, so a second restart finds the same evidence.
+The first version asked only other shards. An existing test of the front showed that one restarted replica then waited needlessly.
 
 | Rejected, on paper | Reason |
 | --- | --- |
 | Always wait for moderation | A plain restart would stop delivery during an outage of moderation |
 | Keep the list, or its version, at another operator | That operator would learn who is sanctioned, or when |
 
-**Cost.** If every shard is rolled back while moderation is down, delivery waits for moderation. A replica that starts while it reaches neither moderation, the mailbox tier nor another shard is not ready.
+**Cost.** If every shard is rolled back while moderation is down, delivery waits for moderation. A replica that starts while it reaches neither moderation, the mailbox tier nor a serving replica is not ready.
 `GetHeldSuspensionsResponse` has a new field. One case remains, in which no running server differs from one that never saw the suspension: no round that the mailbox tier holds committed after the disks were copied.
 
 **Test.** `TestRolledBackShardAdmitsNoSuspendedMember` and `TestRolledBackShardsDoNotConfirmEachOthersList` in `internal/role/entry`.

@@ -16,7 +16,7 @@ import (
 )
 
 // A new, wiped or rolled-back shard may lack suspensions. So a starting replica serves only once its list is confirmed: by
-// moderation, by another shard, or by the mailbox tier's decisions. Until then it opens no round, which would hide a rollback.
+// moderation, by a serving replica, or by the mailbox tier's decisions. Until then it opens no round, which would hide a rollback.
 
 // suspensionWait is the role.Waiter.DescribeWait of a shard without a confirmed suspension list.
 const suspensionWait = "waits for the suspension list, from moderation or from an entry shard that holds it"
@@ -69,28 +69,35 @@ func (l *shardLog) hasMissedCommittedRound(ctx context.Context) (bool, error) {
 	})
 }
 
-// copyPeerSuspensions adopts a superseding list of another shard, because moderation may be down.
-// It asks each other shard once, and repeats that until the list is confirmed.
+// copyPeerSuspensions asks each other shard, and each replica of this one, because moderation may be down.
+// It repeats that until the list is confirmed.
 func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
 	for {
 		var calls sync.WaitGroup
 		for _, shard := range l.env.Topology().Shards {
 			if shard.Number != l.number {
-				calls.Go(func() {
-					response, list, err := fetchHeldSuspensions(ctx, l.env, shard.Replicas)
-					if err == nil && l.state.GetSuspensions().IsSupersededBy(list) {
-						err = l.proposeSuspensions(ctx, response.List)
-					}
-					if err == nil && !response.IsUnconfirmed {
-						l.confirmSuspensions()
-					}
-				})
+				calls.Go(func() { l.adoptSuspensions(ctx, shard.Replicas) })
+				continue
+			}
+			for _, nodeName := range shard.Replicas {
+				calls.Go(func() { l.adoptSuspensions(ctx, []string{nodeName}) })
 			}
 		}
 		calls.Wait()
 		if l.hasSuspensions() || notify.Sleep(ctx, resubscribeDelay) != nil {
 			return
 		}
+	}
+}
+
+// adoptSuspensions takes a superseding list, and a confirmation, from any of replicas.
+func (l *shardLog) adoptSuspensions(ctx context.Context, replicas []string) {
+	response, list, err := fetchHeldSuspensions(ctx, l.env, replicas)
+	if err == nil && l.state.GetSuspensions().IsSupersededBy(list) {
+		err = l.proposeSuspensions(ctx, response.List)
+	}
+	if err == nil && !response.IsUnconfirmed {
+		l.confirmSuspensions()
 	}
 }
 
