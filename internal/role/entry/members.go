@@ -188,6 +188,7 @@ func (m *memberRegistry) publishPublicState(ctx context.Context) {
 // publishSlotAllowance spends a write only on a change by a factor of 2. A throttled network has a smaller one in most rounds.
 func (m *memberRegistry) publishSlotAllowance(allowance uint32) {
 	if previous := m.slotAllowance.Swap(allowance); previous != allowance {
+		m.metrics.slotAllowance.Set(float64(allowance))
 		frame, isUrgent := &hushpb.ServerFrame{SlotAllowance: allowance}, max(previous, allowance) >= 2*min(previous, allowance)
 		sendToEach(m.members.listConnections(), func(conn *connection) { conn.sendAllowance(frame, isUrgent) })
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -36,7 +37,7 @@ func newControlMetrics(registerer prometheus.Registerer) controlMetrics {
 }
 
 type shardMetrics struct {
-	connections                prometheus.Gauge
+	connections, slotAllowance prometheus.Gauge
 	receiptedOnions, lostLanes prometheus.Counter
 	receiptLatency             prometheus.Histogram
 	refusals                   map[hushpb.Refusal_Reason]prometheus.Counter
@@ -46,6 +47,7 @@ func newShardMetrics(registerer prometheus.Registerer) shardMetrics {
 	factory := promauto.With(registerer)
 	metrics := shardMetrics{
 		connections:     factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_connections", Help: "Authenticated member connections."}),
+		slotAllowance:   factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_published_slot_allowance", Help: "Slot allowance that this replica gives its members. 1024 limits nobody."}),
 		receiptedOnions: factory.NewCounter(prometheus.CounterOpts{Name: "hush_entry_onions_total", Help: "Onions for which this replica sent a receipt."}),
 		lostLanes:       factory.NewCounter(prometheus.CounterOpts{Name: "hush_entry_reply_failures_total", Help: "Lanes of committed rounds that ended without replies."}),
 		receiptLatency: factory.NewHistogram(prometheus.HistogramOpts{
@@ -53,6 +55,7 @@ func newShardMetrics(registerer prometheus.Registerer) shardMetrics {
 		}),
 		refusals: map[hushpb.Refusal_Reason]prometheus.Counter{},
 	}
+	metrics.slotAllowance.Set(directory.MaxSlotAllowance)
 	refusals := factory.NewCounterVec(prometheus.CounterOpts{Name: "hush_entry_refusals_total", Help: "Refused submissions."}, []string{"reason"})
 	for name, value := range hushpb.Refusal_Reason_value {
 		metrics.refusals[hushpb.Refusal_Reason(value)] = refusals.WithLabelValues(strings.ToLower(strings.TrimPrefix(name, "REASON_")))

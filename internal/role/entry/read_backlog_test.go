@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -183,4 +185,21 @@ func TestHandshakesWaitForACoreNewestFirst(t *testing.T) {
 		runHandshake()
 		testutil.RequireNoError(t, <-results)
 	})
+}
+
+func TestMetricShowsTheAllowanceOfASlowStart(t *testing.T) {
+	s, registry := newUnstartedShard(t), prometheus.NewRegistry()
+	*s.registry.metrics = newShardMetrics(registry)
+	addLateReads(s.runner.load, 10)
+	s.runner.load.limitAllowance(10, 16)
+	s.registry.publishSlotAllowance(s.runner.load.limitAllowance(11, directory.MaxSlotAllowance))
+	var actual float64
+	for _, family := range testutil.RequireValue(registry.Gather()) {
+		if family.GetName() == "hush_entry_published_slot_allowance" {
+			actual = family.Metric[0].Gauge.GetValue()
+		}
+	}
+	if actual != 17 {
+		t.Errorf("hush_entry_published_slot_allowance is %v, expected 17", actual)
+	}
 }

@@ -46,7 +46,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 		return nil, err
 	}
 	hushpb.RegisterHopControlServer(env.Server.AllowCallers(env.Operator), control)
-	hushpb.RegisterHopRosterServer(env.Server.AllowCallers(directory.Entry), rosterService{env: env})
+	hushpb.RegisterHopRosterServer(env.Server.AllowCallers(directory.Entry), &rosterService{env: env})
 	return control, nil
 }
 

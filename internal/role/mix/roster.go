@@ -5,9 +5,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/base/health"
@@ -26,6 +29,8 @@ const (
 	maxStragglerDivisor = 4
 	// minPartitionCost is about a whole hop's time under load. A smaller gain would change the count with every fluctuation.
 	minPartitionCost = 50 * time.Millisecond
+	// maxRosterStreamCount allows for the streams of the entry's previous leaders. Each stream polls every worker.
+	maxRosterStreamCount = 8
 )
 
 // delayService reports a worker's speed.
@@ -53,11 +58,16 @@ func (s delayService) GetDelays(context.Context, *hushpb.GetDelaysRequest) (*hus
 // rosterService measures the workers while the entry watches this replica. A new stream starts without measurements.
 type rosterService struct {
 	hushpb.UnimplementedHopRosterServer
-	env *role.Environment
+	env         *role.Environment
+	streamCount atomic.Int32
 }
 
 // WatchRoster implements hushpb.HopRosterServer.
-func (s rosterService) WatchRoster(_ *hushpb.WatchRosterRequest, stream grpc.ServerStreamingServer[hushpb.Roster]) error {
+func (s *rosterService) WatchRoster(_ *hushpb.WatchRosterRequest, stream grpc.ServerStreamingServer[hushpb.Roster]) error {
+	defer s.streamCount.Add(-1)
+	if s.streamCount.Add(1) > maxRosterStreamCount {
+		return status.Errorf(codes.ResourceExhausted, "node %s already serves %d roster streams", s.env.NodeName, maxRosterStreamCount)
+	}
 	monitor := newWorkerMonitor(s.env)
 	defer monitor.polls.Wait()
 	ctx, cancel := context.WithCancel(stream.Context())

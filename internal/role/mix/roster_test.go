@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -68,4 +71,30 @@ func TestRosterNamesSlowAndStoppedWorkers(t *testing.T) {
 	waitForRoster("hop3-2")
 	chain.StartNode("hop3-2")
 	waitForRoster()
+}
+
+func TestRosterStreamsAreBounded(t *testing.T) {
+	chain := startChain(t, directory.NewDefaultParameters())
+	client := hushpb.NewHopRosterClient(testutil.RequireValue(chain.getEnvironment("hop1-1").Pool.Dial("hop3-1")))
+	openStream := func(ctx context.Context) error {
+		stream, err := client.WatchRoster(ctx, new(hushpb.WatchRosterRequest))
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	streamCount := 0
+	nodetest.WaitUntil(t, "a stream is refused", func() bool {
+		err := openStream(ctx)
+		if streamCount++; err != nil {
+			streamCount = 0 // The connection may have failed.
+		} else if streamCount > 2*maxRosterStreamCount {
+			t.Fatalf("the replica serves %d roster streams, expected at most %d", streamCount, maxRosterStreamCount)
+		}
+		return status.Code(err) == codes.ResourceExhausted
+	})
+	cancel()
+	nodetest.WaitUntil(t, "a stream is served", func() bool { return openStream(t.Context()) == nil })
 }
