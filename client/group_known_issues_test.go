@@ -162,3 +162,26 @@ func TestSilentMemberKeepsNoWarningOfAnEmptyBranch(t *testing.T) {
 	expectEqual(t, "roster", second.describeRoster(id), "Second* Silent")
 	expectGroupIssue(t, "the warning of a fork stays until every member has been heard from", second.hasNoticeKind(NoticeGroupDiverged), false)
 }
+
+func TestLostWelcomeOfAnEarlierReleaseIsWrittenAgain(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, requester := s.members[0], s.addMember("Requester")
+	s.requestToJoin(id, admin, requester)
+	backupRound := s.round
+	requester.isOffline = true
+	s.acceptRequests(admin)
+	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
+		for _, sent := range admin.outbox.listSentEnvelopes(conversation) {
+			if sent.Value.Route.Kind != routePost { // Earlier releases retained no other envelope of an admin.
+				admin.db.Delete(sent.Value.buildKey())
+			}
+		}
+		return nil
+	}))
+	s.restoreServers(backupRound)
+	s.runOnly(admin, requester)
+	state := requester.findConversation(id).State
+	s.requestToJoin(id, admin, requester)
+	expectEqual(t, "state after another request", requester.findConversation(id).State, ConversationActive)
+	expectGroupIssue(t, "a lost welcome from before the admin's upgrade is not written again", state, ConversationActive)
+}
