@@ -41,7 +41,7 @@ Each failed once under the race detector. To repeat that, three copies shared on
 | --- | --- | --- | --- |
 | `TestPeersAreAuthenticatedAndAuthorized` | While 21 nodes started, a handshake exceeded its 3 s. The test took that for an answer, so it would also have passed for a refusal | It waits for an answer or a rejected certificate | 12 of 12 passed |
 | `TestRoundExpiresAtEveryStageTogether` | Those handshakes used up the round's 3 s, and [extended its deadline](bug-handshake-extends-deadline.md). With replicas, the two deadlines could also belong to different copies of a task | One node for each hop, and an earlier round opens the connections. Its limits are unchanged | 23 of 24 passed. One had no answer in 10 s, at a load average near 200 |
-| `TestEveryBucketReadsItsRowsAndTheBroadcastRows` | A stalled front skips segments and readers reconnect, as designed. The test's reader had no mix reads to fill the gap | A gap still fails, unless the race detector is on and that reader saw a skipped round, a reconnection, an empty answer or an offer without a query. It must then read 13 consecutive records, and each missing one through the mix | 5 of 5 passed. A second reader limited the exemption to the detector, because it had let a front drop every 16th round |
+| `TestEveryBucketReadsItsRowsAndTheBroadcastRows` | A stalled front skips segments and readers reconnect, as designed. The test's reader had no mix reads to fill the gap | A gap still fails, unless the race detector is on, that reader [measured a stall](bug-weakened-tests.md), and it saw a skipped round, a reconnection, an empty answer or an offer without a query. It must then read 13 consecutive records, and each missing one through the mix | 5 of 5 passed. A second reader limited the exemption to the detector, because it had let a front drop every 16th round |
 
 ## What the race tests omit
 

@@ -110,7 +110,7 @@ func (n *testNetwork) startConversation(t *testing.T, bucket uint32) (_ *reader,
 
 // requireNoGap waits until r holds every record of its mailboxes between the first and the last that it holds now.
 // Live reads are a cache, so a stall under the race detector can leave a gap. Only a reader that has observed
-// such an event may have one, and it must then hold more consecutive records than a key period has rounds.
+// such a stall may have one, and it must then hold more consecutive records than a key period has rounds.
 // Like a real client, it then reads every missing record through the mix.
 func (r *reader) requireNoGap() {
 	r.t.Helper()
@@ -181,6 +181,11 @@ func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
 		direct := newMailbox(bucket)
 		n.startWriter(direct)
 		readers = append(readers, n.startReader(t, bucket, bucket<<29, direct, group))
+		if bucket == 0 && testutil.IsRaceEnabled() {
+			// The other instrumented readers always cause a stall, which would excuse this one's gaps.
+			readers[0].waitForRows(2 * int(n.Network.Parameters.OnionKeyRounds))
+			readers[0].requireNoGap()
+		}
 	}
 	// One table's sessions fill more than one request.
 	requestSessionCount := share.MaxSessionCount

@@ -1,0 +1,14 @@
+# Three tests no longer failed for the faults that they were written for
+
+**Found by** models that wrote none of the code, reading the changed tests.
+
+| Test | Symptom and cause | Fix |
+| --- | --- | --- |
+| The last request of `groups.txtar` | It passed without the second attempt in `joinGroup`, because the command now reads first | `membercli.TestJoinAsksAgainAfterAnUnreadRemoval` omits that read, and fails without the attempt. It needs an earlier absence of over 16 rounds: two versions without one passed the mutation |
+| `client.TestLateMembersShareOneRenewal` | It allowed the author any second write. Its first version compared two runs, but the author checked its version in 6 of 40 | The second write must go to the mailbox of that check |
+| `requireNoGap` in `front`, under the race detector | The front's own skipping of a round excused the gap, and so did the planned failover of the test of dedicated nodes | The reader must also have measured a row's delay of over a round and 150 ms. One reader now runs alone for 24 rounds first, which finds a front that drops every 16th round |
+
+With all of its instrumented readers, `TestEveryBucketReadsItsRowsAndTheBroadcastRows` has delays of 1 to 3 s, at which a front skips segments by design. That phase keeps the exemption.
+Without any exemption, it and the test of dedicated nodes each passed 10 of 10 runs, but it [has failed](test-networks.md) that way. Neither has an exemption without the detector.
+
+**Cost.** One test of about 10 s, and 12 s under the detector.
