@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -93,7 +94,11 @@ func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds u
 	if sequence <= contact.TimerSequence {
 		return
 	}
-	contact.TimerSequence, contact.IsPeerTimerStale = sequence, false
+	// A payload from before a block is read after it, and says nothing of the changes that the block discarded.
+	precedesBlock := slices.ContainsFunc(s.profile.BlockHistory[franking.FormatFingerprint(contact.MemberKey)], func(block blockInterval) bool {
+		return getSequenceRound(sequence) < block.FirstRound
+	})
+	contact.TimerSequence, contact.IsPeerTimerStale = sequence, contact.IsPeerTimerStale && precedesBlock
 	s.conversations.saveConversation(conversation)
 	if previousSeconds := contact.PeerTimerSeconds; seconds != previousSeconds {
 		contact.PeerTimerSeconds, contact.PeerTimerRound = seconds, min(round, s.clock.getCurrentRound()+1)

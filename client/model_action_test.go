@@ -272,15 +272,15 @@ func (w *modelWorld) releaseHeldWelcomes() {
 	}
 }
 
-// awaitTimerRetries gives contacts modelRetryTimeout, once after each block, to agree on their timers. After a loss of
-// data a change may not decrypt, and the block may have discarded the request for it. checkTimers then allows no exception.
+// awaitTimerRetries gives contacts modelRetryTimeout, once after each block, to agree on their timers. After the loss of
+// a session a change may not decrypt, and the block may have discarded the request for it. checkTimers then allows no exception.
 func (w *modelWorld) awaitTimerRetries() {
 	o, lastRound := w.oracle, w.round
 	for pair := range o.retryRounds {
 		if o.retryRounds[pair] == 0 && !isModelBlocking(pair.first, pair.second) && !isModelBlocking(pair.second, pair.first) {
 			o.retryRounds[pair] = w.round + w.network.CountRounds(modelRetryTimeout)
 		}
-		if o.hasLostData(pair.first, pair.second) && (o.hasFalseTimer(pair.first, pair.second) || o.hasFalseTimer(pair.second, pair.first)) {
+		if o.mayLackSession(pair) && (o.hasFalseTimer(pair.first, pair.second) || o.hasFalseTimer(pair.second, pair.first)) {
 			lastRound = max(lastRound, o.retryRounds[pair])
 		}
 	}
@@ -370,6 +370,7 @@ func (w *modelWorld) addContact(requester, owner *member, isSingleUse, isNewLink
 	conversation, err := requester.AddContact(w.linkCodes[owner], "", "")
 	if w.recordCall(err, "%v adds %v with %s", getModelName(requester), getModelName(owner), description) {
 		w.oracle.recordChat(requester, owner, conversation.ID)
+		w.oracle.requestCounts[conversation.ID]++
 	}
 }
 

@@ -100,7 +100,9 @@ type modelOracle struct {
 	// retryRounds holds the pairs whose first member has blocked the second, and the round by which the second has repeated
 	// a request that the block discarded. It is 0 until both have been online and idle after the block.
 	retryRounds map[modelPair]uint64
-	writes      []modelWrite
+	// requestCounts holds the number of contact requests of each conversation.
+	requestCounts map[string]int
+	writes        []modelWrite
 	// acceptances holds each admin and the member whose current request it has accepted. The value is true while the admin's
 	// later restore of a backup awaits confirmation.
 	acceptances map[modelPair]bool
@@ -120,12 +122,20 @@ func newModelOracle(network *simulation) *modelOracle {
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
 		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, retryRounds: map[modelPair]uint64{}, acceptances: map[modelPair]bool{},
+		requestCounts: map[string]int{},
 	}
 }
 
 // hasLostData reports whether the servers or one of members have lost data.
 func (o *modelOracle) hasLostData(members ...*member) bool {
 	return o.hasRolledBack || slices.ContainsFunc(members, func(m *member) bool { return o.hasRestored[m] })
+}
+
+// mayLackSession reports whether one of two contacts may lack the other's session: after a loss of data, or because each
+// request starts a session, and a member keeps only the newest.
+func (o *modelOracle) mayLackSession(pair modelPair) bool {
+	const maxSessionCount = 4
+	return o.hasLostData(pair.first, pair.second) || o.requestCounts[o.chatIDs[pair]] > maxSessionCount
 }
 
 func getModelName(m *member) string { return m.GetProfile().Name }

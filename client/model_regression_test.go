@@ -16,7 +16,7 @@ import (
 func TestModelRegressions(t *testing.T) {
 	t.Parallel()
 	for mix, seeds := range map[string][]uint64{
-		"members":              {3100030, 3100125, 3100750},
+		"members":              {3100030, 3100125, 3100750, 7001070, 7001274},
 		"commands":             {3100215},
 		"contacts":             {3100198, 3100282},
 		"groupFloods":          {3100388, 3100705},
@@ -230,7 +230,15 @@ func TestPostIsJudgedByItsNewestChannelAfterThatIsFullyRead(t *testing.T) {
 }
 
 // checkModelSchedule runs schedule with unseeded keys, and returns its violation.
-func checkModelSchedule(schedule []modelAction, hasLiveReads bool) (err error) {
+func checkModelSchedule(schedule []modelAction, hasLiveReads bool) error {
+	w := newModelWorld(true)
+	if hasLiveReads {
+		w.enableLiveReads()
+	}
+	return checkModelWorld(w, schedule)
+}
+
+func checkModelWorld(w *modelWorld, schedule []modelAction) (err error) {
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			violation, ok := recovered.(*modelViolation)
@@ -240,10 +248,6 @@ func checkModelSchedule(schedule []modelAction, hasLiveReads bool) (err error) {
 			err = fmt.Errorf("%s: %s", violation.kind, violation.description)
 		}
 	}()
-	w := newModelWorld(true)
-	if hasLiveReads {
-		w.enableLiveReads()
-	}
 	for _, action := range schedule {
 		w.applyAction(action)
 	}

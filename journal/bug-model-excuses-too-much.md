@@ -14,7 +14,7 @@ The oracle now records every slot that a mailbox stores, finds a text's copies b
 | `contactRollbacks/3100103` | A copy that does not decrypt shows only its own round | A direct text that its author lacks, an erased original, and a `lost` gap at a round that stored a copy's head | The gap is 20 rounds early, and the author's record keeps the original's round |
 | `restoresAndRollbacks/3100216`, `3100236` | The servers, the author and the reader each returned to before the message. The reader's input is that of a run without it | No stored head, an author who lacks it, copied files rather than a backup, and no stored record of a run after that copy | No `outdated` notice |
 | `restoresAndRollbacks/3100252` | A second rollback erased the copy and the author's log | The same, for the author. Files from during an earlier recovery count as having had its notice | The same |
-| `memberRestores/6100228`, `6100404` | A timer change did not decrypt, and a block discarded the request for it. It is in transit until the next request | Nothing is skipped. Once after each block, contacts who lost data get 30 s, and must then agree | The retry takes 10 minutes |
+| `memberRestores/6100228`, `6100404`, and later `members/7001070` | A timer change did not decrypt, and a block discarded the request for it. It is in transit until the next request | Nothing is skipped. Once after each block, contacts who lost data, or started over 4 sessions, get 30 s, and must then agree | The retry takes 10 minutes |
 
 Other members may still hold such a post, but no member relays another's.
 A text from the 30 s is kept by both (`TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking`). Dropping the timer meanwhile was rejected: after an ordinary restore, texts would be kept although both had agreed to a timer.
@@ -29,4 +29,4 @@ Two more seeds had failed without an exemption. The oracle was wrong in both:
 
 **Cost.** None in the product.
 
-**Tests.** `TestModelRegressions` has all eight seeds. `TestModelRequiresANoticeWhileTheLogSurvives` has the two neighbouring schedules that the earlier oracle excused.
+**Tests.** `TestModelRegressions` has all these seeds. `TestModelRequiresANoticeWhileTheLogSurvives` has the two neighbouring schedules that the earlier oracle excused.
