@@ -226,15 +226,18 @@ func (n *testNetwork) startReader(t testing.TB, bucket, random uint32, mailboxes
 
 func (r *reader) recordInterruptionLocked() { r.mayHaveGap = r.mayHaveGap || len(r.rows) > 0 }
 
-// isGapAllowed reports whether the front has interrupted r, and r's own clock confirms a stall: some row came over a round
+// isGapAllowed reports whether the front has interrupted r, and r's own clock confirms a stall: some row up to lastRound came over a round
 // and lateTimeout after its round had closed. So a front that drops the rows of a timely network has no excuse.
-func (r *reader) isGapAllowed() bool {
+func (r *reader) isGapAllowed(lastRound uint64) bool {
 	const lateTimeout = 150 * time.Millisecond // A front waits at least this long before it skips a segment.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	first := slices.MinFunc(slices.Collect(maps.Values(r.rows)), func(a, b verifiedRow) int { return a.time.Compare(b.time) })
 	var maxDelay time.Duration
 	for id, row := range r.rows {
+		if id.round > lastRound {
+			continue
+		}
 		maxDelay = max(maxDelay, min(row.time.Sub(r.Network.CloseTime(id.round)), row.time.Sub(first.time)))
 		// The first offer has older rounds, whose delay counts only if the front has skipped them.
 		if _, hasNext := r.rows[rowID{id.address, id.round + 1}]; !hasNext {

@@ -114,6 +114,7 @@ func (n *testNetwork) startConversation(t *testing.T, bucket uint32) (_ *reader,
 // Like a real client, it then reads every missing record through the mix.
 func (r *reader) requireNoGap() {
 	r.t.Helper()
+	lastRound := r.Network.RoundAt(time.Now()) + uint64(r.Network.Parameters.OnionKeyRounds) // A later stall explains no gap.
 	for _, mailbox := range r.mailboxes {
 		rows := r.listRows(mailbox)
 		count := int(rows[len(rows)-1].index-rows[0].index) + 1
@@ -121,7 +122,7 @@ func (r *reader) requireNoGap() {
 			held := r.listRows(mailbox)
 			first := slices.Index(held, rows[0])
 			return len(held) >= first+count && held[first+count-1] == rows[len(rows)-1] ||
-				testutil.IsRaceEnabled() && r.isGapAllowed() && hasConsecutiveRows(held, int(r.Network.Parameters.OnionKeyRounds)+1)
+				testutil.IsRaceEnabled() && r.isGapAllowed(lastRound) && hasConsecutiveRows(held, int(r.Network.Parameters.OnionKeyRounds)+1)
 		})
 		r.requireMissingRecordsInMix(mailbox, rows[0].index, rows[len(rows)-1].index)
 	}
