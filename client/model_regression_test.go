@@ -21,10 +21,11 @@ func TestModelRegressions(t *testing.T) {
 		"contacts":             {3100198, 3100282},
 		"groupFloods":          {3100388, 3100705},
 		"groupRestores":        {3100028, 6300168},
-		"memberRestores":       {3100082, 3100713, 6100228, 6100404, 6400082},
-		"groupLosses":          {1025},
+		"memberRestores":       {3100082, 3100713, 6100228, 6100404, 6400082, 7000606},
+		"groupLosses":          {1025, 6100303, 7001093},
 		"groupRollbacks":       {189, 321, 411, 565, 10028, 10096, 10104, 10107, 10133, 3100072, 3100683, 5200103},
 		"restoresAndRollbacks": {10060, 10062, 11068, 3100216, 3100236, 3100252},
+		"rollbacks":            {7001118},
 		"restores":             {800057},
 		"contactRestores":      {700052, 950129, 3100085, 6300184},
 		"contactRollbacks":     {3100042, 3100103},
@@ -282,12 +283,23 @@ func TestModelSchedules(t *testing.T) {
 	}
 }
 
+// The member cannot verify this admin's refusal, so one request readmits it. See TestRefusalOfANonAdminEndsNoMembership.
 func TestLinkOfALaterAdminReadmitsAfterAMissedRemoval(t *testing.T) {
+	checkJoinAfterMissedRemoval(t, false, ConversationActive)
+}
+
+func TestKnownAdminTellsOfAMissedRemoval(t *testing.T) {
+	checkJoinAfterMissedRemoval(t, true, ConversationRemoved)
+}
+
+// checkJoinAfterMissedRemoval requires stateBeforeRequest after the returning member's version check, and then its readmission.
+func checkJoinAfterMissedRemoval(t *testing.T, isAdminKnown bool, stateBeforeRequest ConversationState) {
 	s, id := newGroupWithAdmins(t, 1, "First", "Later", "Removed")
 	first, later, removed := s.members[0], s.members[1], s.members[2]
-	removed.isOffline = true
+	removed.isOffline = !isAdminKnown
 	testutil.PanicOnError(first.SetGroupAdmin(id, later.GetProfile().Member, true))
 	s.runUntilIdle()
+	removed.isOffline = true
 	testutil.PanicOnError(first.RemoveGroupMember(id, removed.GetProfile().Member))
 	s.runUntilIdle()
 	for index := range 32 {
@@ -299,14 +311,20 @@ func TestLinkOfALaterAdminReadmitsAfterAMissedRemoval(t *testing.T) {
 	s.skipTime(40 * 24 * time.Hour)
 	later.isOffline, removed.isOffline = false, false
 	s.runUntilIdle()
-	expectEqual(t, "state before the request", removed.findConversation(id).State, ConversationActive)
+	expectEqual(t, "state before the request", removed.findConversation(id).State, stateBeforeRequest)
 	link := testutil.RequireValue(later.CreateLink(LinkOptions{GroupID: id, IsSingleUse: true}))
 	testutil.RequireValue(removed.JoinGroup(link.Code, "", ""))
 	s.runUntilIdle()
 	s.acceptRequests(later)
+	expectEqual(t, "state", removed.findConversation(id).State, ConversationActive)
+	expectEqual(t, "the member is told that it missed a change", removed.hasNoticeKind(NoticeResynchronized), true)
+	expectEqual(t, "roster", removed.describeRoster(id), later.describeRoster(id))
 	post := later.sendText(id, "after the readmission")
 	s.runUntilIdle()
 	s.expectTexts(removed, id, post.Text)
+	reply := removed.sendText(id, "with the accepted key")
+	s.runUntilIdle()
+	s.expectTexts(later, id, post.Text, reply.Text)
 }
 
 func TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking(t *testing.T) {

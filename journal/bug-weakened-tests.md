@@ -1,4 +1,4 @@
-# Three tests no longer failed for the faults that they were written for
+# Five tests no longer failed for the faults that they were written for
 
 **Found by** models that wrote none of the code, reading the changed tests.
 
@@ -6,6 +6,8 @@
 | --- | --- | --- |
 | The last request of `groups.txtar` | It passed without the second attempt in `joinGroup`, because the command now reads first | `membercli.TestJoinAsksAgainAfterAnUnreadRemoval` omits that read, and fails without the attempt. It needs an earlier absence of over 16 rounds: two versions without one passed the mutation |
 | `client.TestLateMembersShareOneRenewal` | It allowed the author any second write. Its first version compared two runs, but the author checked its version in 6 of 40 | The second write must go to the mailbox of that check |
+| `client.TestLinkOfALaterAdminReadmitsAfterAMissedRemoval` | It only read one post. Its first version required the state `removed`, which [let a non-admin end a membership](bug-request-with-erased-key.md) | It also requires a notice, the state, equal rosters and a post with the accepted key. `TestKnownAdminTellsOfAMissedRemoval` requires `removed`, where the member can verify that |
+| `moderation.TestInviteFromAClockThatWasAheadExpiresInTime` | It waited for the first round and for the leader's timer | Both causes are fixed, and both waits are gone |
 | `requireNoGap` in `front`, under the race detector | The front's own skipping of a round excused the gap, and so did the planned failover of the test of dedicated nodes | The reader must also have measured a row's delay of over a round and 150 ms. One reader now runs alone for 24 rounds first, which finds a front that drops every 16th round |
 
 With all of its instrumented readers, `TestEveryBucketReadsItsRowsAndTheBroadcastRows` has delays of 1 to 3 s, at which a front skips segments by design. That phase keeps the exemption.
