@@ -114,7 +114,7 @@ func (n *testNetwork) startConversation(t *testing.T, bucket uint32) (_ *reader,
 // Like a real client, it then reads every missing record through the mix.
 func (r *reader) requireNoGap() {
 	r.t.Helper()
-	lastRound := r.Network.RoundAt(time.Now()) + uint64(r.Network.Parameters.OnionKeyRounds) // A later stall explains no gap.
+	lastRound := r.Network.RoundAt(time.Now()) + r.Network.Parameters.OnionKeyRounds // A later stall explains no gap.
 	for _, mailbox := range r.mailboxes {
 		rows := r.listRows(mailbox)
 		count := int(rows[len(rows)-1].index-rows[0].index) + 1
