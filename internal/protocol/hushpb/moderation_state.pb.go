@@ -1305,7 +1305,8 @@ func (x *ModerationCommand_AddRatchets) GetBatch() *ImportBatch {
 type ModerationCommand_PublishKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hop   Operator               `protobuf:"varint,1,opt,name=hop,proto3,enum=hush.v1.Operator" json:"hop,omitempty"`
-	Keys  *Signed                `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	// If absent, the newest directory is issued again, with the sealed chain keys of template.
+	Keys *Signed `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
 	// The epoch, moderation key, bucket bits and least serial of a new directory.
 	Template *Directory `protobuf:"bytes,3,opt,name=template,proto3" json:"template,omitempty"`
 	// The epoch's newest signed Directory that the proposer knows. It repairs a rollback.

@@ -173,5 +173,9 @@ func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*em
 	if len(command.Ratchets) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "this key backup matches no retained directory: check that it is from this network, and use --force if every server has lost its disk")
 	}
-	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
+	response, err := c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
+	if err != nil || backup.Batch != nil && !backup.Batch.IsLast {
+		return response, err
+	}
+	return response, (&directoryService{Moderation: c.Moderation}).resealDirectories(ctx, parsed.Ratchets)
 }

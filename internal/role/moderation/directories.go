@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -85,6 +86,22 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 	if epoch < currentEpoch || epoch > currentEpoch+directory.PublishedEpochs {
 		return nil, status.Errorf(codes.OutOfRange, "epoch is %d, expected %d to %d", epoch, currentEpoch, currentEpoch+directory.PublishedEpochs)
 	}
+	command, err := s.buildPublishCommand(epoch)
+	if err != nil {
+		return nil, err
+	}
+	command.Hop, command.Keys = hop, request.Keys
+	if err := s.commitKeys(ctx, command); err != nil {
+		return nil, err
+	}
+	if hop != directory.Entry {
+		return &hushpb.PublishKeysResponse{}, nil
+	}
+	return s.releaseEnvelopeKey(hopKeys)
+}
+
+// buildPublishCommand returns a command for epoch that has no hop's keys.
+func (s *directoryService) buildPublishCommand(epoch uint64) (*hushpb.ModerationCommand_PublishKeys, error) {
 	cache, err := s.loadKeys()
 	if err != nil {
 		return nil, err
@@ -93,12 +110,12 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 	if len(keys.Sealing) == 0 {
 		return nil, status.Errorf(codes.OutOfRange, "the opening keys of epoch %d are erased", epoch)
 	}
-	command := &hushpb.ModerationCommand_PublishKeys{Hop: hop, Keys: request.Keys}
+	command := &hushpb.ModerationCommand_PublishKeys{}
 	if newest := findEpochDirectory(s.env.Store, epoch); newest != nil {
 		command.Newest, keyIndex = newest.Signed, max(keys.FindIndex(newest.ModerationKey), 0)
 	}
 	command.Template = &hushpb.Directory{
-		Serial:        slices.Max(append(s.env.Store.Summarize().DirectorySerials, s.getNowUnixMs()-1)) + 1,
+		Serial:        chooseSerial(slices.Max(append(s.env.Store.Summarize().DirectorySerials, 0)), s.getNowUnixMs()),
 		Epoch:         epoch,
 		ModerationKey: keys.Sealing[keyIndex].Public[:],
 		PriorityKey:   s.issuer.EncodeKey(),
@@ -106,13 +123,43 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 	if command.Template.SealedChainKeys, err = keys.SealChainKey(epoch, keyIndex, s.findLostDirectory(cache, epoch)); err != nil {
 		return nil, err
 	}
-	if err := s.commitKeys(ctx, command); err != nil {
-		return nil, err
+	return command, nil
+}
+
+// resealDirectories issues again each directory whose keys the state holds, and an imported backup does not derive.
+// A group that started without any earlier directory had no key to which it could seal its chain key.
+func (s *directoryService) resealDirectories(ctx context.Context, backup []*hushpb.Ratchet) error {
+	held, err := s.loadVerifier(ctx)
+	if err != nil {
+		return err
 	}
-	if hop != directory.Entry {
-		return &hushpb.PublishKeysResponse{}, nil
+	directories := s.env.Store.ListAllDirectories()
+	derived := keyring.NewCache(append(keyring.RecoverRatchets(backup, directories), backup...))
+	for _, issued := range directories {
+		if !held.keys.HasKeys(issued) || !areKeysLost(derived, issued) || issued != findEpochDirectory(s.env.Store, issued.Epoch) {
+			continue
+		}
+		command, err := s.buildPublishCommand(issued.Epoch)
+		if err == nil {
+			err = s.commitKeys(ctx, command)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return s.releaseEnvelopeKey(hopKeys)
+	return nil
+}
+
+// maxSerialStep is a minute, in the unit of serials.
+const maxSerialStep = 60_000
+
+// chooseSerial returns the time, unless a clock that was ahead has issued newestSerial. The step is then random, or a
+// restore of every server would give the serial of a lost directory to another one.
+func chooseSerial(newestSerial, nowUnixMs uint64) uint64 {
+	if newestSerial > nowUnixMs+maxSerialStep {
+		return newestSerial + 1 + random.N[uint64](maxSerialStep)
+	}
+	return max(newestSerial+1, nowUnixMs)
 }
 
 // findLostDirectory returns the newest directory, up to maxEpoch, whose keys are neither in cache nor erased, or nil.

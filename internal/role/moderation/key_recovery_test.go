@@ -135,17 +135,7 @@ func TestStatusNamesLostKeysUntilTheirImport(t *testing.T) {
 func TestBackupIsImportedAfterTheLossOfEveryServer(t *testing.T) {
 	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})}
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
-	for _, operator := range directory.Operators {
-		c.stopOperator(operator)
-	}
-	for _, operator := range directory.Operators {
-		topology, name := c.Store.Topology(operator), c.ListNodes(operator)[0]
-		testutil.RequireNoError(t, os.RemoveAll(c.GetDataDirectory(name)))
-		for _, group := range role.ListGroups(topology, name) {
-			testutil.RequireNoError(t, group.Bootstrap(topology, name, c.GetDataDirectory(name), 2))
-		}
-		c.startOperator(operator)
-	}
+	c.wipeEveryServer()
 	foreign := keyring.EncodeNetworkBackup(make([]byte, 32), []*hushpb.Ratchet{keyring.GenerateRatchet()})
 	if _, err := c.admin.ImportKeys(c.ctx, &hushpb.KeyBackup{Code: foreign, IsForced: true}); !strings.Contains(fmt.Sprint(err), "another network") {
 		t.Errorf("the import of another network's backup returned %v", err)
@@ -155,4 +145,36 @@ func TestBackupIsImportedAfterTheLossOfEveryServer(t *testing.T) {
 	if count := len(testutil.RequireValue(keyring.ParseBackup(testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil)).Code))); count != 3 {
 		t.Errorf("moderation holds %d ratchets, expected its own and two imported ones", count)
 	}
+}
+
+// wipeEveryServer restarts an unreplicated network with empty disks.
+func (c *testCluster) wipeEveryServer() {
+	for _, operator := range directory.Operators {
+		c.stopOperator(operator)
+	}
+	for _, operator := range directory.Operators {
+		topology, name := c.Store.Topology(operator), c.ListNodes(operator)[0]
+		testutil.RequireNoError(c.t, os.RemoveAll(c.GetDataDirectory(name)))
+		for _, group := range role.ListGroups(topology, name) {
+			testutil.RequireNoError(c.t, group.Bootstrap(topology, name, c.GetDataDirectory(name), 2))
+		}
+		c.startOperator(operator)
+	}
+}
+
+func TestBackupDerivesTheKeysFromAfterTheLossOfEveryServer(t *testing.T) {
+	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})}
+	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+	c.wipeEveryServer()
+	c.WaitReady()
+	store, epochRounds := c.GetNodeStore("moderation-1"), c.Network.Parameters.EpochRounds
+	nodetest.WaitUntil(t, "epoch 1 has a directory", func() bool { return store.FindNewestDirectory(epochRounds) != nil })
+	c.advanceClock(day)
+	c.setModerationOffset(day)
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	isDerived := func(epoch uint64) bool {
+		recovered := keyring.RecoverRatchets(testutil.RequireValue(keyring.ParseBackup(backup.Code)), store.ListAllDirectories())
+		return keyring.NewCache(recovered).HasKeys(store.FindNewestDirectory(epoch * epochRounds))
+	}
+	nodetest.WaitUntil(t, "the backup derives the keys of the past and the current epoch", func() bool { return isDerived(0) && isDerived(1) })
 }

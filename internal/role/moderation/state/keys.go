@@ -123,11 +123,14 @@ func (v *View) mergeHopKeys(command *hushpb.ModerationCommand_PublishKeys) (reco
 	if known := decode[hushpb.Directory](v, command.Newest.GetPayload()); known.Serial > newest.Serial {
 		newest, record.HopKeys, record.Directories = known, slices.Clone(known.HopKeys), append(record.Directories, command.Newest)
 	}
-	record.HopKeys[command.Hop-directory.Entry] = command.Keys
+	if command.Keys != nil {
+		record.HopKeys[command.Hop-directory.Entry] = command.Keys
+	}
 
 	isMissing := func(keys *hushpb.Signed) bool { return len(keys.Signature) == 0 }
 	areEqual := func(a, b *hushpb.Signed) bool { return bytes.Equal(a.Payload, b.Payload) }
-	if slices.ContainsFunc(record.HopKeys, isMissing) || slices.EqualFunc(newest.HopKeys, record.HopKeys, areEqual) {
+	isNewlySealed := command.Keys == nil && bytes.Equal(newest.ModerationKey, command.Template.ModerationKey)
+	if slices.ContainsFunc(record.HopKeys, isMissing) || slices.EqualFunc(newest.HopKeys, record.HopKeys, areEqual) && !isNewlySealed {
 		return record, nil
 	}
 	issued = proto.CloneOf(command.Template)
