@@ -7,6 +7,39 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
+// discardEnvelope leaves what release 1 keeps of m's delivered message: no seed, and no envelope of its conversation.
+func (m *member) discardEnvelope(message Message) {
+	testutil.PanicOnError(m.db.Run(func() error {
+		stored := m.messages.findMessage(parseIdentifier(message.ID))
+		stored.Seed = nil
+		m.messages.putMessage(stored)
+		m.db.DeletePrefix(tableSentEnvelopes.buildKey(stored.ConversationID[:]))
+		return nil
+	}))
+}
+
+// loseRelease1Text sends "text", and then restores the servers from before it.
+func (s *simulation) loseRelease1Text(conversationID string, author, recipient *member, isRead bool) {
+	s.runRounds(4)
+	backupRound, message := s.round, author.sendText(conversationID, "text")
+	recipient.isOffline = !isRead
+	s.runUntilIdle()
+	author.discardEnvelope(message)
+	s.rollBackServers(backupRound)
+	s.announceLosses(1)
+	recipient.isOffline = false
+	s.runRounds(40)
+}
+
+func TestLostTextOfRelease1IsShownOnce(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		s, alice, bob, id := newContactPair(t)
+		s.loseRelease1Text(id, alice, bob, isRead)
+		s.expectTexts(bob, id, "text")
+		expectEqual(t, "gaps", bob.formatGaps(id), "")
+	}
+}
+
 func TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade(t *testing.T) {
 	for _, delay := range []time.Duration{0, 20 * 24 * time.Hour} {
 		for _, isRenewalLate := range []bool{false, true} {
@@ -20,12 +53,7 @@ func TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade(t *testing.T) {
 			s.acceptRequests(owner)
 			message := owner.sendText(id, "unproven")
 			s.runUntilIdle()
-			testutil.PanicOnError(owner.db.Run(func() error { // Release 1 keeps no seed.
-				stored := owner.messages.findMessage(parseIdentifier(message.ID))
-				stored.Seed = nil
-				owner.messages.putMessage(stored)
-				return nil
-			}))
+			owner.discardEnvelope(message)
 			owner.isOffline, requester.isOffline = true, false
 			s.runUntilIdle()
 			s.expectTexts(requester, id)

@@ -20,6 +20,7 @@ const typeResendRenewal = 5
 func (re *resender) renewText(conversation *conversationRecord, message *messageRecord, round uint64) {
 	if message.State == MessageDelivered && message.Round < re.clock.getFirstTimelyRound(round) && !re.isRenewalQueued(message) {
 		re.enqueueResendEnvelope(conversation, typeResendRenewal, message.ID[:], buildResentPayload(message, message.Seed))
+		re.composer.markEmptyEnvelope(conversation, deriveIdentifier(append([]byte{typeResendRenewal}, message.ID[:]...))) // An earlier release asks for it.
 	}
 }
 
@@ -39,6 +40,15 @@ func (re *resender) replaceMissingSeed(conversation *conversationRecord, id iden
 	message.Seed = seed[:]
 	re.messages.putMessage(message)
 	re.renewText(conversation, message, math.MaxUint64)
+}
+
+// renewLostTexts renews this member's direct texts of release 1 from the lost rounds, whose envelopes it did not keep.
+func (re *resender) renewLostTexts(conversation *conversationRecord, lost roundRange) {
+	if conversation.Contact != nil && conversation.isListed() && !re.profile.isBlocked(conversation.Contact.MemberKey) {
+		for _, message := range re.listTextsOfRounds(conversation, &hushpb.ResendRequest{FirstRound: lost.FirstRound, LastRound: lost.LastRound}) {
+			re.replaceMissingSeed(conversation, message.ID)
+		}
+	}
 }
 
 // findRenewedID returns the zero identifier unless e is a renewal.
@@ -69,8 +79,8 @@ func (re *resender) receiveRenewal(conversation *conversationRecord, envelope *r
 	renewed.id, renewed.head.Fragment = identifier(envelope.data[1:]), channel.Fragment{}
 	unreadable := re.resends.findUnreadable(conversation.ID, renewed.id[:])
 	if unreadable == nil {
-		// A history answer leads a restored profile to the renewal, and not to the original envelope.
-		if envelope.head.Round <= re.profile.RestoredRound && !re.messages.isDuplicate(conversation.ID, &renewed) {
+		// A history answer leads a restored profile to the renewal, and not to the original envelope. See also renewLostTexts.
+		if !re.messages.isDuplicate(conversation.ID, &renewed) {
 			re.resends.recordUnreadable(conversation, &renewed)
 		}
 		return

@@ -31,6 +31,7 @@ type rollbackDetector struct {
 	resends       *resendTable
 	readers       *readerTable
 	outbox        *outbox
+	resender      *resender
 	postResender  *groupResender
 	groupChecks   *groupChecks
 	settings      *settingTable
@@ -111,6 +112,7 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 	}
 	for id, conversation := range scanByID(d.conversations.byID) {
 		d.postResender.resendPosts(conversation, lostPosts[id])
+		d.resender.renewLostTexts(conversation, roundRange{firstRound, lastRound})
 	}
 	d.groupChecks.recoverGroups(roundRange{firstRound, lastRound})
 	d.log.repeatRunEntry()
