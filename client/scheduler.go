@@ -23,6 +23,7 @@ type scheduler struct {
 
 func (s *scheduler) fillSlots(round uint64, keys *directory.Directory, slotCount int) []session.Slot {
 	s.reportSender.prioritizeVerdicts()
+	followsWrite := s.writes.operationRound != 0 && s.writes.operationRound == s.clock.FilledRound
 	s.clock.FilledRound = round
 	s.recovery.advanceRecovery(round)
 	if s.connection.isBackground {
@@ -33,6 +34,11 @@ func (s *scheduler) fillSlots(round uint64, keys *directory.Directory, slotCount
 		flows = s.reportSender.appendReportFlows(s.writes.appendWriteFlows(flows), round)
 	}
 	flows = s.log.appendLogFlow(flows, round)
+	if slotCount == 1 && followsWrite { // Urgent writes, and the reads that they wait for, would otherwise take every turn.
+		for index := range flows {
+			flows[index].IsUrgent = false
+		}
+	}
 	var startSpareTask func(uint64) *schedule.Task
 	if s.connection.isBackground {
 		startSpareTask = s.reads.startSpareProbe

@@ -38,6 +38,8 @@ type writeScheduler struct {
 
 	// backlogServedRound is shared by the backlog's flows, so they take one turn together, for the newest copy.
 	backlogServedRound uint64
+	// operationRound is that of the last write or query.
+	operationRound uint64
 }
 
 func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow {
@@ -154,6 +156,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 }
 
 func (s *writeScheduler) startOperation(plan *schedule.Plan, entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind) *schedule.Task {
+	s.operationRound = plan.Round
 	if fragment.isInFlight = true; entry.refusedRound != 0 {
 		entry.refusedRound = plan.Round
 	}
