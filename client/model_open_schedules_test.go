@@ -1,0 +1,32 @@
+package client
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestLostPostOfALeavingAuthorIsShownOrMarked(t *testing.T) {
+	const a, b, c, d = 0, 1, 2, 3
+	runSix := modelAction{kind: "run", parameter: 4}
+	schedule := []modelAction{
+		{kind: "skip", parameter: 1}, {kind: "settleAll"}, {"join", b, a, 1}, {"join", d, a, 1}, runSix, {"toggleAnnouncement", a, b, 0},
+		{"post", a, b, 0}, {"post", d, a, 0}, {"post", c, a, 0}, {"leave", c, a, 0}, {"join", d, a, 1}, {"leave", d, a, 0}, runSix, {"post", b, a, 0}, runSix,
+		{"toggleOffline", a, b, 0}, {kind: "run"}, {kind: "rollBackServers"}, {kind: "settle"}, {kind: "run", parameter: 3}, {"leave", b, a, 0},
+	}
+	var checkErr error
+	for attempt := 0; attempt < 100 && checkErr == nil; attempt++ { // The clients' random choices cause the loss in a third of the runs.
+		checkErr = checkModelSchedule(schedule, false)
+	}
+	testutil.ExpectFailure(t, "after a rollback, a delivered post of an author who then leaves can be missing without a mark", checkErr)
+}
+
+func TestTextForARevokedLinkRaisesNoWarningOfARestore(t *testing.T) {
+	const a, b = 0, 1
+	w := newModelWorld(false)
+	w.enableLiveReads()
+	testutil.ExpectFailure(t, "a deleted text for a revoked link can raise the notice of an undecryptable message", checkModelWorld(w, []modelAction{
+		{"addContact", a, b, 1}, {kind: "run", parameter: 3}, {"addContact", b, a, 1}, {"toggleOffline", b, a, 0}, {"addContact", a, b, 1},
+		{"send", a, b, 0}, {"revokeLinks", b, a, 0}, {kind: "run", parameter: 4}, {"deleteChat", a, b, 0},
+	}))
+}
