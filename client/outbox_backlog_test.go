@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -102,4 +103,36 @@ func TestRemindersAreQueuedDuringABacklogOfCopies(t *testing.T) {
 		return nil
 	}))
 	expectEqual(t, "reminder count", len(requester.outbox.entries)-MaxOutboxSize-1, reminderCount)
+}
+
+func (s *simulation) checkNewTextIsTimely(author, reader *member, conversationID string) error {
+	author.sendText(conversationID, "new")
+	if s.runRounds(maxBacklogDelayRounds); !slices.Contains(reader.listTexts(conversationID), "new") {
+		return fmt.Errorf("the reader lacks a new text after %d rounds", maxBacklogDelayRounds)
+	}
+	return nil
+}
+
+func TestNewTextOvertakesAnyNumberOfCopies(t *testing.T) {
+	s, author, reader, id := newContactPair(t)
+	author.sendText(id, "old")
+	s.runUntilIdle()
+	testutil.PanicOnError(author.db.Run(func() error {
+		for _, sent := range author.outbox.listSentEnvelopes(author.conversations.byID[parseIdentifier(id)]) {
+			for range maxOvertakenCount {
+				author.outbox.resendEnvelope(sent.Value)
+			}
+		}
+		return nil
+	}))
+	testutil.ExpectFailure(t, "a chat's new texts wait while it has over 1,500 copies queued", s.checkNewTextIsTimely(author, reader, id))
+}
+
+func TestPostOvertakesAFloodOfItsGroup(t *testing.T) {
+	s := newSimulation(t)
+	author, reader, flooder := s.addMember("Author"), s.addMember("Reader"), s.addMember("Flooder")
+	id := s.createGroup(author, reader, flooder)
+	reader.slotCount = 1
+	s.sendBacklog(flooder, id, 150)
+	testutil.ExpectFailure(t, "a flood delays a group's posts until an admin removes the flooder", s.checkNewTextIsTimely(author, reader, id))
 }

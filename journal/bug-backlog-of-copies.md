@@ -25,4 +25,4 @@ Three waits remain, each of which only delays:
 - An admin's posts follow the copies of its snapshots, and a departure follows the copies of its author's posts.
 - A group's readers must read every author's copies, as in a [flood](floods.md).
 
-**Test.** `client/outbox_backlog_test.go`.
+**Test.** `client/outbox_backlog_test.go`. The first wait, and a flood, are expected failures there.
