@@ -331,7 +331,7 @@ func (f *groupForks) receiveForkClaim(conversation *conversationRecord, key chan
 		f.conversations.saveConversation(conversation)
 		f.removeDivergedNotice(conversation)
 	case claimType == forkClaimPosted && w.IsLost:
-		f.timeline.addGap(conversation, gapRecord{GapRestored, min(w.InterruptionRound, envelope.completionRound), envelope.completionRound})
+		f.timeline.addGap(conversation, gapRecord{GapRestored, min(cmp.Or(w.FirstLostRound, w.InterruptionRound), envelope.completionRound), envelope.completionRound})
 	case claimType == forkClaimPostedOnSuccessor:
 		w.PostedID, w.PostedRound = claimedID, envelope.completionRound
 		f.db.SaveRecord(conversation)

@@ -73,3 +73,21 @@ func TestMemberWhoChangesBranchesThroughALinkEndsNoWarning(t *testing.T) {
 	expectEqual(t, "the keys are equal", follower.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
 	expectEqual(t, "notice", first.hasNoticeKind(NoticeGroupDiverged), true)
 }
+
+func TestGapOfADepartedAuthorIncludesItsLostPost(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author, backupRound := s.members[0], s.members[1], s.round
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
+	s.runOnly(admin)
+	s.restoreServers(backupRound)
+	post := author.sendText(id, "lost, and written again on the superseded version")
+	s.runOnly(author)
+	s.restoreServers(backupRound)
+	s.runOnly(author)
+	testutil.PanicOnError(author.LeaveGroup(id))
+	s.runOnly(author)
+	s.runOnly(admin)
+	gaps, round := testutil.RequireValue(admin.ListGaps(id)), testutil.RequireValue(author.GetMessage(post.ID)).Round
+	expectEqual(t, "gap count", len(gaps), 1)
+	expectEqual(t, "the gap starts after the post", gaps[0].Start.After(s.network.CloseTime(round)), false)
+}

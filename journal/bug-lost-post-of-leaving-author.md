@@ -1,11 +1,13 @@
-# After a rollback, a leaving author's post is missing without a mark (open)
+# After a rollback, a leaving author's post was missing outside its gap
 
 **Found by** a new seed of [the model checker](model-checker.md), `groupRollbacks/7002099`, and shown only in the simulation.
 
-**Symptom.** Two members leave an announcement-only group, and its second admin posts. The first admin goes offline, the servers lose all of that, and the author leaves. The post stays `delivered`. The first admin never sees it, and has no gap.
+**Symptom.** The servers lost an admin's change and another member's post. The author wrote the post again on a version that the admin no longer read, and left. The post stayed `delivered`. The admin never saw it, and had no gap at its time.
 
-**Cause and fix.** Not diagnosed, and not tried, for lack of time. It occurs in 8 of 25 runs with new keys.
+**Cause.** The leaver's claim did add a gap, but from the end of the interruption. A post that is written again keeps its earlier time.
 
-**Cost.** None.
+**Fix.** The gap starts with the interruption, as it already did for a post on a rival version. The post itself stays missing, because its author has erased its key: `TestPostOnADiscardedBranchOutlivesItsAuthorsDeparture` is an expected failure.
 
-**Test.** `client.TestLostPostOfALeavingAuthorIsShownOrMarked` is an expected failure.
+**Cost.** The gap is longer.
+
+**Test.** `TestGapOfADepartedAuthorIncludesItsLostPost` in `client` fails without the fix. `TestLostPostOfALeavingAuthorIsShownOrMarked` runs the seed's schedule.
