@@ -147,7 +147,7 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 // After a loss, an admin's statement that it has left counts too, if another admin remains.
 func (c *groupChanges) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
-	if removal := post.payload.Removal; c.forks.isRemovalDiscarded(conversation, removal) || c.timeline.isAddedAfter(conversation, author, removal) {
+	if c.expectsReadmission(conversation, post) {
 		return false // The author has kept its key: see group_readmission.go.
 	}
 	isOtherAdmin := func(member group.Member) bool { return member.IsAdmin && member.MemberKey != author.MemberKey }

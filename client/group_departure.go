@@ -98,6 +98,7 @@ func (gi *groupIntents) announceMembershipEnd(conversation *conversationRecord, 
 
 // deleteExceptDepartures is deleteConversation, but keeps this member's statements that it has left, under a hidden record.
 func (e *conversationEraser) deleteExceptDepartures(conversation *conversationRecord) {
+	e.outbox.sendFinalStatements(conversation)
 	departures := slices.DeleteFunc(e.outbox.listSentEnvelopes(conversation), func(sent *database.Transient[sentEnvelope]) bool { return !e.profile.isOwnDeparture(&sent.Value) })
 	queued := slices.DeleteFunc(e.outbox.listEntries(conversation, routeFork), func(entry *outboxEntry) bool { return !e.profile.isOwnDeparture(newSentEnvelope(entry)) })
 	if e.deleteConversation(conversation); len(departures) == 0 {

@@ -122,6 +122,9 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 	if err := j.changes.intents.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
 		return nil, err
 	}
+	if g != conversation.Group {
+		j.outbox.sendFinalStatements(conversation)
+	}
 	if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
 		conversation.State = ConversationPending
 	}
@@ -263,7 +266,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
 	g.MayBeStale, g.Divergence, g.WelcomerKey, g.WelcomeRound = false, nil, joining.AdminKey, joining.WelcomeRound
-	g.ForkWarning = forkWarning{}
+	g.ForkWarning, g.FinalStatements = forkWarning{}, nil
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		member, _ := previous.FindMember(memberKey)
 		role := state.FindRole(member)

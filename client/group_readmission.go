@@ -20,6 +20,8 @@ type readmissionRecord struct {
 	OpenRequests []*joiningRecord `cbor:",omitempty"`
 	// LastVersionRound created the last version of a removed member.
 	LastVersionRound uint64 `cbor:",omitzero"`
+	// FinalStatements end the membership on every branch. They are written if the member erases its key before its checks are answered.
+	FinalStatements []sentEnvelope `cbor:",omitempty"`
 	// SettingKeySuffix distinguishes a readmission in the profile log from the earlier membership with its author key.
 	SettingKeySuffix []byte `cbor:",omitempty"`
 }
@@ -42,7 +44,37 @@ func describeContestableRemoval(conversation *conversationRecord) *hushpb.GroupR
 	if g.Removal == nil || conversation.State != ConversationActive || g.hasIntent(intentLeave) || !slices.ContainsFunc(g.ForkWatches, func(w *forkWatch) bool { return !w.IsLost }) {
 		return nil
 	}
-	return &hushpb.GroupRemoval{AdminKey: g.Removal.Admin.MemberKey[:], Round: g.Removal.OriginalRound}
+	removal := &hushpb.GroupRemoval{AdminKey: g.Removal.Admin.MemberKey[:], Round: g.Removal.OriginalRound}
+	ownKey := g.getAuthorKeyPair().Public
+	for _, member := range g.listMembers() {
+		if member.IsAdmin && member.AuthorKey != ownKey && member.MemberKey != g.Removal.Admin.MemberKey && len(removal.CheckedKeys) < checkedAdminCount {
+			removal.CheckedKeys = append(removal.CheckedKeys, member.MemberKey[:])
+		}
+	}
+	return removal
+}
+
+func isAdminChecked(removal *hushpb.GroupRemoval, memberKey [32]byte) bool {
+	return slices.ContainsFunc(removal.GetCheckedKeys(), func(key []byte) bool { return string(key) == string(memberKey[:]) })
+}
+
+// expectsReadmission reports whether this member ignores post, a statement that a membership has ended. An admin who gets
+// no check applies it, and so removes the author.
+func (c *groupChanges) expectsReadmission(conversation *conversationRecord, post receivedPost) bool {
+	removal := post.payload.Removal
+	return c.timeline.isAddedAfter(conversation, post.author, removal) ||
+		!post.author.IsAdmin && (!c.profile.isAdmin(conversation) || isAdminChecked(removal, c.profile.MemberKey)) && c.forks.isRemovalDiscarded(conversation, removal)
+}
+
+// sendFinalStatements precedes the erasure of an author key that a removed member has kept for its checks.
+func (o *outbox) sendFinalStatements(conversation *conversationRecord) {
+	if conversation.Group == nil {
+		return
+	}
+	for _, statement := range conversation.Group.FinalStatements {
+		database.PutTransient(&o.db, statement.buildKey(), o.clock.getCurrentRound(), statement)
+		o.resendEnvelope(statement)
+	}
 }
 
 // awaitReadmission follows the closure of the group for a removal. previous is the record before that, and removal may be nil.
@@ -53,8 +85,15 @@ func (c *groupChanges) awaitReadmission(conversation *conversationRecord, previo
 	g.setJoinings(slices.DeleteFunc(previous.OpenRequests, func(joining *joiningRecord) bool {
 		return joining.RequestRound < c.clock.getFirstLiveRound(previous.VersionRound) // It expired while the roster had this member.
 	}))
-	if removal != nil {
-		c.intents.sendChecks(conversation, previous.listMembers(), removal)
+	if len(removal.GetCheckedKeys()) > 0 {
+		isUnchecked := func(member group.Member) bool { return !isAdminChecked(removal, member.MemberKey) }
+		c.intents.sendChecks(conversation, slices.DeleteFunc(previous.listMembers(), isUnchecked), removal)
+		statement := c.intents.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_HasLeft{HasLeft: true}})
+		for _, w := range previous.ForkWatches {
+			if !w.IsLost {
+				g.FinalStatements = append(g.FinalStatements, c.forks.newRepetition(conversation, w.Key, g.VersionRound, statement))
+			}
+		}
 	}
 	c.versions.resumeMembership(conversation)
 	for _, joining := range g.listJoinings() {
@@ -84,7 +123,7 @@ func (v *groupVersions) resumeMembership(conversation *conversationRecord) {
 // setOpenRequests sets the requests whose answers a removed member reads. It erases the author key if joinings is empty.
 func (v *groupVersions) setOpenRequests(conversation *conversationRecord, joinings []*joiningRecord) {
 	if conversation.Group.setJoinings(joinings); len(joinings) == 0 {
-		conversation.Group.AuthorSeed = [32]byte{}
+		conversation.Group.AuthorSeed, conversation.Group.FinalStatements = [32]byte{}, nil
 	}
 	v.conversations.saveConversation(conversation)
 	v.readers.updateReaders(conversation)
@@ -132,7 +171,9 @@ func (f *groupForks) listLostSuccessions(conversation *conversationRecord) []*su
 // receiveRemovalCheck takes a version check of round that names no key, and reports whether it welcomes the requester.
 func (a *groupAdmissions) receiveRemovalCheck(conversation *conversationRecord, request *groupRequest, round uint64) bool {
 	g := conversation.Group
-	if g.state.FindRole(request.member) == group.RoleNone || slices.Contains(g.Departed, request.member.MemberKey) || !a.forks.isRemovalDiscarded(conversation, request.payload.Removal) {
+	// An admin who then erased its key could be the last one.
+	if role := g.state.FindRole(request.member); role == group.RoleNone || role == group.RoleAdmin ||
+		slices.Contains(g.Departed, request.member.MemberKey) || !a.forks.isRemovalDiscarded(conversation, request.payload.Removal) {
 		return false
 	}
 	a.intents.addIntent(conversation, intent{

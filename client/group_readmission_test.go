@@ -139,3 +139,33 @@ func TestValidRemovalOnADiscardedBranchHolds(t *testing.T) {
 		})
 	}
 }
+
+func TestRosterDropsAMemberWhoIsNotReadmitted(t *testing.T) {
+	for _, variant := range []string{"deleted", "new request", "successor", "admin"} {
+		t.Run(variant, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower", "Target")
+			first, second, follower, target, backupRound := s.members[0], s.members[1], s.members[2], s.members[3], s.round
+			testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
+			if promoted := map[string]*member{"successor": follower, "admin": target}[variant]; promoted != nil {
+				testutil.PanicOnError(first.SetGroupAdmin(id, promoted.GetProfile().Member, true))
+			}
+			s.runOnly(first, follower)
+			if variant == "successor" {
+				testutil.PanicOnError(first.LeaveGroup(id))
+				s.runOnly(first, follower)
+			}
+			s.restoreServers(backupRound)
+			testutil.PanicOnError(second.RemoveGroupMember(id, target.GetProfile().Member))
+			s.runOnly(second, target)
+			switch variant {
+			case "deleted":
+				testutil.PanicOnError(target.DeleteConversation(id))
+			case "new request":
+				s.requestToJoin(id, first, target)
+			}
+			s.runOnly(target)
+			s.runOnly(first, follower)
+			expectEqual(t, "the roster has the target", follower.getGroup(id).hasMember(target.profile.MemberKey), false)
+		})
+	}
+}

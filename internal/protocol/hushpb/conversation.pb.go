@@ -520,9 +520,11 @@ func (*Payload_ForkRound) isPayload_Control() {}
 
 // GroupRemoval names the admin and the round of a change that removed a member.
 type GroupRemoval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AdminKey      []byte                 `protobuf:"bytes,1,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AdminKey []byte                 `protobuf:"bytes,1,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
+	Round    uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// The member keys of the admins who get the removed member's version check.
+	CheckedKeys   [][]byte `protobuf:"bytes,3,rep,name=checked_keys,json=checkedKeys,proto3" json:"checked_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,13 @@ func (x *GroupRemoval) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *GroupRemoval) GetCheckedKeys() [][]byte {
+	if x != nil {
+		return x.CheckedKeys
+	}
+	return nil
 }
 
 // MissedPosts asks a group's members for copies of their texts. Its author has adopted a snapshot without the versions before it.
@@ -1355,10 +1364,11 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPosts\x12\x1f\n" +
 	"\n" +
 	"fork_round\x18\x1b \x01(\x04H\x00R\tforkRoundB\t\n" +
-	"\acontrol\"A\n" +
+	"\acontrol\"d\n" +
 	"\fGroupRemoval\x12\x1b\n" +
 	"\tadmin_key\x18\x01 \x01(\fR\badminKey\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"r\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12!\n" +
+	"\fchecked_keys\x18\x03 \x03(\fR\vcheckedKeys\"r\n" +
 	"\vMissedPosts\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
