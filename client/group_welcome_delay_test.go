@@ -127,8 +127,12 @@ func TestExpiredReportIsRepeatedWithItsRenewal(t *testing.T) {
 	s.answerReport(0, directory.Moderation, franking.VerdictExpired, 0)
 	s.runUntil(func() bool { return testutil.RequireValue(joiner.GetReport(post.ID)).State == ReportExpired })
 	expectEqual(t, "state without a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportExpired)
+	// The report is absent while the renewal is read, so that only SubmitReport can repeat it.
+	expired := joiner.reports.findReport(parseIdentifier(post.ID))
+	testutil.PanicOnError(joiner.db.Run(func() error { joiner.db.DeleteRecord(expired); return nil }))
 	s.runOnly(author, joiner)
-	expectEqual(t, "state with a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportSubmitted)
+	testutil.PanicOnError(joiner.db.Run(func() error { joiner.db.SaveRecord(expired); return nil }))
+	expectEqual(t, "state with a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportQueued)
 	s.runUntilIdle()
 	submitted := testutil.RequireValue(franking.ParseReport(s.intake[len(s.intake)-1].Report))
 	expectEqual(t, "round of the evidence", submitted.Round, testutil.RequireValue(joiner.GetMessage(post.ID)).Round)

@@ -10,4 +10,6 @@
 
 **Cost.** None: the read replaces cover. The welcome and the snapshot still take a slot each, before the 3 minutes of a post. On real processes, the first post then took 355 s in one run.
 
+**Left.** A post right after the join took about 200 s, behind the announcements of names: `TestDataSaverReadsAPostWithinThreeMinutesOfItsJoin` is an expected failure.
+
 **Test.** `client.TestDataSaverReadsTheSnapshotAfterItsWelcome`, which fails without the fix.
