@@ -60,6 +60,15 @@ func checkThreatAfterRenewal(t *testing.T, delay time.Duration) error {
 	return nil
 }
 
+func TestReportIsNotRenewedAfterItsWindow(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.issueCredential(bob)
+	s.reportThreat(alice, bob, id)
+	s.skipTime(directory.ReportWindow + 44*time.Hour)
+	s.runRounds(2 * int(s.network.CountRoundsCeil(lateProbeSpread)))
+	expectEqual(t, "rank of the day's first threat", s.reportThreat(alice, bob, id).Attachments.Token.Rank, 0)
+}
+
 func TestRefusedCredentialDoesNotMarkAReporter(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	s.issueCredential(alice)

@@ -7,10 +7,12 @@ import (
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schedule"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/crypto/ratelimit"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 )
@@ -97,6 +99,9 @@ func (t *priorityTokens) isRenewalDue(report *reportRecord, round uint64) bool {
 	scope, day := report.TokenScope, reportwire.ComputeRenewalDay(t.network, round)
 	if scope == nil || scope.Day >= day || reportwire.ComputeRenewalDay(t.network, report.SubmittedRound) == day {
 		return false
+	}
+	if parsed, err := franking.ParseReport(report.Filing.Report); err != nil || round > parsed.Round+t.network.CountRounds(directory.ReportWindow) {
+		return false // Moderation would answer "expired", and ignore the token.
 	}
 	record := t.loadPriority()
 	isRenewing := func(other *reportRecord) bool { return other.LostRound != 0 && other.Filing.Category == scope.Category }

@@ -51,13 +51,14 @@ func readReport(file io.Reader) ([]byte, *client.ReportProof, error) {
 	return proof.Report, &proof, err
 }
 
-// HaveSameReport reports whether both files are exports or proofs of one message.
+// HaveSameReport reports whether both files are exports or proofs of one message. It is false if only a, the
+// older file, is a proof, because b then lacks its acknowledgements and its answer.
 func HaveSameReport(a, b io.Reader) bool {
-	exportA, _, errA := readReport(a)
-	exportB, _, errB := readReport(b)
+	exportA, proofA, errA := readReport(a)
+	exportB, proofB, errB := readReport(b)
 	reportA, _ := reportwire.ParseFile(exportA)
 	reportB, _ := reportwire.ParseFile(exportB)
-	return errA == nil && errB == nil && bytes.Equal(reportA, reportB)
+	return errA == nil && errB == nil && bytes.Equal(reportA, reportB) && (proofA == nil || proofB != nil)
 }
 
 // Verify returns moderation's verdict on the report in file, or rejected if file is an invalid proof. An

@@ -116,7 +116,11 @@ func (i *invocation) writeEvidence(path string, encoded []byte, err error) error
 		return err
 	}
 	isSameReport := func(existing io.Reader) bool { return reportfile.HaveSameReport(existing, bytes.NewReader(encoded)) }
-	err = writeOutputFile(i.resolvePath(path), encoded, "an export or a proof of this message", isSameReport)
+	description := "an export or a proof of this message"
+	if i.command.Flags().Changed("export") {
+		description = "an export of this message"
+	}
+	err = writeOutputFile(i.resolvePath(path), encoded, description, isSameReport)
 	return i.confirmChange(err, "Written. The file holds the message's text, unencrypted.")
 }
 
