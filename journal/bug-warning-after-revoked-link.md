@@ -4,7 +4,9 @@
 
 **Symptom.** Two members add each other. One asks again and writes, the other revokes its links while offline, and the first deletes the chat. The second gets the notice `undecryptable`, where a gap alone is expected.
 
-**Cause and fix.** Not diagnosed, and not tried, for lack of time.
+**Cause.** The text is in the second request's session, whose prekey the revocation erased. The first request had made the conversation active one round earlier, and the notice is omitted only for a text from before that. The notice is true: the text cannot be decrypted, and its author has deleted it.
+
+**Fix.** None was tried. Omitting the notice for every unanswered session would also hide a text that a restore has lost.
 
 **Cost.** None.
 
