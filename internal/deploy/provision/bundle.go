@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -24,10 +25,15 @@ func (d Deployment) WriteBundle(outputDirectory, nodeName, dataDirectory, adminA
 		return "", err
 	}
 	bundle := Deployment(outputDirectory)
-	config := NodeConfig{Name: nodeName, NetworkDirectory: ".", DataDirectory: dataDirectory, AdminAddress: adminAddress}
+	config := NodeConfig{Format: fileFormat, CertificateFile: certificateFileName, Name: nodeName, NetworkDirectory: ".", DataDirectory: dataDirectory, AdminAddress: adminAddress}
 	config.setListenAddresses(topology.FindNode(nodeName))
 	if needsIdentityKey(topology.Topology, nodeName) {
 		config.IdentityKeyFile = identityKeyFileName
+	} else if keyPath := bundle.joinPath(identityKeyFileName); fileExists(keyPath) {
+		return "", fmt.Errorf("node %s hosts no replica, so its bundle must not hold %s: choose another directory", nodeName, keyPath)
+	}
+	if err := config.validate(); err != nil {
+		return "", err
 	}
 	if err := bundle.beginBundle(store.Network); err != nil {
 		return "", err

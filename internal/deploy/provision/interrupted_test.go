@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -55,4 +56,20 @@ func TestInterruptedReplacementOfAnEditIsReported(t *testing.T) {
 	if readText(t, path+".old") != expected {
 		t.Error("topology.toml.old does not hold the edit")
 	}
+}
+
+func TestWorkerBundleGetsNoIdentityKeyFromAnEarlierCall(t *testing.T) {
+	d, _ := createNetwork(t, Shape{})
+	var workerName string
+	testutil.RequireValue(signEdit(t, d, func(topology *hushpb.Topology) {
+		workerName = AddNodes(topology, 1)[0]
+		testutil.PanicOnError(AssignAddresses(topology, AllocateLoopback))
+	}))
+	outputDirectory := t.TempDir()
+	if _, err := d.WriteBundle(outputDirectory, "hop2-1", "data", "7402"); err == nil || fileExists(filepath.Join(outputDirectory, identityKeyFileName)) {
+		t.Errorf("an invalid admin address returned %v, expected an error and no identity key", err)
+	}
+	testutil.RequireNoError(t, os.Remove(testutil.RequireValue(d.WriteBundle(outputDirectory, "hop2-1", "data", DefaultAdminAddress))))
+	_, err := d.WriteBundle(outputDirectory, workerName, "data", DefaultAdminAddress)
+	expectError(t, err, "hosts no replica")
 }

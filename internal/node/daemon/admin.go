@@ -89,11 +89,15 @@ func (d *daemon) proposeOwnTopology(ctx context.Context, encoded []byte, majorit
 	}
 	operator, _ := directory.ParseNodeOperator(d.config.Name) // node.New has validated it.
 	held, proposed := d.store.Topology(operator), received.Topology(operator)
+	needsMajority := slices.Contains(majorityOperators, directory.FormatOperator(operator))
 	if !slices.Contains(held.Control, d.config.Name) {
+		if needsMajority && proposed.Version > held.Version {
+			return fmt.Errorf("node %s runs no control replica, so it cannot publish version %d: use one of %v", d.config.Name, proposed.Version, held.Control)
+		}
 		return nil
 	}
 	var voters []string
-	if slices.Contains(majorityOperators, directory.FormatOperator(operator)) {
+	if needsMajority {
 		if voters = d.listControlVoters(held); proposed.Version <= held.Version {
 			return gossip.RefreshFromMajority(ctx, d.store, d.certificate, voters)
 		}

@@ -56,11 +56,24 @@ func TestOutdatedRemovalErasesNothing(t *testing.T) {
 
 func TestDepartedNodeKeepsTheStateOfAnEarlierIncarnation(t *testing.T) {
 	t.Parallel()
+	checkEarlierIncarnationIsKept(t, replaceThirdNode)
+}
+
+func TestListedNodeKeepsTheStateOfAnEarlierIncarnation(t *testing.T) {
+	t.Parallel()
+	checkEarlierIncarnationIsKept(t, func(cluster *nodetest.Cluster) {
+		cluster.ChangeTopology(departureHop, func(topology *hushpb.Topology) {
+			topology.Control = []string{"hop3-1", "hop3-2", cluster.AddNodes(topology, 1)[0]}
+		})
+	})
+}
+
+func checkEarlierIncarnationIsKept(t *testing.T, replaceThirdReplica func(*nodetest.Cluster)) {
 	cluster := startCluster(t, departureHop, 1)
 	cluster.StopNode("hop3-1")
 	cluster.StopNode("hop3-2")
-	replaceThirdNode(cluster)
-	for _, nodeName := range cluster.ListNodes(departureHop) {
+	replaceThirdReplica(cluster)
+	for _, nodeName := range cluster.Store.Topology(departureHop).Control {
 		testutil.RequireNoError(t, os.RemoveAll(cluster.GetDataDirectory(nodeName)))
 		testutil.RequireNoError(t, role.ControlGroup.Bootstrap(cluster.Store.Topology(departureHop), nodeName, cluster.GetDataDirectory(nodeName), 2))
 		cluster.StartNode(nodeName)

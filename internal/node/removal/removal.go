@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -29,11 +30,13 @@ type Eraser struct {
 	hushpb.UnimplementedRemovalServer
 	env   *role.Environment
 	roles []role.Role
+	// incarnationIDs caches those of the removed replicas.
+	incarnationIDs map[role.Group]uint64
 }
 
 // NewEraser registers the removal service. roles are the node's other roles.
 func NewEraser(env *role.Environment, roles []role.Role) *Eraser {
-	e := &Eraser{env: env, roles: roles}
+	e := &Eraser{env: env, roles: roles, incarnationIDs: map[role.Group]uint64{}}
 	hushpb.RegisterRemovalServer(env.Server.AllowUnlistedCallers(), e)
 	return e
 }
@@ -83,10 +86,18 @@ func findConfirmingGroup(topology *directory.Topology, group role.Group) role.Gr
 }
 
 func (e *Eraser) eraseIfConfirmed(ctx context.Context, group role.Group) error {
-	if err := confirmRemoval(ctx, e.env.Pool, e.env.Topology(), group, 0); err != nil {
+	groupDirectory := filepath.Join(e.env.DataDirectory, group.Name)
+	if _, isKnown := e.incarnationIDs[group]; !isKnown {
+		id, err := replica.ReadIncarnationID(groupDirectory)
+		if err != nil {
+			return err
+		}
+		e.incarnationIDs[group] = id
+	}
+	if err := confirmRemoval(ctx, e.env.Pool, e.env.Topology(), group, e.incarnationIDs[group]); err != nil {
 		return err
 	}
-	return e.env.Replicas.EraseGroup(group.Name, filepath.Join(e.env.DataDirectory, group.Name))
+	return e.env.Replicas.EraseGroup(group.Name, groupDirectory)
 }
 
 // confirmRemoval succeeds if every confirming replica allows the erasure of the caller's replica of group.

@@ -15,6 +15,7 @@ import (
 
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -96,4 +97,14 @@ func TestEditNeedsAMajorityOfTheControlReplicas(t *testing.T) {
 	f.runCommand("operator", "sign", "hop2", directoryFlag)
 	f.expectFailure("no majority", "operator", "sync", directoryFlag, adminFlag)
 	f.runCommand("operator", "publish", "hop2", "--force", directoryFlag, adminFlag)
+}
+
+func TestWorkerRefusesAnUnpublishedEdit(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	testutil.RequireNoError(t, cluster.ChangeTopology(f.ctx, directory.Hops[1], func(topology *hushpb.Topology) { provision.AddNodes(topology, 1) }))
+	testutil.RequireNoError(t, cluster.WaitReady(f.ctx))
+	editMemberCount(cluster.Deployment, 100)
+	f.runCommand("operator", "sign", "hop2", directoryFlag)
+	f.expectFailure("runs no control replica", "operator", "sync", directoryFlag, "--admin-address", testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "hop2-4")).AdminAddress)
 }
