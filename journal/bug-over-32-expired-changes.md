@@ -15,6 +15,6 @@
 | **Renew every change** | The member needs nobody else online |
 
 **Cost.** An admin's writes and stored changes grow with the group's age: one copy of each change in 15 days, in slots that would carry cover. A one-shot command waits for the due copies, up to its timeout.
-A returning member makes about 90 probes for each version. A former member can see for longer when an admin was online, and an old copy of a current member's profile can follow any number of changes.
+A returning member makes about 90 probes for each version. On real processes, 41 changes took 27 s. In one run with 71, each change after the 65th took 18 s, and no post had arrived after 210 s. A former member can see for longer when an admin was online, and an old copy of a current member's profile can follow any number of changes.
 
 **Test.** `client.TestReturningMemberAppliesAnyNumberOfExpiredChanges`, which fails without the fix.
