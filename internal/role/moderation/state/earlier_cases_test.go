@@ -1,11 +1,13 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func (m *testMachine) applyAtVersion(version uint32, command *hushpb.ModerationCommand) {
@@ -53,8 +55,8 @@ func TestMovedReportChangesNoCaseOfAnEarlierVersion(t *testing.T) {
 	}
 }
 
-// The cursor of shard 1 stopped at its removal, before the report's round.
-func TestMovedReportAfterAnEarlierShardRemoval(t *testing.T) {
+// closeCaseAfterShardRemoval stops the cursor of shard 1 at its removal, before the report's round.
+func closeCaseAfterShardRemoval(t *testing.T) *testMachine {
 	m := newTestMachine(t)
 	m.applyAtVersion(2, buildFileCommand(m.buildAttempt(20)))
 	m.applyAtVersion(2, buildCaseAction(senior, warn, 1))
@@ -64,6 +66,21 @@ func TestMovedReportAfterAnEarlierShardRemoval(t *testing.T) {
 		cursor := &hushpb.ModerationCommand_AdvanceCursor{Shard: shard, Previous: queryView(m, func(view *View) *hushpb.IntakeCursor { return view.GetCursor(shard) }), Round: round}
 		m.applyAtVersion(2, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AdvanceCursor_{AdvanceCursor: cursor}})
 	}
+	return m
+}
+
+func TestMovedReportWithoutAnOriginAfterAnEarlierShardRemoval(t *testing.T) {
+	m := closeCaseAfterShardRemoval(t)
+	m.expectCode(codes.OK, buildFileCommand(m.buildAttempt(20)))
+	var err error
+	if count := m.getCase(1).ReportCount; count != 1 {
+		err = fmt.Errorf("the report count is %d, expected 1", count)
+	}
+	testutil.ExpectFailure(t, "if a mailbox shard was removed before the upgrade, a resharding during it or a later key import can count an earlier report again", err)
+}
+
+func TestMovedReportAfterAnEarlierShardRemoval(t *testing.T) {
+	m := closeCaseAfterShardRemoval(t)
 	moved := m.buildAttempt(20)
 	moved.OriginShard = 2
 	m.expectCode(codes.OK, buildFileCommand(moved))
