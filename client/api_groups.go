@@ -22,7 +22,7 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 		if err == nil {
 			c.notices.removeNotice(NoticeRequestUnproven, conversation.ID)
 			requests := c.outbox.listEntries(conversation, routeRequest)
-			requests[len(requests)-1].Introduction = &introductionRecord{Link: link}
+			requests[len(requests)-1].Introduction = &introductionRecord{Link: link, QueuedMs: c.clock.getNetworkTime().UnixMilli()}
 		}
 		return conversation, err
 	})

@@ -46,7 +46,7 @@ func (h *contactHandshake) requestGroupContact(groupID, member, note string) (Li
 	sealed := append(make([]byte, symmetric.Overhead), hushpb.Marshal(payload)...)
 	symmetric.Seal(key, nil, sealed)
 	envelope := h.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ContactOffer{ContactOffer: sealed}})
-	h.outbox.enqueueEnvelope(conversation, route{Kind: routePost}, envelope, payload).Introduction = &introductionRecord{Member: member}
+	h.outbox.enqueueEnvelope(conversation, route{Kind: routePost}, envelope, payload).Introduction = &introductionRecord{Member: member, QueuedMs: h.clock.getNetworkTime().UnixMilli()}
 	return h.links.presentLink(link), nil
 }
 

@@ -65,7 +65,7 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 		contact.FirstRound = h.clock.getCurrentRound()
 	}
 	contact.FirstRound = max(contact.FirstRound, 1) // A pending conversation of release 1 has none.
-	envelope, err := h.sealContactRequest(conversation, &contact, header, body.PreKey, payload)
+	envelope, err := h.sealContactRequest(conversation, &contact, header, &body.PreKey, payload)
 	if err != nil {
 		return nil, err
 	}
@@ -94,15 +94,17 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 	return conversation, nil
 }
 
-// sealContactRequest starts a session of contact with preKey, and returns payload as a request to the owner of header.
-func (h *contactHandshake) sealContactRequest(conversation *conversationRecord, contact *contactRecord, header linkHeader, preKey [32]byte, payload *hushpb.Payload) (_ []byte, err error) {
+// sealContactRequest starts a session of contact with preKey unless that is nil, and returns payload as a request to the owner of header.
+func (h *contactHandshake) sealContactRequest(conversation *conversationRecord, contact *contactRecord, header linkHeader, preKey *[32]byte, payload *hushpb.Payload) (_ []byte, err error) {
 	payload.Control = &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{
 		MemberKey: h.profile.MemberKey[:], BucketValue: h.profile.BucketValue, FirstRound: contact.FirstRound, TimerSeconds: contact.OwnTimerSeconds,
 	}}
 	// The link may be revoked, so a session that has worked stays the one to send in.
 	keepsSession := contact.Sessions.CanSend() && !contact.Sessions[0].IsUnanswered
-	if contact.Sessions, err = contact.Sessions.Initiate(h.profile.getParties(contact), preKey); err != nil {
-		return nil, err
+	if preKey != nil {
+		if contact.Sessions, err = contact.Sessions.Initiate(h.profile.getParties(contact), *preKey); err != nil {
+			return nil, err
+		}
 	}
 	contact.OwesProof, contact.OwesName = true, contact.OwesName || h.profile.Replay != nil
 	ciphertext := h.composer.encryptForContact(contact, h.composer.encodePayload(conversation, payload))
@@ -118,7 +120,7 @@ func (h *contactHandshake) sealContactRequest(conversation *conversationRecord, 
 
 func (h *contactHandshake) enqueueContactRequest(conversation *conversationRecord, link string, header linkHeader, envelope []byte, payload *hushpb.Payload) {
 	entry := h.outbox.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
-	conversation.Contact.requestEntry, entry.SealingKey, entry.Introduction = entry, header.SealingKey[:], &introductionRecord{Link: link}
+	conversation.Contact.requestEntry, entry.SealingKey, entry.Introduction = entry, header.SealingKey[:], &introductionRecord{Link: link, QueuedMs: h.clock.getNetworkTime().UnixMilli()}
 }
 
 // receiveContactRequest takes plaintext, which is the requester's identity key and a ratchet ciphertext.

@@ -211,7 +211,7 @@ func (s *contactSync) acceptContact(conversation *conversationRecord, firstRound
 
 func (s *contactSync) sendAcceptance(conversation *conversationRecord) {
 	s.sendStatePayload(conversation, s.newContactState(conversation, true, conversation.Contact.IsPeerTimerStale))
-	conversation.Contact.stateEntry.Introduction = new(introductionRecord)
+	conversation.Contact.stateEntry.Introduction = &introductionRecord{QueuedMs: s.clock.getNetworkTime().UnixMilli()}
 }
 
 // completeOffer ends this member's offer, if there is one, to a contact who has become active.

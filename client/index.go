@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,9 +45,15 @@ func (f *indexFollower) applyBucketIndex(index session.Index) {
 	}
 	index.DropRoundsBefore(previousRound + 1)
 	// A round is lost if its hints have expired, or if its messages are too old to be shown.
-	if firstRound := max(index.FirstRound, f.clock.getFirstLiveRound(max(index.LastRound, f.connection.status.SyncRound))); firstRound > previousRound+1 {
+	firstLiveRound := f.clock.getFirstLiveRound(max(index.LastRound, f.connection.status.SyncRound))
+	unreadRound := cmp.Or(f.clock.PausedRound, previousRound+1)
+	if firstRound := max(index.FirstRound, firstLiveRound); firstRound > previousRound+1 || firstLiveRound > unreadRound {
+		unreadRound = firstRound + f.network.CountRounds(minResetInterval) // Each index would otherwise repeat this.
 		f.notices.addNotice(NoticeMissedMessages, identifier{}, f.network.OpenTime(firstRound))
 		f.contacts.resynchronizeTimers()
+	}
+	if f.clock.PausedRound = 0; f.connection.isLogOnly {
+		f.clock.PausedRound = unreadRound
 	}
 	f.rollback.detectRollback(index)
 	f.rollback.trackGaps(index, previousRound)
@@ -60,7 +67,7 @@ func (f *indexFollower) applyBucketIndex(index session.Index) {
 		f.clock.advanceResumeRound(f.clock.IndexRound)
 		f.sweepTransients()
 	}
-	if f.connection.isBackground && f.needsBackgroundProbe() {
+	if f.connection.isBackground && !f.connection.isLogOnly && f.needsBackgroundProbe() {
 		f.probeBroadcastChannels(f.clock.IndexRound)
 	}
 	if f.connection.isBackground {
@@ -70,6 +77,9 @@ func (f *indexFollower) applyBucketIndex(index session.Index) {
 }
 
 func (f *indexFollower) applyBroadcastIndex(index session.Index) {
+	if f.connection.isLogOnly {
+		return // To its groups, this member is still offline.
+	}
 	if index.FirstRound > f.clock.BroadcastRound+1 {
 		f.probeBroadcastChannels(index.FirstRound - 1)
 	}

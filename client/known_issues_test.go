@@ -121,3 +121,37 @@ func (s *simulation) storeRelease1Post(author *member, groupID string, key chann
 	s.runUntil(entry.isStored)
 	author.isOffline = true
 }
+
+func TestCopiesAfterALossKeepTheirSendersName(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.runRounds(4)
+	backupRound := s.round
+	bob.isOffline = true
+	s.exchangeTexts(id, "before ", 2*maxBacklogCount, alice)
+	testutil.PanicOnError(alice.SetDisplayName("Renamed"))
+	s.runUntilIdle()
+	s.rollBackServers(backupRound)
+	s.announceLosses(1)
+	s.runRounds(4)
+	bob.isOffline = false
+	s.runUntilIdle()
+	var err error
+	if name := testutil.RequireValue(bob.ListMessages(id, Page{}))[0].SenderName; name != "Alice" {
+		err = fmt.Errorf("the first text has the name %q, expected %q", name, "Alice")
+	}
+	testutil.ExpectFailure(t, "a text that is written again after a loss can show another of its sender's names", err)
+}
+
+func TestLostTextOfRelease1IsRenewedByALaterUpgrade(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.runRounds(4)
+	backupRound, message := s.round, alice.sendText(id, "text")
+	bob.isOffline = true
+	s.runUntilIdle()
+	alice.discardEnvelope(message)
+	alice.rollback.replyLog = replyLog{} // Release 1 keeps none.
+	s.rollBackServers(backupRound)
+	bob.isOffline = false
+	s.runRounds(40)
+	testutil.ExpectFailure(t, "a client misses a restore of the servers that precedes its upgrade from the first release", bob.compareTexts(id, "text"))
+}

@@ -108,12 +108,12 @@ func (p *profileRecovery) finishReplay(round uint64) {
 	}
 	p.profile.Replay = nil
 	p.db.SaveRecord(&p.profile)
-	p.markRestored(firstRound, lastRound)
-	p.reportCopies.beginSearch(firstRound, lastRound)
-	p.reportCopies.beginSeries(lastRound)
 	if p.profile.Name != previousName {
 		p.replaceQueuedName()
 	}
+	p.markRestored(firstRound, lastRound)
+	p.reportCopies.beginSearch(firstRound, lastRound)
+	p.reportCopies.beginSeries(lastRound)
 	p.sender.releaseName()
 	for _, conversation := range scanByID(p.conversations.byID) {
 		contact := conversation.Contact

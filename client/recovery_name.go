@@ -10,11 +10,13 @@ import (
 // An envelope is sealed when it is queued, and an old copy of a profile may then have a display name that the member
 // has since replaced. So the first write of such an envelope waits for the log, and a replay seals it again.
 
-// introductionRecord holds what is needed to seal a request again. It is empty for an acceptance.
+// introductionRecord holds what is needed to seal a request again.
 type introductionRecord struct {
 	Link string `cbor:",omitzero"`
 	// Member is the fingerprint of an offer's recipient.
 	Member string `cbor:",omitzero"`
+	// QueuedMs is a Unix time. Another copy may have sent an entry that precedes its rename.
+	QueuedMs int64
 }
 
 // mayReplaceName reports whether entry waits because the unread log may replace the display name that it carries.
@@ -39,7 +41,7 @@ func (p *profileRecovery) replaceQueuedName() {
 	for _, entry := range slices.Clone(p.outbox.entries) {
 		switch message := p.outbox.findEntryMessage(entry); {
 		case entry.isRemoved || entry.isAttempted():
-		case entry.Introduction != nil:
+		case entry.Introduction != nil && entry.Introduction.QueuedMs >= renamedMs:
 			p.outbox.removeEntries(entry)
 			p.repeatIntroduction(p.conversations.byID[entry.ConversationID], entry)
 		// A text's ID depends on its envelope, so only a retry can replace it. The other copy may have sent an older one.
@@ -58,6 +60,7 @@ func (p *profileRecovery) repeatIntroduction(conversation *conversationRecord, e
 	switch {
 	case entry.Route.Kind == routeContact:
 		if !p.profile.isBlocked(conversation.Contact.MemberKey) { // The unblocking sends the state.
+			conversation.Contact.Sessions = conversation.Contact.Sessions.MarkReceiveOnly() // The other copy may have used them.
 			p.contacts.sendAcceptance(conversation)
 		}
 	case entry.Route.Kind == routePost:
@@ -68,7 +71,11 @@ func (p *profileRecovery) repeatIntroduction(conversation *conversationRecord, e
 		}
 	default:
 		_, header, body, _ := handshake.resolveContactLink(link)
-		if envelope, err := handshake.sealContactRequest(conversation, conversation.Contact, header, body.PreKey, payload); err == nil {
+		preKey := &body.PreKey
+		if sessions := conversation.Contact.Sessions; len(sessions) == 1 && sessions.CanSend() {
+			preKey = nil // The queued texts are in the first request's session.
+		}
+		if envelope, err := handshake.sealContactRequest(conversation, conversation.Contact, header, preKey, payload); err == nil {
 			handshake.enqueueContactRequest(conversation, link, header, envelope, payload)
 		}
 	}

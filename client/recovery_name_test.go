@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
@@ -98,4 +99,43 @@ func TestPausedConversationsExchangeNothingDuringTheReplay(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(alice, id, "text", "text")
 	s.expectTexts(bob, id, "text", "text")
+}
+
+func TestPausedRunKeepsTheNoticeOfExpiredTexts(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	bob.SetConversationsPaused(true)
+	alice.sendText(id, "text")
+	s.runRounds(10)
+	s.skipTime(10 * 24 * time.Hour)
+	s.runRounds(4)
+	s.restartMember(bob)
+	s.skipDaysWithExpiry(23)
+	expectEqual(t, "notices", bob.formatNotices(), string(NoticeMissedMessages))
+}
+
+func TestCopiedFilesRepeatNoRequestFromBeforeTheRename(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Legal")
+	testutil.RequireValue(requester.AddContact(testutil.RequireValue(owner.CreateLink(LinkOptions{})).Code, "", ""))
+	files := requester.takeBackup()
+	s.runUntilIdle()
+	testutil.PanicOnError(owner.DeclineRequest(s.getOnlyRequest(owner).ID))
+	testutil.PanicOnError(requester.SetDisplayName("Pseudonym"))
+	s.runUntilIdle()
+	requester.isOffline = true
+	s.openFileCopy(files)
+	s.runUntilIdle()
+	expectEqual(t, "request count", owner.countRequests(), 0)
+}
+
+func TestTextAfterAResealedRequestNeedsNoResend(t *testing.T) {
+	s := newSimulation(t)
+	owner := s.addMember("Owner")
+	requester := s.openFilesFromBeforeARename(t, s.addMember("Legal"))
+	id := testutil.RequireValue(requester.AddContact(testutil.RequireValue(owner.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", "")).ID
+	requester.sendText(id, "early")
+	s.runUntilIdle()
+	requester.isOffline = true
+	s.acceptRequests(owner)
+	s.expectTexts(owner, id, "early")
 }

@@ -6,7 +6,7 @@
 
 **Cause.** An envelope is sealed when it is queued, and only the log shows that the files are old.
 
-**Fix.** The first write of such an envelope waits for the log. If a replay changes the name, a request or an acceptance is sealed again, a contact request in a new session. A post that carries the name becomes `held`, because its ID depends on its envelope, and a retry sends a new one. Each group that this copy has written to is told the current name.
+**Fix.** The first write of such an envelope waits for the log. If a replay changes the name, a request or an acceptance is sealed again. A post that carries the name becomes `held`, because its ID depends on its envelope, and a retry sends a new one. Each group that this copy has written to is told the current name.
 
 **Cost.** After each start, those envelopes wait for the missed indexes, as a text to a nickname does. An unsent request keeps its link in the outbox.
 

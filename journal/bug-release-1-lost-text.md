@@ -12,4 +12,6 @@
 
 **What stays.** A post's ID is the hash of its signed envelope, which cannot be made again without the discarded seed. A new envelope would show the post twice to the members who had read it.
 
+A tester found two more cases, for which no fix was tried. An author who upgrades only after a restore of the servers does not detect it, because the first release kept no rounds of replies: `client.TestLostTextOfRelease1IsRenewedByALaterUpgrade` is expected to fail. A recipient who reads the renewal with the second release marks no gap, and gets no text after its own upgrade.
+
 **Tests.** `client.TestLostTextOfRelease1IsShownOnce`. `client.TestLostPostOfRelease1IsWrittenAgain` is expected to fail.

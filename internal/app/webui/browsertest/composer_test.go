@@ -205,6 +205,32 @@ func TestReplyStartsNoTimerOfAnUnseenMessage(t *testing.T) {
 	}
 }
 
+func TestLateTextAboveTheScreenStaysUnread(t *testing.T) {
+	const messageCount = 50
+	page, steward, conversationID := openDisappearingBacklog(t, messageCount, 0)
+	// Each history has the newest text as read, as if the others had arrived after it.
+	evaluateScript[chromedp.Void](page, `{
+		const originalFetch = fetch;
+		window.fetch = async (...parameters) => {
+			const response = await originalFetch(...parameters);
+			if (!String(parameters[0]).includes('getHistory') || !response.ok) return response;
+			const history = await response.json();
+			for (const message of history.messages) message.is_unread &&= message.text !== 'Text 49.';
+			return Response.json(history);
+		};
+		undefined;
+	}`)
+	page.sendMessage("First answer")
+	page.waitForText(".history", "First answer")
+	page.clickControls("Go to the newest message")
+	page.waitUntil("isMessageInView('Text 49.')")
+	page.sendMessage("Second answer")
+	page.waitUntil("hasText('.message:last-child', 'Second answer') && hasText('.message:last-child .metadata', 'Delivered')")
+	if unreadCount := testutil.RequireValue(steward.FindConversation(conversationID)).UnreadCount; unreadCount == 0 {
+		t.Error("0 messages are unread, expected those above the screen")
+	}
+}
+
 func TestReadOnlyChatKeepsTheDraftAndOffersNoRetry(t *testing.T) {
 	chat := openGatedChat(t, "")
 	chat.sendMessage("Withdrawn")

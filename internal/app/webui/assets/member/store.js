@@ -67,7 +67,11 @@ export const markVisibleRead = coalesceCalls(async () => {
   const { chat } = state;
   if (!chat || !findConversation(chat.id)?.unread_count || !isMemberActive()) return;
   const { messages } = chat.history;
-  const lastVisibleId = listVisibleMessageIds().at(-1);
+  const visibleIds = listVisibleMessageIds(), lastVisibleId = visibleIds.at(-1);
+  // A late disappearing text can be inserted above the screen, before texts that are read. Marking would start its timer.
+  const firstTimedIndex = messages.findIndex(({ is_unread, timer_seconds }) => is_unread && timer_seconds);
+  const lastReadIndex = messages.findLastIndex(({ direction, is_unread }) => direction === 'in' && !is_unread);
+  if (firstTimedIndex >= 0 && firstTimedIndex < Math.min(lastReadIndex, messages.findIndex(({ id }) => id === visibleIds[0]))) return;
   const firstUnreadIndex = messages.findIndex(({ is_unread }) => is_unread);
   if (lastVisibleId && firstUnreadIndex >= 0 && firstUnreadIndex <= messages.findIndex(({ id }) => id === lastVisibleId)) {
     // It fails if that message has just disappeared. The next refresh then repeats it.
