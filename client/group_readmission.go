@@ -63,7 +63,16 @@ func isAdminChecked(removal *hushpb.GroupRemoval, memberKey [32]byte) bool {
 func (c *groupChanges) expectsReadmission(conversation *conversationRecord, post receivedPost) bool {
 	removal := post.payload.Removal
 	return c.timeline.isAddedAfter(conversation, post.author, removal) ||
-		!post.author.IsAdmin && (!c.profile.isAdmin(conversation) || isAdminChecked(removal, c.profile.MemberKey)) && c.forks.isRemovalDiscarded(conversation, removal)
+		c.forks.isRemovalDiscarded(conversation, removal) && !c.timeline.isAdminSince(conversation, post.author.MemberKey, removal.Round) &&
+			(isAdminChecked(removal, c.profile.MemberKey) || !c.timeline.isAdminSince(conversation, c.profile.MemberKey, post.completionRound))
+}
+
+// isAdminSince reports whether the member with memberKey is an admin, and was not promoted after round.
+func (t *timeline) isAdminSince(conversation *conversationRecord, memberKey [32]byte, round uint64) bool {
+	return conversation.Group.isAdminKey(memberKey[:]) &&
+		!slices.ContainsFunc(database.ListValues[historyEventRecord](&t.db, tableHistoryEvents.buildKey(conversation.ID[:])), func(event *historyEventRecord) bool {
+			return event.Kind == HistoryPromoted && event.Subject.MemberKey == memberKey && event.TimeMs > t.network.CloseTime(round).UnixMilli()
+		})
 }
 
 // sendFinalStatements precedes the erasure of an author key that a removed member has kept for its checks.
@@ -171,9 +180,9 @@ func (f *groupForks) listLostSuccessions(conversation *conversationRecord) []*su
 // receiveRemovalCheck takes a version check of round that names no key, and reports whether it welcomes the requester.
 func (a *groupAdmissions) receiveRemovalCheck(conversation *conversationRecord, request *groupRequest, round uint64) bool {
 	g := conversation.Group
-	// An admin who then erased its key could be the last one.
-	if role := g.state.FindRole(request.member); role == group.RoleNone || role == group.RoleAdmin ||
-		slices.Contains(g.Departed, request.member.MemberKey) || !a.forks.isRemovalDiscarded(conversation, request.payload.Removal) {
+	if removal := request.payload.Removal; g.state.FindRole(request.member) == group.RoleNone || slices.Contains(g.Departed, request.member.MemberKey) ||
+		!a.forks.isRemovalDiscarded(conversation, removal) ||
+		a.forks.timeline.isAdminSince(conversation, request.member.MemberKey, removal.Round) { // An admin who then erased its key could be the last one.
 		return false
 	}
 	a.intents.addIntent(conversation, intent{

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -166,6 +167,44 @@ func TestRosterDropsAMemberWhoIsNotReadmitted(t *testing.T) {
 			s.runOnly(target)
 			s.runOnly(first, follower)
 			expectEqual(t, "the roster has the target", follower.getGroup(id).hasMember(target.profile.MemberKey), false)
+		})
+	}
+}
+
+func TestLaterPromotionDoesNotEndAReadmission(t *testing.T) {
+	for _, variant := range []string{"follower", "target", "restored target"} {
+		t.Run(variant, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower", "Target")
+			first, second, follower, target, backupRound := s.members[0], s.members[1], s.members[2], s.members[3], s.round
+			backup := target.takeBackup()
+			testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
+			s.runOnly(first, follower)
+			s.restoreServers(backupRound)
+			testutil.PanicOnError(second.RemoveGroupMember(id, target.GetProfile().Member))
+			s.runOnly(second, target)
+			s.runOnly(first, target)
+			promoted := target
+			if variant == "follower" {
+				promoted = follower
+			}
+			testutil.PanicOnError(first.SetGroupAdmin(id, promoted.GetProfile().Member, true))
+			s.runOnly(first, target)
+			// The follower reads the promotion before the fork channel.
+			fork := first.readers.findReader(parseIdentifier(id), first.getGroup(id).ForkWatches[0].Key)
+			s.alterSlot = func(_ *member, slot *session.Slot) {
+				if slot.Operation.Address == s.buildMailbox(fork).DeriveAddress() {
+					*slot = session.Slot{}
+				}
+			}
+			follower.isOffline = false
+			s.runUntil(func() bool { return follower.getGroup(id).state.Key == first.getGroup(id).state.Key })
+			if s.alterSlot = nil; variant == "restored target" {
+				target = s.replaceProfile(target, backup)
+			}
+			s.runOnly(first, follower, target)
+			for _, m := range []*member{first, follower, target} {
+				expectEqual(t, "member count of "+m.profile.Name, m.findConversation(id).MemberCount, 4)
+			}
 		})
 	}
 }
