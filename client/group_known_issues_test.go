@@ -225,3 +225,18 @@ func TestRestoredAdminWritesItsQueuedRenewals(t *testing.T) {
 	s.runOnly(reader)
 	expectGroupIssue(t, "a restore drops an admin's queued renewals for 15 days", len(reader.listTexts(id)), 1)
 }
+
+func TestRestoredAdminReplaysThePrevailingBranch(t *testing.T) {
+	var backup []backupItem
+	s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
+		backup = first.takeBackup()
+		return first.SetGroupAdmin(id, second.GetProfile().Member, false)
+	})
+	first, target := s.members[0], s.members[3]
+	s.runOnly(target)
+	s.runOnly(first, target)
+	restored := s.replaceProfile(first, backup)
+	s.runOnly(restored, target)
+	expectEqual(t, "notice", restored.hasNoticeKind(NoticeGroupDiverged), true)
+	expectGroupIssue(t, "an admin who restores a backup from before a fork replays the discarded branch", restored.describeRoster(id), target.describeRoster(id))
+}
