@@ -155,3 +155,21 @@ func TestLostTextOfRelease1IsRenewedByALaterUpgrade(t *testing.T) {
 	s.runRounds(40)
 	testutil.ExpectFailure(t, "a client misses a restore of the servers that precedes its upgrade from the first release", bob.compareTexts(id, "text"))
 }
+
+func TestTextOfRelease1ThatRelease2DiscardedIsShown(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
+	s.runUntilIdle()
+	contact := owner.conversations.byID[parseIdentifier(id)].Contact
+	requester.isOffline, contact.OwesProof = true, false
+	s.acceptRequests(owner)
+	texts := s.exchangeTexts(id, "unproven ", 1, owner)
+	requester.isOffline = false
+	s.runUntil(func() bool { return len(requester.resends.byConversation) == 1 })
+	// Release 2 leaves no open request for the text.
+	testutil.PanicOnError(requester.db.Run(func() error { requester.resends.deleteResend(parseIdentifier(id)); return nil }))
+	contact.OwesProof = true
+	texts = append(texts, s.exchangeTexts(id, "proven ", 1, owner)...)
+	testutil.ExpectFailure(t, "a text of the first release that the second could not show stays missing", requester.compareTexts(id, texts...))
+}

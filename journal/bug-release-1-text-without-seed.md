@@ -10,6 +10,6 @@
 
 Keeping the unproven text until a proof arrives was rejected: any sender could withhold its proof for 29 days, and so use up the reporting window.
 
-**Cost.** One more write for each such text, which gets a later round and another tag. The author must upgrade within 30 days of the text. A text that its recipient has already discarded with the second release stays missing, without a gap.
+**Cost.** One more write for each such text, which gets a later round and another tag. The author must upgrade within 30 days of the text. A text that its recipient has already discarded with the second release stays missing, without a gap: `client.TestTextOfRelease1ThatRelease2DiscardedIsShown` is expected to fail.
 
 **Tests.** `client.TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade`, `client.TestFirstProofEndsTheBackoffOfAResendRequest`.
