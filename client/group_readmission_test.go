@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -132,7 +133,8 @@ func TestValidRemovalOnADiscardedBranchHolds(t *testing.T) {
 			first.sendText(id, "after the removal")
 			s.runOnly(first, target)
 			expectEqual(t, "state", target.findConversation(id).State, ConversationRemoved)
-			expectEqual(t, "the roster has the target", first.getGroup(id).hasMember(target.profile.MemberKey), false)
+			rosters := map[string]string{"remover stays": "First* Second*", "remover leaves": "First*", "open request": "First* Second*"}
+			expectEqual(t, "roster", first.describeRoster(id), cmp.Or(rosters[variant], "First* Second"))
 			s.expectTexts(target, id)
 			s.skipTime(31 * 24 * time.Hour)
 			s.runOnly(target)

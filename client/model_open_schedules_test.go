@@ -15,7 +15,7 @@ func TestLostPostOfALeavingAuthorIsShownOrMarked(t *testing.T) {
 		{"toggleOffline", a, b, 0}, {kind: "run"}, {kind: "rollBackServers"}, {kind: "settle"}, {kind: "run", parameter: 3}, {"leave", b, a, 0},
 	}
 	var checkErr error
-	for attempt := 0; attempt < 10 && checkErr == nil; attempt++ { // The clients' random choices cause a fork in a third of the runs.
+	for attempt := 0; attempt < 100 && checkErr == nil; attempt++ { // The clients' random choices cause a fork in a third of the runs.
 		checkErr = checkModelSchedule(schedule, false)
 	}
 	testutil.RequireNoError(t, checkErr)
