@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -47,7 +48,12 @@ func TestOutdatedRemovalErasesNothing(t *testing.T) {
 	removal.Version++
 	removal.Control, removal.Workers, removal.Nodes = removal.Control[:2], removal.Workers[:2], removal.Nodes[:2]
 	signed := cluster.Network.Sign(cluster.IdentityKeys[departureHop], removal)
-	testutil.RequireNoError(t, cluster.GetNodeStore("hop3-3").Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{signed}}))
+	// A running node could pass the removal to its peers, which would commit it.
+	cluster.StopNode("hop3-3")
+	cached := directory.NewStore(cluster.Network)
+	testutil.RequireNoError(t, cached.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{signed}}))
+	testutil.RequireNoError(t, gossip.SaveCache(cached, cluster.GetDataDirectory("hop3-3")))
+	cluster.StartNode("hop3-3")
 	waitForFailure(t, cluster, "hop3-3", "cannot erase its replicas yet")
 	requireKept(t, cluster, "hop3-3", role.ControlGroup)
 	cluster.ChangeTopology(departureHop, func(topology *hushpb.Topology) { topology.Version++ })
