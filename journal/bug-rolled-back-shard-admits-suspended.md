@@ -18,4 +18,4 @@ The first version asked only other shards. An existing test of the front showed 
 **Cost.** If every shard is rolled back while moderation is down, delivery waits for moderation. A replica that starts while it reaches neither moderation, the mailbox tier nor a serving replica is not ready.
 `GetHeldSuspensionsResponse` has a new field. One case remains, in which no running server differs from one that never saw the suspension: no round that the mailbox tier holds committed after the disks were copied.
 
-**Test.** `TestRolledBackShardAdmitsNoSuspendedMember` and `TestRolledBackShardsDoNotConfirmEachOthersList` in `internal/role/entry`.
+**Test.** `TestRolledBackShardAdmitsNoSuspendedMember` and `TestRolledBackShardsDoNotConfirmEachOthersList` in `internal/role/entry`. `TestRollbackWithoutALaterCommitAdmitsNoSuspendedMember` shows the remaining case, as an expected failure.

@@ -78,19 +78,11 @@ func testRolledBackEntry(t *testing.T, shardCount int) {
 	cluster.WaitReady()
 	entryNodes, moderationNodes := cluster.ListNodes(directory.Entry), cluster.ListNodes(directory.Moderation)
 	member, other, dataRoot, oldDisks := newMember(t, cluster, 1), newMember(t, cluster, 1), filepath.Dir(cluster.GetDataDirectory(firstShard[0])), t.TempDir()
-	copyDisks := func(source, destination string) {
-		runOnNodes(entryNodes, cluster.StopNode)
-		for _, name := range entryNodes {
-			testutil.RequireNoError(t, os.RemoveAll(filepath.Join(destination, name)))
-			testutil.RequireNoError(t, os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(source, name))))
-		}
-		runOnNodes(entryNodes, cluster.StartNode)
-	}
 
 	// A restart without a rollback needs no moderation.
 	member.connectNode(firstShard[0]).deliverWrite()
 	runOnNodes(moderationNodes, cluster.StopNode)
-	copyDisks(dataRoot, oldDisks)
+	copyDisks(t, cluster, entryNodes, dataRoot, oldDisks)
 	link := member.connectNode(firstShard[0])
 	link.deliverWrite()
 
@@ -102,7 +94,7 @@ func testRolledBackEntry(t *testing.T, shardCount int) {
 	other.connectNode(firstShard[0]).deliverWrite()
 
 	runOnNodes(moderationNodes, cluster.StopNode)
-	copyDisks(oldDisks, dataRoot)
+	copyDisks(t, cluster, entryNodes, oldDisks, dataRoot)
 	var returns sync.WaitGroup
 	defer returns.Wait()
 	nodetest.WaitUntil(t, "the entry's groups are ready", func() bool {
