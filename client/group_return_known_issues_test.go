@@ -1,0 +1,49 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestMemberWhoReadADiscardedRemovalStaysWithAnUncheckedAdmin(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower", "Target")
+	first, second, follower, target, backupRound := s.members[0], s.members[1], s.members[2], s.members[3], s.round
+	testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
+	testutil.PanicOnError(first.SetGroupAdmin(id, follower.GetProfile().Member, true))
+	s.runOnly(first, follower)
+	s.restoreServers(backupRound)
+	testutil.PanicOnError(second.RemoveGroupMember(id, target.GetProfile().Member))
+	s.runOnly(second, target) // On this branch, follower is not an admin and gets no version check.
+	expectEqual(t, "state before the merge", target.findConversation(id).State, ConversationRemoved)
+	s.runOnly(s.members...)
+	expectGroupIssue(t, "a member who read a discarded removal stays out if an admin got no version check", target.findConversation(id).State, ConversationActive)
+}
+
+func TestReturningMemberReadsManyExpiredChangesWithoutDelay(t *testing.T) {
+	const catchUpCredit, maxChangeDuration = 4096, 5 * time.Second // catchUpCredit is maxCreditLimit of package session.
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")
+	admin, reader, schedule := s.members[0], s.members[1], s.network.Schedule
+	s.runOnly(admin)
+	for range 71 {
+		testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
+		s.runUntilIdle()
+	}
+	s.skipDaysWithExpiry(17)
+	s.skipDaysWithExpiry(17)
+	reader.clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
+	reader.isOffline, reader.connection.status.SyncRound, reader.slotCount = false, s.round, schedule.PeakSlots
+	s.runRounds(catchUpCredit / schedule.PeakSlots) // The simulation has no slot schedule.
+	reader.slotCount = schedule.ForegroundSlots
+	var err error
+	for reader.getGroup(id).state.Key != admin.getGroup(id).state.Key {
+		previousKey := reader.getGroup(id).state.Key
+		roundCount := s.runUntil(func() bool { return reader.getGroup(id).state.Key != previousKey })
+		if duration := time.Duration(roundCount) * s.network.RoundInterval; duration > maxChangeDuration {
+			err = fmt.Errorf("a change takes %v to read, expected at most %v", duration, maxChangeDuration)
+		}
+	}
+	testutil.ExpectFailure(t, "missed changes beyond the catch-up credit are read slowly", err)
+}
