@@ -240,3 +240,16 @@ func TestRestoredAdminReplaysThePrevailingBranch(t *testing.T) {
 	expectEqual(t, "notice", restored.hasNoticeKind(NoticeGroupDiverged), true)
 	expectGroupIssue(t, "an admin who restores a backup from before a fork replays the discarded branch", restored.describeRoster(id), target.describeRoster(id))
 }
+
+func TestLostPostReachesAReaderWhoWasRemovedLater(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Poster", "Removed")
+	admin, poster, removed, backupRound := s.members[0], s.members[1], s.members[2], s.round
+	poster.sendText(id, "before the removal")
+	s.runOnly(poster, admin)
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(poster, admin)
+	s.restoreServers(backupRound)
+	s.runOnly(poster, admin)
+	s.runOnly(poster, admin, removed)
+	expectGroupIssue(t, "a lost post is not written again for a reader who has since been removed", len(removed.listTexts(id)), 1)
+}
