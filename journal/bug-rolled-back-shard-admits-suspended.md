@@ -15,7 +15,7 @@ The first version asked only other shards. An existing test of the front showed 
 | Always wait for moderation | A plain restart would stop delivery during an outage of moderation |
 | Keep the list, or its version, at another operator | That operator would learn who is sanctioned, or when |
 
-**Cost.** If every shard is rolled back while moderation is down, delivery waits for moderation. A replica that starts while it reaches neither moderation, the mailbox tier nor a serving replica is not ready.
+**Cost.** If every shard is rolled back while moderation is down, delivery waits for moderation. A shard that only missed rounds also waits, while moderation and every other shard are down. A replica that starts while it reaches neither moderation, the mailbox tier nor a serving replica is not ready.
 `GetHeldSuspensionsResponse` has a new field. One case remains, in which no running server differs from one that never saw the suspension: no round that the mailbox tier holds committed after the disks were copied.
 
 **Test.** `TestRolledBackShardAdmitsNoSuspendedMember` and `TestRolledBackShardsDoNotConfirmEachOthersList` in `internal/role/entry`. `TestRollbackWithoutALaterCommitAdmitsNoSuspendedMember` shows the remaining case, as an expected failure.

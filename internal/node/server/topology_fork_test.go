@@ -57,6 +57,25 @@ func TestTopologiesOfPartitionedReplicasConverge(t *testing.T) {
 	testutil.RequireNoError(t, checkErr)
 }
 
+// A forced publication and a bundle give a node a topology without a majority's agreement.
+func TestTopologiesWithoutAMajorityConverge(t *testing.T) {
+	t.Parallel()
+	const hop = directory.Entry + 1
+	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{hop}})
+	adopted, forced := n.signMemberCount(hop, 100), n.signMemberCount(hop, 101)
+	isolated := directory.NewStore(n.Network)
+	testutil.RequireNoError(t, isolated.Merge(n.Store.Export(nil)))
+	testutil.RequireNoError(t, isolated.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{forced.Signed}}))
+	testutil.RequireNoError(t, n.GetNodeStore("hop2-1").Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{adopted.Signed}}))
+	gossip.RefreshStore(t.Context(), isolated, n.getEnvironment("hop2-2").Certificate, []string{"hop2-1"})
+	_ = n.GetNodeStore("hop2-1").Merge(isolated.Export(nil)) // It may refuse the conflicting topology.
+	var checkErr error
+	if !proto.Equal(isolated.Topology(hop).Topology, n.GetNodeStore("hop2-1").Topology(hop).Topology) {
+		checkErr = errors.New("two stores keep different topologies of one version after a sync")
+	}
+	testutil.ExpectFailure(t, "a forced or bundled topology can fork the topology", checkErr)
+}
+
 func TestFailedProposalDoesNotSupersedeALaterVersion(t *testing.T) {
 	t.Parallel()
 	const hop = directory.Entry + 1
