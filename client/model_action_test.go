@@ -17,6 +17,8 @@ type modelWorld struct {
 	*simulation
 	oracle     *modelOracle
 	transcript []string
+	// skipsTimerRetries checks the timers without the wait of awaitTimerRetries.
+	skipsTimerRetries bool
 	// profileCopies and serverCopyRound are what a restore and a rollback return to.
 	profileCopies     map[*member]modelProfileCopy
 	serverCopyRound   uint64
@@ -253,7 +255,9 @@ func (w *modelWorld) settleMembers() {
 	w.isLossy = false
 	if w.advanceUntilIdle(); w.oracle.isEveryoneOnline() {
 		w.releaseHeldWelcomes()
-		w.awaitTimerRetries()
+		if !w.skipsTimerRetries {
+			w.awaitTimerRetries()
+		}
 	}
 	w.isLossy = wasLossy
 	w.oracle.checkSettledMembers()

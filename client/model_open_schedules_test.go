@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
@@ -29,4 +30,14 @@ func TestTextForARevokedLinkRaisesNoWarningOfARestore(t *testing.T) {
 		{"addContact", a, b, 1}, {kind: "run", parameter: 3}, {"addContact", b, a, 1}, {"toggleOffline", b, a, 0}, {"addContact", a, b, 1},
 		{"send", a, b, 0}, {"revokeLinks", b, a, 0}, {kind: "run", parameter: 4}, {"deleteChat", a, b, 0},
 	}))
+}
+
+func TestTimersAgreeRightAfterAnUnblocking(t *testing.T) {
+	t.Parallel()
+	var checkErr error
+	for _, hasLiveReads := range []bool{false, true} {
+		_, err := modelCase{Mix: "members", Seed: 7001070, HasLiveReads: hasLiveReads, SkipsTimerRetries: true}.computeDigest(t, false)
+		checkErr = errors.Join(checkErr, err)
+	}
+	testutil.ExpectFailure(t, "for up to 30 s after an unblocking, a member can see a timer that the contact does not apply", checkErr)
 }
