@@ -20,6 +20,8 @@ type authorRecord struct {
 	FirstName string `cbor:",omitzero"`
 	// Names is empty until the author is known to have had two names.
 	Names nameHistory `cbor:",omitempty"`
+	// SequencedNames orders the names for the copies that follow a loss.
+	SequencedNames sequencedNames `cbor:",omitempty"`
 	// ProvisionalName is the name of the author's posts ahead of a backlog, if one of them carried it.
 	ProvisionalName string `cbor:",omitzero"`
 	// In a group, NeedsProof limits the author keys whose posts are shown to ProvenKeys. It is unset for

@@ -6,7 +6,7 @@ import (
 )
 
 // A change of a group can overtake a backlog, so an author's names and texts may be read out of order.
-// A text takes the name of its round, which the servers assign and the author cannot choose.
+// A text takes the name of its round, which the servers assign and the author cannot choose. For copies, see author_copy_names.go.
 
 // maxNameHistorySize bounds a nameHistory.
 const maxNameHistorySize = 8

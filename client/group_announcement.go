@@ -35,6 +35,8 @@ type announcementRecord struct {
 	OwesName bool
 	// IsRenamePending is set from a rename until this member has read its announcement on the current channel.
 	IsRenamePending bool `cbor:",omitzero"`
+	// OwesPairedName is set from a rename until a text has carried the name. After a loss, only texts are written again.
+	OwesPairedName bool `cbor:",omitzero"`
 	// HasSentProof is false if release 1 sent the newest announcement, which then had no author proof.
 	HasSentProof bool
 }
@@ -73,7 +75,7 @@ func (a *groupAnnouncer) isEagerAnnouncer(conversation *conversationRecord) bool
 
 // announceRename tells the group of this member's new name now, whatever its size.
 func (a *groupAnnouncer) announceRename(conversation *conversationRecord) {
-	conversation.Group.IsRenamePending = conversation.State == ConversationActive
+	conversation.Group.IsRenamePending, conversation.Group.OwesPairedName = conversation.State == ConversationActive, true
 	a.invalidateAnnouncement(conversation)
 }
 
@@ -100,7 +102,7 @@ func (a *groupAnnouncer) attachAnnouncement(conversation *conversationRecord, pa
 		return false
 	}
 	recordCount := a.countPostRecords(payload)
-	if payload.AuthorProof = a.profile.proveAuthor(conversation); a.clock.getCurrentRound() >= g.NextAnnouncementRound && !a.profile.isNameHeld() {
+	if payload.AuthorProof = a.profile.proveAuthor(conversation); (g.OwesPairedName || a.clock.getCurrentRound() >= g.NextAnnouncementRound) && !a.profile.isNameHeld() {
 		payload.PairedName = a.profile.newNamePayload().Content
 		return true
 	}
@@ -119,7 +121,7 @@ func (a *groupAnnouncer) countPostRecords(payload *hushpb.Payload) int {
 // recordAnnouncement follows the delivery of a text that carries an announcement.
 func (a *groupAnnouncer) recordAnnouncement(conversation *conversationRecord) {
 	g := conversation.Group
-	g.AwaitsAnnouncement, g.OwesName = false, false
+	g.AwaitsAnnouncement, g.OwesName, g.OwesPairedName = false, false, false
 	a.scheduleAnnouncement(g)
 	a.db.SaveRecord(conversation)
 }

@@ -16,7 +16,7 @@ const maxReorderDistance = 256
 func (t *messageTable) insertText(conversation *conversationRecord, message *messageRecord) {
 	t.selectSection(conversation, message)
 	author := t.authors.loadAuthor(conversation.ID, message.Author)
-	if message.AuthorName = author.findName(message.Round); message.IsProvisional {
+	if message.AuthorName = t.findTextName(author, message); message.IsProvisional {
 		message.AuthorName = cmp.Or(author.ProvisionalName, author.Name)
 	}
 	if message.Sequence < author.TextSequence {
@@ -117,6 +117,9 @@ func (t *messageTable) applyName(conversation *conversationRecord, message *mess
 	if isRepeated && message.Round < previousRound || !isRepeated && message.Sequence < author.NameSequence {
 		if message.Round < previousRound { // A later round would rename the author without an event.
 			author.recordName(previousRound, message.Round, name)
+		}
+		if message.Round < previousRound || t.findFirstLostRound(message) != 0 {
+			t.recordSequencedName(conversation, &author, message, name, true)
 			t.authors.putAuthor(conversation.ID, message.Author, author)
 		}
 		return
@@ -124,12 +127,11 @@ func (t *messageTable) applyName(conversation *conversationRecord, message *mess
 	if isRepeated && message.Content.Kind != franking.KindContactRequest { // Events and requestRecord refer to each request.
 		t.deleteMessage(previous)
 	}
+	t.recordSequencedName(conversation, &author, message, name, false)
 	if author.Name != "" && author.Name != name {
 		author.FirstName = author.getFirstName()
 		author.recordName(previousRound, max(previousRound, message.Round), name)
-		if g := conversation.Group; g == nil || g.hasMember(message.Author) {
-			t.timeline.insertEvent(conversation, message.Round, historyEventRecord{Kind: HistoryRenamed, Actor: t.authors.describeMember(conversation, message.Author), Text: name})
-		}
+		t.insertRenameEvent(conversation, message, author.Name, name)
 	}
 	author.Name, author.NameID, author.NameSequence = name, message.ID, max(author.NameSequence, message.Sequence)
 	t.authors.putAuthor(conversation.ID, message.Author, author)
@@ -137,6 +139,12 @@ func (t *messageTable) applyName(conversation *conversationRecord, message *mess
 		conversation.DisplayName, conversation.DisplayNameID = name, message.ID
 	}
 	t.conversations.saveConversation(conversation)
+}
+
+func (t *messageTable) insertRenameEvent(conversation *conversationRecord, message *messageRecord, previousName, name string) {
+	if g := conversation.Group; g == nil || g.hasMember(message.Author) {
+		t.timeline.insertEvent(conversation, message.Round, historyEventRecord{Kind: HistoryRenamed, Actor: participantRecord{MemberKey: message.Author, Name: previousName}, Text: name})
+	}
 }
 
 func (t *messageTable) insertGroupName(conversation *conversationRecord, message *messageRecord) {

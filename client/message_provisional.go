@@ -22,7 +22,7 @@ func (t *messageTable) confirmPost(conversation *conversationRecord, postID iden
 		t.applyName(conversation, name, name.Content.Text)
 	}
 	if post := t.findProvisional(conversation, postID); post != nil {
-		post.IsProvisional, post.AuthorName = false, t.authors.loadAuthor(conversation.ID, post.Author).findName(post.Round)
+		post.IsProvisional, post.AuthorName = false, t.findTextName(t.authors.loadAuthor(conversation.ID, post.Author), post)
 		t.putMessage(post)
 		t.conversations.emitConversation(conversation)
 	}

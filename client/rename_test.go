@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -76,4 +78,61 @@ func TestNameHistoryIsIndependentOfTheOrderOfReading(t *testing.T) {
 		history.insertName(100+round, fmt.Sprint(round))
 	}
 	expectEqual(t, "size", len(history), maxNameHistorySize)
+}
+
+func TestCopiesAfterALossKeepTheirSendersName(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		for _, isGroup := range []bool{false, true} {
+			for _, names := range [][]string{{"Alice", "Renamed"}, {"Alice", "Second", "Alice"}, {"Alice", "Second", "Alice", "Third"}} {
+				s, alice, bob, id := newContactPair(t)
+				if isGroup {
+					id = s.createGroup(alice, bob)
+				}
+				s.runRounds(4)
+				backupRound, expectedNames := s.round, map[string]string{}
+				bob.isOffline = true
+				for _, name := range names {
+					testutil.PanicOnError(alice.SetDisplayName(name))
+					for range maxBacklogCount {
+						expectedNames[alice.sendText(id, "as "+name).ID] = name
+					}
+					s.runUntilIdle()
+				}
+				loseRecords(s, backupRound)
+				s.runRounds(4)
+				expectedNames[alice.sendText(id, "new").ID] = names[len(names)-1]
+				bob.isOffline = false
+				s.runUntilIdle()
+				for messageID, expected := range expectedNames {
+					if name := testutil.RequireValue(bob.GetMessage(messageID)).SenderName; name != expected {
+						t.Fatalf("isGroup=%t, names=%q: a text has the name %q, expected %q", isGroup, names, name, expected)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestSequenceNumberSelectsNoNameWithoutALoss(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	conversation := alice.conversations.byID[parseIdentifier(id)]
+	earlySequence := conversation.Sequence + 1
+	sendBackdated := func(content franking.Content, sequence uint64) (envelopeID identifier) {
+		testutil.PanicOnError(alice.db.Run(func() error {
+			payload, contact := newContentPayload(content), conversation.Contact
+			payload.Sequence = sequence
+			envelope := alice.composer.encryptForContact(contact, hushpb.Marshal(payload))
+			alice.outbox.enqueueEnvelope(conversation, route{routeContact, contact.SendingKey, contact.BucketValue}, envelope, payload)
+			envelopeID = deriveIdentifier(envelope)
+			return nil
+		}))
+		s.runUntilIdle()
+		return envelopeID
+	}
+	first := alice.sendText(id, "first")
+	s.runUntilIdle()
+	sendBackdated(franking.Content{Kind: franking.KindDisplayName, Text: "Renamed"}, earlySequence+1)
+	secondID := sendBackdated(franking.Content{Kind: franking.KindText, Text: "second"}, earlySequence)
+	expectEqual(t, "SenderName before the rename", testutil.RequireValue(bob.GetMessage(first.ID)).SenderName, "Alice")
+	expectEqual(t, "SenderName after the rename", testutil.RequireValue(bob.GetMessage(secondID.String())).SenderName, "Renamed")
 }
