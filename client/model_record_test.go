@@ -71,9 +71,6 @@ func (o *modelOracle) listHeadWrites(message *modelMessage) (heads []modelWrite)
 // newRestore takes m before it has gone online with its restored profile.
 func (o *modelOracle) newRestore(m *member, firstDetectableRun int) *modelRestore {
 	restore := &modelRestore{isBackup: firstDetectableRun == 0}
-	if o.hasRestored[m] && m.GetProfile().IsRecovering {
-		return restore // Files from during an earlier recovery have had its notice, and take every later record for part of it.
-	}
 	for _, write := range o.writes {
 		if write.writer == m && write.runNumber >= firstDetectableRun {
 			restore.laterWrites = append(restore.laterWrites, write)

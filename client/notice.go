@@ -55,6 +55,11 @@ func (t *noticeTable) putNotice(conversationID identifier, notice Notice) {
 	t.events.emitEvent(Event{Kind: EventNotices})
 }
 
+func (t *noticeTable) hasNotice(kind NoticeKind, conversationID identifier) bool {
+	id := deriveNoticeID(kind, conversationID)
+	return t.db.HasKey(tableNotices.buildKey(id[:]))
+}
+
 func (t *noticeTable) removeNotice(kind NoticeKind, conversationID identifier) {
 	if id := deriveNoticeID(kind, conversationID); t.db.HasKey(tableNotices.buildKey(id[:])) {
 		t.db.Delete(tableNotices.buildKey(id[:]))

@@ -15,6 +15,8 @@ import (
 type replayRecord struct {
 	// FirstRound is the first round of which the profile may lack something.
 	FirstRound uint64
+	// NoticeRound is the newest round that the replay's notice covers.
+	NoticeRound uint64 `cbor:",omitzero"`
 	// HasReadName is set once an entry of another copy has held the display name. See listDueSettings.
 	HasReadName bool `cbor:",omitzero"`
 }
@@ -70,6 +72,10 @@ func (p *profileRecovery) noteOtherCopy(runID identifier, round uint64) {
 	if p.log.firstRound == 0 { // The entry precedes this run.
 		if p.profile.Replay == nil {
 			p.profile.Replay = &replayRecord{FirstRound: min(round, p.openedIndexRound)}
+		}
+		// Files that were copied during a replay can be outdated again.
+		if replay := p.profile.Replay; replay.NoticeRound == 0 || round > replay.NoticeRound && !p.notices.hasNotice(NoticeRestored, identifier{}) {
+			replay.NoticeRound = max(round, p.log.openRound)
 			p.db.SaveRecord(&p.profile)
 			p.notices.addNotice(NoticeOutdated, identifier{}, p.network.CloseTime(round))
 		}
