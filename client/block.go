@@ -13,6 +13,7 @@ import (
 type blockList struct {
 	*environment
 	conversations *conversationTable
+	resends       *resendTable
 	outbox        *outbox
 	contacts      *contactSync
 
@@ -69,6 +70,7 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 					l.outbox.releaseRequests(conversation)
 				}
 				l.contacts.resynchronizeContact(conversation)
+				l.resends.repeatRequest(conversation.ID)
 			}
 		}
 	}

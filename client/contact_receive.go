@@ -76,6 +76,9 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 		resend.DueRound = 0
 		d.db.SaveRecord(resend)
 	}
+	if payload.GetContactState().GetIsReplyRequested() { // The contact may have missed this member's envelopes.
+		d.resends.repeatRequest(conversation.ID)
+	}
 	contact.Sessions, contact.AwaitsProof = decryption.Sessions, false
 	contact.ReadsPairs = contact.ReadsPairs || payload.IsPaired || payload.ReadsPairs
 	if payload.Sequence > contact.PeerSequence {

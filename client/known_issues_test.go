@@ -122,54 +122,21 @@ func (s *simulation) storeRelease1Post(author *member, groupID string, key chann
 	author.isOffline = true
 }
 
-func TestCopiesAfterALossKeepTheirSendersName(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	s.runRounds(4)
-	backupRound := s.round
-	bob.isOffline = true
-	s.exchangeTexts(id, "before ", 2*maxBacklogCount, alice)
-	testutil.PanicOnError(alice.SetDisplayName("Renamed"))
+func TestCopyOfAPostOfRelease2KeepsItsSendersName(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Author", "Reader")
+	author, reader, backupRound := s.members[0], s.members[1], s.round
+	reader.isOffline = true
+	testutil.PanicOnError(author.SetDisplayName("Renamed"))
+	author.getGroup(id).OwesPairedName = false // Release 2 has the name only in its announcement.
+	post := author.sendText(id, "text")
 	s.runUntilIdle()
-	s.rollBackServers(backupRound)
-	s.announceLosses(1)
-	s.runRounds(4)
-	bob.isOffline = false
+	s.restoreServers(backupRound)
+	reader.isOffline = false
 	s.runUntilIdle()
+	s.expectTexts(reader, id, "text")
 	var err error
-	if name := testutil.RequireValue(bob.ListMessages(id, Page{}))[0].SenderName; name != "Alice" {
-		err = fmt.Errorf("the first text has the name %q, expected %q", name, "Alice")
+	if name := testutil.RequireValue(reader.GetMessage(post.ID)).SenderName; name != "Renamed" {
+		err = fmt.Errorf("the post has the name %q, expected %q", name, "Renamed")
 	}
-	testutil.ExpectFailure(t, "a text that is written again after a loss can show another of its sender's names", err)
-}
-
-func TestLostTextOfRelease1IsRenewedByALaterUpgrade(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	s.runRounds(4)
-	backupRound, message := s.round, alice.sendText(id, "text")
-	bob.isOffline = true
-	s.runUntilIdle()
-	alice.discardEnvelope(message)
-	alice.rollback.replyLog = replyLog{} // Release 1 keeps none.
-	s.rollBackServers(backupRound)
-	bob.isOffline = false
-	s.runRounds(40)
-	testutil.ExpectFailure(t, "a client misses a restore of the servers that precedes its upgrade from the first release", bob.compareTexts(id, "text"))
-}
-
-func TestTextOfRelease1ThatRelease2DiscardedIsShown(t *testing.T) {
-	s := newSimulation(t)
-	owner, requester := s.addMember("Owner"), s.addMember("Requester")
-	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
-	s.runUntilIdle()
-	contact := owner.conversations.byID[parseIdentifier(id)].Contact
-	requester.isOffline, contact.OwesProof = true, false
-	s.acceptRequests(owner)
-	texts := s.exchangeTexts(id, "unproven ", 1, owner)
-	requester.isOffline = false
-	s.runUntil(func() bool { return len(requester.resends.byConversation) == 1 })
-	// Release 2 leaves no open request for the text.
-	testutil.PanicOnError(requester.db.Run(func() error { requester.resends.deleteResend(parseIdentifier(id)); return nil }))
-	contact.OwesProof = true
-	texts = append(texts, s.exchangeTexts(id, "proven ", 1, owner)...)
-	testutil.ExpectFailure(t, "a text of the first release that the second could not show stays missing", requester.compareTexts(id, texts...))
+	testutil.ExpectFailure(t, "a post of an earlier release shows its sender's previous name if the servers lost the rename", err)
 }

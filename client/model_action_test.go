@@ -17,8 +17,6 @@ type modelWorld struct {
 	*simulation
 	oracle     *modelOracle
 	transcript []string
-	// skipsTimerRetries checks the timers without the wait of awaitTimerRetries.
-	skipsTimerRetries bool
 	// profileCopies and serverCopyRound are what a restore and a rollback return to.
 	profileCopies     map[*member]modelProfileCopy
 	serverCopyRound   uint64
@@ -255,9 +253,6 @@ func (w *modelWorld) settleMembers() {
 	w.isLossy = false
 	if w.advanceUntilIdle(); w.oracle.isEveryoneOnline() {
 		w.releaseHeldWelcomes()
-		if !w.skipsTimerRetries {
-			w.awaitTimerRetries()
-		}
 	}
 	w.isLossy = wasLossy
 	w.oracle.checkSettledMembers()
@@ -273,25 +268,6 @@ func (w *modelWorld) releaseHeldWelcomes() {
 				w.advanceUntilIdle()
 			}
 		}
-	}
-}
-
-// awaitTimerRetries gives contacts modelRetryTimeout, once after each block, to agree on their timers. After the loss of
-// a session a change may not decrypt, and the block may have discarded the request for it. checkTimers then allows no exception.
-func (w *modelWorld) awaitTimerRetries() {
-	o, lastRound := w.oracle, w.round
-	for pair := range o.retryRounds {
-		if o.retryRounds[pair] == 0 && !isModelBlocking(pair.first, pair.second) && !isModelBlocking(pair.second, pair.first) {
-			o.retryRounds[pair] = w.round + w.network.CountRounds(modelRetryTimeout)
-		}
-		if o.mayLackSession(pair) && (o.hasFalseTimer(pair.first, pair.second) || o.hasFalseTimer(pair.second, pair.first)) {
-			lastRound = max(lastRound, o.retryRounds[pair])
-		}
-	}
-	if lastRound > w.round {
-		w.recordCall(nil, "wait until round %d for a repeated request", lastRound)
-		w.advanceRounds(int(lastRound - w.round))
-		w.advanceUntilIdle()
 	}
 }
 
@@ -374,7 +350,6 @@ func (w *modelWorld) addContact(requester, owner *member, isSingleUse, isNewLink
 	conversation, err := requester.AddContact(w.linkCodes[owner], "", "")
 	if w.recordCall(err, "%v adds %v with %s", getModelName(requester), getModelName(owner), description) {
 		w.oracle.recordChat(requester, owner, conversation.ID)
-		w.oracle.requestCounts[conversation.ID]++
 	}
 }
 

@@ -26,7 +26,7 @@ func TestTextForARevokedLinkRaisesNoWarningOfARestore(t *testing.T) {
 	const a, b = 0, 1
 	w := newModelWorld(false)
 	w.enableLiveReads()
-	testutil.ExpectFailure(t, "a deleted text for a revoked link can raise the notice of an undecryptable message", checkModelWorld(w, []modelAction{
+	testutil.RequireNoError(t, checkModelWorld(w, []modelAction{
 		{"addContact", a, b, 1}, {kind: "run", parameter: 3}, {"addContact", b, a, 1}, {"toggleOffline", b, a, 0}, {"addContact", a, b, 1},
 		{"send", a, b, 0}, {"revokeLinks", b, a, 0}, {kind: "run", parameter: 4}, {"deleteChat", a, b, 0},
 	}))
@@ -36,8 +36,8 @@ func TestTimersAgreeRightAfterAnUnblocking(t *testing.T) {
 	t.Parallel()
 	var checkErr error
 	for _, hasLiveReads := range []bool{false, true} {
-		_, err := modelCase{Mix: "members", Seed: 7001070, HasLiveReads: hasLiveReads, SkipsTimerRetries: true}.computeDigest(t, false)
+		_, err := modelCase{Mix: "members", Seed: 7001070, HasLiveReads: hasLiveReads}.computeDigest(t, false)
 		checkErr = errors.Join(checkErr, err)
 	}
-	testutil.ExpectFailure(t, "for up to 30 s after an unblocking, a member can see a timer that the contact does not apply", checkErr)
+	testutil.RequireNoError(t, checkErr)
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -16,9 +15,6 @@ import (
 
 // modelDeadlineRounds is the promised number. It is not imported, so that a change to the client's shows.
 const modelDeadlineRounds = 3
-
-// modelRetryTimeout is the time within which a member asks for an envelope that does not decrypt. It is not imported either.
-const modelRetryTimeout = 30 * time.Second
 
 var (
 	// modelSplitNotices tell a member that a loss of data had left it on another channel than its group.
@@ -97,12 +93,7 @@ type modelOracle struct {
 	groupID    string
 	messages   []*modelMessage
 	runNumbers map[*member]int
-	// retryRounds holds the pairs whose first member has blocked the second, and the round by which the second has repeated
-	// a request that the block discarded. It is 0 until both have been online and idle after the block.
-	retryRounds map[modelPair]uint64
-	// requestCounts holds the number of contact requests of each conversation.
-	requestCounts map[string]int
-	writes        []modelWrite
+	writes     []modelWrite
 	// acceptances holds each admin and the member whose current request it has accepted. The value is true while the admin's
 	// later restore of a backup awaits confirmation.
 	acceptances map[modelPair]bool
@@ -121,21 +112,13 @@ func newModelOracle(network *simulation) *modelOracle {
 	return &modelOracle{
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
-		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, retryRounds: map[modelPair]uint64{}, acceptances: map[modelPair]bool{},
-		requestCounts: map[string]int{},
+		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, acceptances: map[modelPair]bool{},
 	}
 }
 
 // hasLostData reports whether the servers or one of members have lost data.
 func (o *modelOracle) hasLostData(members ...*member) bool {
 	return o.hasRolledBack || slices.ContainsFunc(members, func(m *member) bool { return o.hasRestored[m] })
-}
-
-// mayLackSession reports whether one of two contacts may lack the other's session: after a loss of data, or because each
-// request starts a session, and a member keeps only the newest.
-func (o *modelOracle) mayLackSession(pair modelPair) bool {
-	const maxSessionCount = 4
-	return o.hasLostData(pair.first, pair.second) || o.requestCounts[o.chatIDs[pair]] > maxSessionCount
 }
 
 func getModelName(m *member) string { return m.GetProfile().Name }
@@ -252,7 +235,7 @@ func (o *modelOracle) recordMembershipChange(m *member) {
 // recordBlock follows m's choice to block or unblock other.
 func (o *modelOracle) recordBlock(m, other *member, isBlocked bool) {
 	pair := modelPair{m, other}
-	o.hasBlocked[pair], o.retryRounds[pair] = true, 0
+	o.hasBlocked[pair] = true
 	o.blocks[pair] = &modelBlock{isBlocked: isBlocked, previous: o.blocks[pair]}
 }
 

@@ -21,10 +21,9 @@ const modelCaseVariable = "HUSH_MODEL_CASE"
 
 // modelCase names one run.
 type modelCase struct {
-	Mix               string
-	Seed              uint64
-	HasLiveReads      bool
-	SkipsTimerRetries bool
+	Mix          string
+	Seed         uint64
+	HasLiveReads bool
 }
 
 // runInProcess returns the digest of the run's mailboxes, or fails with its violation.
@@ -60,7 +59,7 @@ func TestModelProcess(t *testing.T) {
 		t.Skip("only modelCase.runInProcess runs this test")
 	}
 	weights := modelMixes[c.Mix]
-	schedule, setup := drawModelSchedule(c.Seed, weights), modelSetup{c.Seed, weights["addContact"] == 0 || c.Seed/2%2 == 0, c.HasLiveReads, c.SkipsTimerRetries}
+	schedule, setup := drawModelSchedule(c.Seed, weights), modelSetup{c.Seed, weights["addContact"] == 0 || c.Seed/2%2 == 0, c.HasLiveReads}
 	w, violation := runModelSchedule(t, setup, schedule)
 	if violation == nil {
 		fmt.Printf("digest %x\n", w.hashMailboxes())
@@ -87,7 +86,7 @@ func TestSeedDeterminesEveryRecordOfAModelRun(t *testing.T) {
 	for mix := range modelMixes {
 		t.Run(mix, func(t *testing.T) {
 			t.Parallel()
-			c := modelCase{mix, *modelFirstSeed, len(mix)%2 == 0, false}
+			c := modelCase{mix, *modelFirstSeed, len(mix)%2 == 0}
 			expectEqual(t, "the second run", c.runInProcess(t), c.runInProcess(t))
 		})
 	}

@@ -342,8 +342,8 @@ func TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking(t *testing.T) {
 	s.runRounds(int(s.network.CountRounds(10 * time.Minute)))
 	testutil.PanicOnError(bob.SetBlocked(alice.GetProfile().Member, false))
 	s.runUntilIdle()
-	text := restored.sendText(id, "sent before the answer")
-	expectEqual(t, "timer before the answer", text.TimerSeconds, 3600)
+	text := restored.sendText(id, "sent after the unblocking")
+	expectEqual(t, "timer after the unblocking", text.TimerSeconds, 0)
 	s.runRounds(int(s.network.CountRounds(firstResendTimeout)))
 	s.runUntilIdle()
 	for _, m := range []*member{restored, bob} {

@@ -112,7 +112,6 @@ func reportModelViolation(kind, format string, arguments ...any) {
 type modelSetup struct {
 	seed                      uint64
 	areContacts, hasLiveReads bool
-	skipsTimerRetries         bool
 }
 
 // enableLiveReads makes live reads fail in every way while the network is lossy, and stop during an outage.
@@ -134,7 +133,6 @@ func (w *modelWorld) enableLiveReads() {
 func runModelSchedule(t *testing.T, setup modelSetup, schedule []modelAction) (w *modelWorld, violation *modelViolation) {
 	cryptotest.SetGlobalRandom(t, setup.seed)
 	w = newModelWorld(setup.areContacts)
-	w.skipsTimerRetries = setup.skipsTimerRetries
 	if setup.hasLiveReads {
 		w.enableLiveReads()
 	}
@@ -178,7 +176,7 @@ func runModelSeed(t *testing.T, mix string, seed uint64) {
 	for reads, hasLiveReads := range map[string]bool{"mix": false, "live": true} {
 		t.Run(fmt.Sprintf("%s/%d/%s", mix, seed, reads), func(t *testing.T) {
 			t.Parallel()
-			modelCase{mix, seed, hasLiveReads, false}.runInProcess(t)
+			modelCase{mix, seed, hasLiveReads}.runInProcess(t)
 		})
 	}
 }

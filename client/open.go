@@ -127,6 +127,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 		return err
 	}
 	isFromRelease1 := c.profile.FirstProofRound == 0
+	isFromRelease2 := !isFromRelease1 && !c.profile.HasReportCopies
 	if isFromRelease1 {
 		c.profile.FirstProofRound = c.network.RoundAt(c.clock.getLocalTime())
 		c.db.SaveRecord(&c.profile)
@@ -151,6 +152,11 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 	c.reports.copyEarlierReports()
 	c.requests.loadRequestCount()
 	c.resends.loadResends()
+	if isFromRelease1 {
+		c.rollback.seedReplyLog(&c.messages)
+	} else if isFromRelease2 {
+		c.resender.rereadDiscardedEnvelopes()
+	}
 	return c.recovery.loadRecoveryState()
 }
 

@@ -42,9 +42,9 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 	for _, id := range answer.LostIds {
 		switch unreadable := re.resends.settleUnreadable(resend, id); {
 		case unreadable == nil:
-		case (conversation.State == ConversationActive || !conversation.isListed() && !contact.WasPending) && unreadable.Head.Round > max(conversation.OpenedRound, contact.AcceptedRound):
+		case re.needsLossNotice(conversation, unreadable):
 			re.timeline.recordLoss(conversation, unreadable.Head.Round)
-		default: // It preceded the acceptance, and its author has deleted it, which needs no warning of a restore.
+		default:
 			re.timeline.addGap(conversation, gapRecord{GapLost, unreadable.Head.Round, unreadable.Head.Round})
 		}
 	}
@@ -55,6 +55,14 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 		re.resends.renewResend(resend)
 	}
 	return true
+}
+
+// needsLossNotice takes an envelope that its author has deleted. It is false if no restore is needed to explain why that
+// did not decrypt: it preceded the acceptance, or this member has revoked the link with its prekey.
+func (re *resender) needsLossNotice(conversation *conversationRecord, unreadable *unreadableRecord) bool {
+	contact, isLinkRevoked := conversation.Contact, unreadable.LacksPreKey && re.profile.RestoredRound == 0
+	return (conversation.State == ConversationActive && !isLinkRevoked || !conversation.isListed() && !contact.WasPending) &&
+		unreadable.Head.Round > max(conversation.OpenedRound, contact.AcceptedRound)
 }
 
 // applyResentText settles unreadable, unless payload must wait for a renewal. headRound is the text's round for its author.

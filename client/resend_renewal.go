@@ -20,7 +20,6 @@ const typeResendRenewal = 5
 func (re *resender) renewText(conversation *conversationRecord, message *messageRecord, round uint64) {
 	if message.State == MessageDelivered && message.Round < re.clock.getFirstTimelyRound(round) && !re.isRenewalQueued(message) {
 		re.enqueueResendEnvelope(conversation, typeResendRenewal, message.ID[:], buildResentPayload(message, message.Seed))
-		re.composer.markEmptyEnvelope(conversation, deriveIdentifier(append([]byte{typeResendRenewal}, message.ID[:]...))) // An earlier release asks for it.
 	}
 }
 
@@ -43,6 +42,7 @@ func (re *resender) replaceMissingSeed(conversation *conversationRecord, id iden
 }
 
 // renewLostTexts renews this member's direct texts of release 1 from the lost rounds, whose envelopes it did not keep.
+// Release 2 asks for the renewal itself. The answer has that in LostIds, so its member is told of the loss.
 func (re *resender) renewLostTexts(conversation *conversationRecord, lost roundRange) {
 	if conversation.Contact != nil && conversation.isListed() && !re.profile.isBlocked(conversation.Contact.MemberKey) {
 		for _, message := range re.listTextsOfRounds(conversation, &hushpb.ResendRequest{FirstRound: lost.FirstRound, LastRound: lost.LastRound}) {

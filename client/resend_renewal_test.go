@@ -80,7 +80,7 @@ func TestModelWithLateResends(t *testing.T) {
 		for _, hasLiveReads := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/%d/live=%t", mix, seed, hasLiveReads), func(t *testing.T) {
 				t.Parallel()
-				modelCase{mix, seed, hasLiveReads, false}.runInProcess(t)
+				modelCase{mix, seed, hasLiveReads}.runInProcess(t)
 			})
 		}
 	}

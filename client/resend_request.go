@@ -31,6 +31,8 @@ const (
 	maxUnreadableCount = MaxOutboxSize
 	// firstResendTimeout doubles with each attempt.
 	firstResendTimeout = 30 * time.Second
+	// maxRepeatCount bounds resendRecord.RepeatCount.
+	maxRepeatCount = 8
 	// resendNoticeAttempt is the attempt, 7.5 minutes after the first, that raises a notice.
 	resendNoticeAttempt = 4
 )
@@ -81,7 +83,7 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 		resend.LastRound = 0
 	}
 	request := &hushpb.ResendRequest{
-		SealingKey: resend.SealingKey.Public[:], Attempt: resend.Attempt,
+		SealingKey: resend.SealingKey.Public[:], Attempt: resend.Attempt + resend.RepeatCount,
 		FirstRound: resend.FirstRound, LastRound: resend.LastRound, FirstSequence: resend.FirstSequence,
 	}
 	// The oldest come first, so that each text is inserted after its predecessors. Those that lack only a renewal come
@@ -116,7 +118,7 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 		re.notices.addNotice(NoticeAwaitingResend, conversation.ID, re.clock.getNetworkTime())
 	}
 	resend.DueRound = round + re.network.CountRoundsCeil(firstResendTimeout<<min(resend.Attempt, 12))
-	resend.Attempt++
+	resend.Attempt, resend.SentRound = resend.Attempt+1, round
 	re.db.SaveRecord(resend)
 	re.enqueueResendEnvelope(conversation, typeResendRequest, hushpb.Marshal(request), nil)
 }
@@ -130,13 +132,18 @@ func (re *resender) rereadOverflow(conversation *conversationRecord, resend *res
 	if re.clock.isExpired(overflow.FirstRound) {
 		re.timeline.recordLoss(conversation, overflow.FirstRound)
 	}
+	re.rereadRounds(r, overflow)
+}
+
+// rereadRounds rewinds the mailboxes of rounds that r has read.
+func (re *resender) rereadRounds(r *reader, rounds roundRange) {
 	cursors := slices.Clone(r.cursors)
 	for _, idle := range database.ListValues[database.Transient[channel.Cursor]](&re.db, tableIdleCursors.buildKey(r.ownerID[:], r.key[:])) {
 		cursors = append(cursors, &idle.Value)
 	}
 	for _, cursor := range cursors {
-		if period := cursor.Period; period.FirstRound <= overflow.LastRound && overflow.FirstRound <= period.LastRound {
-			re.readers.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.Rewind(max(overflow.FirstRound, period.FirstRound)) })
+		if period := cursor.Period; period.FirstRound <= rounds.LastRound && rounds.FirstRound <= period.LastRound {
+			re.readers.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.Rewind(max(rounds.FirstRound, period.FirstRound)) })
 		}
 	}
 }

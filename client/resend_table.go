@@ -19,6 +19,8 @@ type unreadableRecord struct {
 	// IsRenewed means that Head is that of a renewal. Payload is that of an answer that waits for one.
 	IsRenewed bool   `cbor:",omitzero"`
 	Payload   []byte `cbor:",omitempty"`
+	// LacksPreKey means that the envelope starts a session with a prekey that this profile does not have.
+	LacksPreKey bool `cbor:",omitzero"`
 }
 
 // resendRecord exists while a conversation has unreadable envelopes, or lacks history.
@@ -31,6 +33,10 @@ type resendRecord struct {
 	SealingKey ratchet.KeyPair
 	Attempt    uint32
 	DueRound   uint64
+	// SentRound queued the newest request, and UnreadableRound completed the newest unreadable envelope.
+	SentRound, UnreadableRound uint64 `cbor:",omitzero"`
+	// RepeatCount is the number of SealingKey's requests that repeatRequest has added to those of Attempt.
+	RepeatCount uint32 `cbor:",omitzero"`
 	// OverflowRounds covers the envelopes that exceeded maxUnreadableCount. They are read again once the others are settled.
 	OverflowRounds roundRange `cbor:",omitzero"`
 }
@@ -84,6 +90,11 @@ func (t *resendTable) recordUnreadable(conversation *conversationRecord, envelop
 		return
 	}
 	resend := t.ensureResend(conversation)
+	// A contact who writes again after an interval may have ended a block. One who writes continuously has a backlog ahead of its answer.
+	if envelope.head.Round > max(resend.SentRound, resend.UnreadableRound+1) {
+		t.repeatRequest(conversation.ID)
+	}
+	resend.UnreadableRound = max(resend.UnreadableRound, envelope.completionRound)
 	if resend.UnreadableCount >= maxUnreadableCount {
 		overflow := &resend.OverflowRounds
 		*overflow = roundRange{min(cmp.Or(overflow.FirstRound, envelope.head.Round), envelope.head.Round), max(overflow.LastRound, envelope.completionRound)}
@@ -91,13 +102,22 @@ func (t *resendTable) recordUnreadable(conversation *conversationRecord, envelop
 	}
 	head := envelope.head
 	head.Fragment = channel.Fragment{}
-	t.db.PutValue(key, unreadableRecord{ID: envelope.id, Head: head, CompletionRound: envelope.completionRound})
+	t.db.PutValue(key, unreadableRecord{ID: envelope.id, Head: head, CompletionRound: envelope.completionRound, LacksPreKey: ratchet.IsInitial(envelope.data) && !conversation.Contact.AwaitsProof})
 	if resend.UnreadableCount++; resend.UnreadableCount == 1 { // An open request for history names no envelope.
 		resend.DueRound = 0
 	}
 	// The contact's time to answer starts with the request, so the backoff of unanswered ones must not postpone that.
 	resend.DueRound = min(resend.DueRound, t.clock.getCurrentRound()+t.network.CountRoundsCeil(firstResendTimeout))
 	t.conversations.saveConversation(conversation)
+}
+
+// repeatRequest makes the conversation's last request due again, because a block may have discarded it or its answer.
+// The repetition does not advance the backoff.
+func (t *resendTable) repeatRequest(conversationID identifier) {
+	if resend := t.byConversation[conversationID]; resend != nil && resend.Attempt > 0 && resend.DueRound != 0 && resend.RepeatCount < maxRepeatCount {
+		resend.Attempt, resend.RepeatCount, resend.DueRound = resend.Attempt-1, resend.RepeatCount+1, 0
+		t.db.SaveRecord(resend)
+	}
 }
 
 // requestHistory queues a request for the texts of both members from firstRound to lastRound.
@@ -112,7 +132,7 @@ func (t *resendTable) requestHistory(conversation *conversationRecord, firstRoun
 
 // renewResend makes the next request due, or deletes resend if nothing is left to ask for.
 func (t *resendTable) renewResend(resend *resendRecord) {
-	resend.SealingKey, resend.Attempt, resend.DueRound = ratchet.GenerateKeyPair(), 0, 0
+	resend.SealingKey, resend.Attempt, resend.RepeatCount, resend.DueRound = ratchet.GenerateKeyPair(), 0, 0, 0
 	if t.db.SaveRecord(resend); resend.isFinished() {
 		t.deleteResend(resend.ConversationID)
 	}

@@ -109,7 +109,7 @@ func (l *contactLayer) wireComponents(env *environment, tables *tableLayer, chan
 		requests: &tables.requests, readers: &channels.readers, links: &channels.links, outbox: &channels.outbox,
 		composer: &channels.composer, eraser: &channels.eraser,
 	}
-	l.blocks = blockList{environment: env, conversations: &tables.conversations, outbox: &channels.outbox, contacts: &l.contacts}
+	l.blocks = blockList{environment: env, conversations: &tables.conversations, resends: &tables.resends, outbox: &channels.outbox, contacts: &l.contacts}
 	l.contactRequests = contactHandshake{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, timeline: &tables.timeline,
 		messages: &tables.messages, requests: &tables.requests, verifier: &channels.verifier, readers: &channels.readers,

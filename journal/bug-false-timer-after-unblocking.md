@@ -6,6 +6,8 @@
 
 **Cause.** After the loss or eviction of a session, a timer's change may not decrypt, and a block may discard the request for it. The member asks again within 30 s.
 
-**Fix and cost.** Open. No fix was tried.
+**Fix.** An open request is repeated at once when its member ends a block, when the contact asks for the state, as it does after a block, and when the contact writes another unreadable envelope after an interval. A repetition does not advance the backoff or its notice. The model's oracle no longer waits.
 
-**Test.** `client.TestTimersAgreeRightAfterAnUnblocking` is an expected failure. It runs a seed without the oracle's wait.
+**Cost.** At most 8 more requests until an answer makes progress.
+
+**Tests.** `client.TestTimersAgreeRightAfterAnUnblocking`, `client.TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking`.

@@ -13,12 +13,10 @@ The oracle now records every slot that a mailbox stores, finds a text's copies b
 | --- | --- | --- | --- |
 | `contactRollbacks/3100103` | A copy that does not decrypt shows only its own round | A direct text that its author lacks, an erased original, and a `lost` gap at a round that stored a copy's head | The gap is 20 rounds early, and the author's record keeps the original's round |
 | `restoresAndRollbacks/3100216`, `3100236` | The servers, the author and the reader each returned to before the message. The reader's input is that of a run without it | No stored head, an author who lacks it, copied files rather than a backup, and no stored record of a run after that copy | No `outdated` notice |
-| `restoresAndRollbacks/3100252` | A second rollback erased the copy and the author's log | The same, for the author. Files from during an earlier recovery count as having had its notice | The same |
-| `memberRestores/6100228`, `6100404`, and later `members/7001070` | A timer change did not decrypt, and a block discarded the request for it. It is in transit until the next request | Nothing is skipped. Once after each block, contacts who lost data, or started over 4 sessions, get 30 s, and must then agree | The retry takes 10 minutes |
+| `restoresAndRollbacks/3100252` | A second rollback erased the copy and the author's log | The same, for the author. Files from during an earlier recovery [need a notice too](bug-files-copied-during-a-replay.md) | The same |
 
 Other members may still hold such a post, but no member relays another's.
-A text from the 30 s is kept by both (`TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking`). Dropping the timer meanwhile was rejected: after an ordinary restore, texts would be kept although both had agreed to a timer.
-Asking at once for each unreadable envelope was not built: it would also fire after every ordinary restore, and advance the backoff and its notice.
+A wait of 30 s for timers hid [a bug](bug-false-timer-after-unblocking.md), and is gone. Dropping the timer while a request is open was rejected: after an ordinary restore, texts would be kept although both had agreed to a timer.
 
 Two more seeds had failed without an exemption. The oracle was wrong in both:
 

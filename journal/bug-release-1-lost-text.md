@@ -12,6 +12,13 @@
 
 **What stays.** A post's ID is the hash of its signed envelope, which cannot be made again without the discarded seed. A new envelope would show the post twice to the members who had read it.
 
-A tester found two more cases, for which no fix was tried. An author who upgrades only after a restore of the servers does not detect it, because the first release kept no rounds of replies: `client.TestLostTextOfRelease1IsRenewedByALaterUpgrade` is expected to fail. A recipient who reads the renewal with the second release marks no gap, and gets no text after its own upgrade.
+A tester found two more cases.
 
-**Tests.** `client.TestLostTextOfRelease1IsShownOnce`. `client.TestLostPostOfRelease1IsWrittenAgain` is expected to fail.
+| Case | Fix | Cost |
+| --- | --- | --- |
+| An author who upgraded after a restore of the servers did not detect it, because the first release kept no rounds of replies | The upgrade takes them from each chat's newest texts | None |
+| A recipient on the second release asked for the renewal, was told that it held no text, and marked no gap | The answer calls it lost. The recipient's upgrade reads the rounds of its gaps again, and gets the text | That release warns even if it had read the text, and the gap stays. Answering with the text would show it twice there |
+
+An author who ran the first release after the restore has passed the index that shows it: `client.TestUpgradeDetectsALossThatRelease1HasIndexed` is expected to fail. Asking for the indexes from a text's round would tell the entry that round (I10). Asking for all 30 days in every upgrade was not built.
+
+**Tests.** `client.TestLostTextOfRelease1IsShownOnce`, `client/upgrade_test.go`. `client.TestLostPostOfRelease1IsWrittenAgain` is expected to fail.

@@ -10,6 +10,8 @@
 
 Keeping the unproven text until a proof arrives was rejected: any sender could withhold its proof for 29 days, and so use up the reporting window.
 
-**Cost.** One more write for each such text, which gets a later round and another tag. The author must upgrade within 30 days of the text. A text that its recipient has already discarded with the second release stays missing, without a gap: `client.TestTextOfRelease1ThatRelease2DiscardedIsShown` is expected to fail.
+**Cost.** One more write for each such text, which gets a later round and another tag. The author must upgrade within 30 days of the text.
 
-**Tests.** `client.TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade`, `client.TestFirstProofEndsTheBackoffOfAResendRequest`.
+The second release discarded such a text without a gap. So an upgrade from it reads each requested contact's mailboxes again, from the request to the first shown text. If the proof preceded that upgrade, the text keeps its round, and has less time left for a report.
+
+**Tests.** `client.TestTextOfRelease1ThatRelease2DiscardedIsShown`, `client.TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade`, `client.TestFirstProofEndsTheBackoffOfAResendRequest`.

@@ -147,6 +147,9 @@ func (s Sessions) Encrypt(plaintext []byte) (updated Sessions, ciphertext []byte
 // IsAnswered reports whether the sender of ciphertext had accepted a message in its session.
 func IsAnswered(ciphertext []byte) bool { return len(ciphertext) > 0 && ciphertext[0] == typeNormal }
 
+// IsInitial reports whether ciphertext can start a session, for a recipient who has its prekey.
+func IsInitial(ciphertext []byte) bool { return len(ciphertext) > 0 && ciphertext[0] == typeInitial }
+
 // Decryption is the result of Sessions.Decrypt.
 type Decryption struct {
 	Plaintext []byte
