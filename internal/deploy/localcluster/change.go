@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -61,20 +62,6 @@ func (c *Cluster) Rebootstrap(operator directory.Operator, raftGroup string, inc
 	return c.Start(names...)
 }
 
-// RestartNodes restarts the named nodes one at a time, each only while every node is ready and rounds commit.
-func (c *Cluster) RestartNodes(ctx context.Context, nodeNames []string, onRestart func(nodeName string)) error {
-	for _, name := range nodeNames {
-		if err := c.WaitReady(ctx); err != nil {
-			return err
-		}
-		onRestart(name)
-		if err := errors.Join(c.StopNode(name), c.StartNode(name)); err != nil {
-			return err
-		}
-	}
-	return c.WaitReady(ctx)
-}
-
 // ChangeTopology replaces an operator's editable topology by an edited copy of the current one, in
 // which it gives new nodes loopback addresses, and then calls ApplyTopology.
 func (c *Cluster) ChangeTopology(ctx context.Context, operator directory.Operator, edit func(*hushpb.Topology)) error {
@@ -90,8 +77,8 @@ func (c *Cluster) ChangeTopology(ctx context.Context, operator directory.Operato
 }
 
 // ApplyTopology publishes an operator's editable topology to the running cluster. It then bootstraps
-// the new shards, starts the new nodes and stops the removed ones, which keep their data. Nodes on
-// other hosts are left to the caller. A call completes an interrupted one.
+// the new shards, starts the new nodes and stops the removed ones, which keep their data until
+// EraseRemovedNodes. Nodes on other hosts are left to the caller. A call completes an interrupted one.
 func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator) error {
 	lock, err := c.lockChange(ctx, operator)
 	if err != nil {
@@ -144,9 +131,12 @@ func (c *Cluster) updateNodes(previous *directory.Topology) error {
 	return c.endChange(previous.Operator)
 }
 
-// removeNode stops a node and deletes its configuration. It keeps the data.
+// removeNode stops a node and deletes its configuration. It leaves the data to EraseRemovedNodes.
 func (c *Cluster) removeNode(nodeName string) error {
 	if err := c.StopNode(nodeName); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(c.getRunPath(nodeName+removedSuffix), nil); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Dir(c.Deployment.GetNodeConfigPath(nodeName)))

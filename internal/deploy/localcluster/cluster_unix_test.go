@@ -29,9 +29,9 @@ import (
 
 func TestMain(m *testing.M) {
 	switch {
-	case len(os.Args) > 1 && os.Args[1] == "node":
+	case len(os.Args) > 1 && (os.Args[1] == "node" || os.Args[1] == "cluster"):
 		root := &cobra.Command{Use: "hush"}
-		root.AddCommand(operatorcli.NewNodeCommand())
+		root.AddCommand(operatorcli.NewCommands()...)
 		os.Exit(cli.Execute(root))
 	case len(os.Args) > 2 && os.Args[1] == "parent":
 		cluster, err := localcluster.Open(os.Args[2], localcluster.Options{Attached: true})

@@ -58,14 +58,19 @@ func (c *Cluster) endChange(operator directory.Operator) error {
 	return os.Remove(c.getAppliedPath(operator))
 }
 
+// ListPendingChanges returns the operators whose ApplyTopology has not finished.
+func (c *Cluster) ListPendingChanges() []directory.Operator {
+	return slices.DeleteFunc(slices.Clone(directory.Operators), func(operator directory.Operator) bool {
+		_, err := os.Stat(c.getAppliedPath(operator))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
 // CompleteChanges finishes each interrupted ApplyTopology, as far as that had signed its edit. It signs nothing, and
 // also works on a stopped cluster. Call it before Start, which would start a new shard's replicas without state.
 func (c *Cluster) CompleteChanges(ctx context.Context) error {
 	var failures []error
-	for _, operator := range directory.Operators {
-		if _, err := os.Stat(c.getAppliedPath(operator)); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
+	for _, operator := range c.ListPendingChanges() {
 		if err := c.completeChange(ctx, operator); err != nil {
 			failures = append(failures, fmt.Errorf("complete the interrupted 'hush cluster apply %s': %w", directory.FormatOperator(operator), err))
 		}

@@ -108,16 +108,24 @@ func (c *Cluster) readLastLogLine(nodeName string) []byte {
 
 // Stop stops every node on this machine, including any that has left the topology, and keeps the data.
 func (c *Cluster) Stop() error {
-	entries, err := os.ReadDir(c.getRunPath(""))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := c.listNodesWithRunFile(pidSuffix)
+	if err != nil {
 		return err
 	}
-	return runForEach(entries, func(entry fs.DirEntry) error {
-		if nodeName, found := strings.CutSuffix(entry.Name(), pidSuffix); found {
-			return c.StopNode(nodeName)
+	return runForEach(names, c.StopNode)
+}
+
+func (c *Cluster) listNodesWithRunFile(suffix string) (nodeNames []string, _ error) {
+	entries, err := os.ReadDir(c.getRunPath(""))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if name, found := strings.CutSuffix(entry.Name(), suffix); found {
+			nodeNames = append(nodeNames, name)
 		}
-		return nil
-	})
+	}
+	return nodeNames, nil
 }
 
 // StopNode lets a node transfer its leadership and exit, and kills it after a timeout. It returns once the node is down.
@@ -167,6 +175,10 @@ func (c *Cluster) endProcess(nodeName string, send func(*os.Process) error) erro
 	if signaledPID == 0 || err != nil {
 		return err
 	}
+	return c.waitForExit(nodeName, signaledPID)
+}
+
+func (c *Cluster) waitForExit(nodeName string, signaledPID int) error {
 	for deadline := time.Now().Add(exitTimeout); time.Now().Before(deadline); time.Sleep(processPollInterval) {
 		if pid, err := c.FindProcess(nodeName); pid != signaledPID {
 			return err

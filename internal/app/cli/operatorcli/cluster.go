@@ -122,11 +122,12 @@ The flags after --timeout describe a new cluster.`,
 		if len(cluster.ListNodes()) == 0 {
 			return errors.New("this network was provisioned for other hosts: run 'hush cluster start --host NAME' on each")
 		}
-		completeChangesOrWarn(command, cluster)
+		changedOperators := completeChangesOrWarn(command, cluster)
 		if err = cluster.Start(); err == nil {
 			err = waitUntilReady(ctx, cluster, *timeout)
 		}
 		if err == nil {
+			eraseRemovedNodesOrWarn(command, cluster, changedOperators...)
 			fmt.Fprintf(command.OutOrStdout(), "%d nodes are ready, and rounds commit.\n", len(cluster.ListNodes()))
 		}
 		if *isDetached {
@@ -176,13 +177,13 @@ nothing is written under --dir.`,
 	isFirstStart := command.Flags().Bool("bootstrap", false, "first write the initial state of this host's nodes; only for a network's first start")
 	timeout := command.Flags().Duration("wait", 0, "wait up to this `duration` for this host's nodes to be ready")
 	return bindCluster(command, func(cluster *localcluster.Cluster, arguments []string) error {
-		completeChangesOrWarn(command, cluster)
+		changedOperators := completeChangesOrWarn(command, cluster)
 		names, err := selectNodes(cluster, arguments)
 		if err != nil {
 			return err
 		}
 		if *isFirstStart {
-			if err := cluster.Bootstrap(names...); err != nil {
+			if err := cluster.BeginFirstStart(names); err != nil {
 				return fmt.Errorf("%w\n--bootstrap is only for a network's first start", err)
 			}
 		}
@@ -190,10 +191,16 @@ nothing is written under --dir.`,
 			return err
 		}
 		fmt.Fprintln(command.OutOrStdout(), "Running:", strings.Join(names, " "))
-		if *timeout == 0 {
-			return nil
+		if *timeout != 0 {
+			if err := waitUntilReady(command.Context(), cluster, *timeout); err != nil {
+				return err
+			}
 		}
-		return waitUntilReady(command.Context(), cluster, *timeout)
+		eraseRemovedNodesOrWarn(command, cluster, changedOperators...)
+		if *isFirstStart {
+			return cluster.EndFirstStart(names)
+		}
+		return nil
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,12 +13,15 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
+const erasureTimeout = time.Minute
+
 func newClusterApplyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply GROUP",
 		Short: "Apply an edited GROUP/topology.toml to the running cluster",
 		Long: `Sign and publish GROUP/topology.toml, where GROUP is hop1 to hop5, mailbox or moderation. Then,
-on this machine, bootstrap the new shards, start the new nodes and stop the removed ones.`,
+on this machine, bootstrap the new shards, start the new nodes and stop the removed ones. Erase
+their replicas once the remaining ones confirm that they have the state.`,
 		Example: "  $EDITOR ./cluster/hop2/topology.toml\n  hush cluster apply --dir ./cluster hop2",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -30,6 +34,7 @@ on this machine, bootstrap the new shards, start the new nodes and stop the remo
 			return err
 		}
 		printPublished(command, cluster.Store.Topology(operator))
+		eraseRemovedNodesOrWarn(command, cluster, operator)
 		return nil
 	})
 }
@@ -41,7 +46,7 @@ func newClusterRestartCommand() *cobra.Command {
 	}
 	timeout := command.Flags().Duration("timeout", 30*time.Minute, "how long the whole restart may take")
 	return bindCluster(command, func(cluster *localcluster.Cluster, arguments []string) error {
-		completeChangesOrWarn(command, cluster)
+		eraseRemovedNodesOrWarn(command, cluster, completeChangesOrWarn(command, cluster)...)
 		names, err := selectNodes(cluster, arguments)
 		if err != nil {
 			return err
@@ -84,8 +89,23 @@ The mailbox tier and moderation lose data: see docs/operations.md.`,
 }
 
 // completeChangesOrWarn lets the other nodes start after a failure, because only a running cluster can revert the change.
-func completeChangesOrWarn(command *cobra.Command, cluster *localcluster.Cluster) {
+// It returns the operators whose changes it has completed.
+func completeChangesOrWarn(command *cobra.Command, cluster *localcluster.Cluster) []directory.Operator {
+	pending := cluster.ListPendingChanges()
 	if err := cluster.CompleteChanges(command.Context()); err != nil {
 		command.PrintErrln("warning:", err)
+	}
+	failed := cluster.ListPendingChanges()
+	return slices.DeleteFunc(pending, func(operator directory.Operator) bool { return slices.Contains(failed, operator) })
+}
+
+// eraseRemovedNodesOrWarn does not fail the command, because a confirming replica may be down, or on a host that starts it later.
+func eraseRemovedNodesOrWarn(command *cobra.Command, cluster *localcluster.Cluster, operators ...directory.Operator) {
+	for _, operator := range operators {
+		ctx, cancel := withTimeout(command.Context(), erasureTimeout)
+		if err := cluster.EraseRemovedNodes(ctx, operator); err != nil {
+			command.PrintErrf("warning: %v\nrun 'hush cluster apply %s' once its replicas are ready\n", err, directory.FormatOperator(operator))
+		}
+		cancel()
 	}
 }
