@@ -14,4 +14,4 @@ The confirming replicas must also be of its incarnation. A group that was bootst
 A node that never runs again cannot erase anything, and no node deletes its bundle. After a new bootstrap the operator deletes the old replica, even if a survivor kept the state.
 
 **Test.** `removal.TestNodeThatLeftTheTopologyErasesItsReplica` failed before the fix. The other tests of `departed_test.go` show when the files stay, and `transport.TestRemovedNodeMakesOnlySmallAndRareRemovalCalls` shows the limits.
-`TestOutdatedRemovalErasesNothing` once failed under the race detector. It gave the removal to a running node, whose peers could pull and commit it, and an erasure needs both to hold that version. The test now puts the removal in a stopped node's cache.
+`TestOutdatedRemovalErasesNothing` once failed under the race detector. It gave the removal to a running node, whose peers could pull and commit it, and an erasure needs both to hold that version. The test now blocks that node's answers until its roles have stopped, and `TestCachedOutdatedRemovalErasesNothing` covers a restart.

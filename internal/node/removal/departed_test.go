@@ -1,15 +1,22 @@
 package removal_test
 
 import (
+	"context"
+	"errors"
+	"net"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
@@ -37,23 +44,72 @@ func TestNodeThatLeftTheTopologyErasesItsReplica(t *testing.T) {
 	replaceThirdNode(cluster)
 	requireKept(t, cluster, "hop3-3", role.ControlGroup)
 	cluster.StartNode("hop3-4")
-	waitUntilErased(t, cluster, "hop3-3", role.ControlGroup)
+	nodetest.WaitUntil(t, "the successor is a scrubbed voter", func() bool {
+		groups := cluster.GetNode("hop3-4").GetStatus().Groups
+		return len(groups) == 1 && groups[0].Scrubbed && slices.Contains(groups[0].Voters, "hop3-4")
+	})
+	if !testutil.PollUntil(4*observationTime, 50*time.Millisecond, func() bool { return !hasReplica(cluster, "hop3-3", role.ControlGroup) }) {
+		t.Fatalf("hop3-3 still holds its replica after %v", 4*observationTime)
+	}
 	waitForFailure(t, cluster, "hop3-3", "holds no replica")
+}
+
+// signThirdNodeRemoval returns a topology without hop3-3, which it does not publish.
+func signThirdNodeRemoval(cluster *nodetest.Cluster) *hushpb.PublicState {
+	removal := proto.CloneOf(cluster.Store.Topology(departureHop).Topology)
+	removal.Version++
+	removal.Control, removal.Workers, removal.Nodes = removal.Control[:2], removal.Workers[:2], removal.Nodes[:2]
+	return &hushpb.PublicState{Topologies: []*hushpb.Signed{cluster.Network.Sign(cluster.IdentityKeys[departureHop], removal)}}
+}
+
+// blockableConn delivers no data that arrives once isBlocked holds.
+type blockableConn struct {
+	net.Conn
+	isBlocked func() bool
+}
+
+func (c blockableConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if c.isBlocked() {
+		return 0, errors.Join(net.ErrClosed, c.Close())
+	}
+	return count, err
 }
 
 func TestOutdatedRemovalErasesNothing(t *testing.T) {
 	t.Parallel()
+	var blockedAddress atomic.Value
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		return blockableConn{conn, func() bool { return blockedAddress.Load() == address }}, nil
+	}
+	cluster := nodetest.Start(t, nodetest.Options{
+		BuildRoles: server.BuildRoles, ReplicatedOperators: []directory.Operator{departureHop}, NewDialer: func(string) transport.Dialer { return dial },
+	})
+	cluster.WaitReady()
+	// A peer that pulled the removal from hop3-3 would make it current. The calls of hop3-3 still succeed.
+	blockedAddress.Store(cluster.Store.Topology(departureHop).FindNode("hop3-3").Address)
+	testutil.RequireNoError(t, cluster.GetNodeStore("hop3-3").Merge(signThirdNodeRemoval(cluster)))
+	waitForFailure(t, cluster, "hop3-3", "was removed from the topology")
+	blockedAddress.Store("")
+	checkOutdatedRemoval(t, cluster)
+}
+
+func TestCachedOutdatedRemovalErasesNothing(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, departureHop, 1)
-	removal := proto.CloneOf(cluster.Store.Topology(departureHop).Topology)
-	removal.Version++
-	removal.Control, removal.Workers, removal.Nodes = removal.Control[:2], removal.Workers[:2], removal.Nodes[:2]
-	signed := cluster.Network.Sign(cluster.IdentityKeys[departureHop], removal)
-	// A running node could pass the removal to its peers, which would commit it.
 	cluster.StopNode("hop3-3")
 	cached := directory.NewStore(cluster.Network)
-	testutil.RequireNoError(t, cached.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{signed}}))
+	testutil.RequireNoError(t, cached.Merge(signThirdNodeRemoval(cluster)))
 	testutil.RequireNoError(t, gossip.SaveCache(cached, cluster.GetDataDirectory("hop3-3")))
 	cluster.StartNode("hop3-3")
+	checkOutdatedRemoval(t, cluster)
+}
+
+func checkOutdatedRemoval(t *testing.T, cluster *nodetest.Cluster) {
 	waitForFailure(t, cluster, "hop3-3", "cannot erase its replicas yet")
 	requireKept(t, cluster, "hop3-3", role.ControlGroup)
 	cluster.ChangeTopology(departureHop, func(topology *hushpb.Topology) { topology.Version++ })
