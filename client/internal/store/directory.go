@@ -77,6 +77,7 @@ func Open(directory, passphrase string, mode Mode) (*File, error) {
 	if isLocked, err := f.lock.TryLock(); !isLocked {
 		return nil, cmp.Or(err, ErrLocked)
 	}
+	durable.RemoveTemporaryFiles(filepath.Join(directory, keyFileName))
 	if err := f.openOrCreate(directory, passphrase, mode); err != nil {
 		return nil, errors.Join(err, f.lock.Close())
 	}

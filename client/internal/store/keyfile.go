@@ -47,7 +47,7 @@ func generateDatabaseKey() (key [32]byte) {
 func writeKeyFile(path, passphrase string, databaseKey [32]byte) error {
 	header := make([]byte, keyFileHeaderSize)
 	rand.Read(header)
-	return durable.WriteFile(path, encodeKeyFile(header[1:], deriveWrappingKey(passphrase, header), databaseKey))
+	return durable.WriteSecretFile(path, encodeKeyFile(header[1:], deriveWrappingKey(passphrase, header), databaseKey))
 }
 
 func encodeKeyFile(salt []byte, wrappingKey, databaseKey [32]byte) []byte {

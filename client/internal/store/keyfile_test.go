@@ -49,3 +49,15 @@ func TestKeyFileOfVersion1GetsAChecksum(t *testing.T) {
 		}
 	}
 }
+
+// After a killed change of the passphrase, the temporary file opens the store under a passphrase that was never in effect.
+func TestOpenRemovesATemporaryKeyFile(t *testing.T) {
+	directory := t.TempDir()
+	testutil.RequireNoError(t, testutil.RequireValue(Open(directory, "passphrase", Create)).Close())
+	path := filepath.Join(directory, keyFileName+".123.tmp")
+	testutil.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	testutil.RequireNoError(t, testutil.RequireValue(Open(directory, "passphrase", Create)).Close())
+	if hasFile(directory, filepath.Base(path)) {
+		t.Errorf("%s still exists", path)
+	}
+}

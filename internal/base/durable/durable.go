@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 )
 
@@ -39,6 +40,24 @@ func WriteFileFunc(path string, write func(io.Writer) error) error {
 		_ = os.Remove(file.Name())
 	}
 	return err
+}
+
+// WriteSecretFile is WriteFile after RemoveTemporaryFiles.
+func WriteSecretFile(path string, data []byte) error {
+	RemoveTemporaryFiles(path)
+	return WriteFile(path, data)
+}
+
+// RemoveTemporaryFiles deletes what interrupted writes of path have left, and so makes a concurrent write fail.
+// It ignores errors, because a shared directory can be unlistable or hold another user's files.
+func RemoveTemporaryFiles(path string) {
+	pattern := `^` + regexp.QuoteMeta(filepath.Base(path)) + `\.\d+\.tmp$`
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if isTemporary, _ := regexp.MatchString(pattern, entry.Name()); isTemporary {
+			_ = os.Remove(filepath.Join(filepath.Dir(path), entry.Name()))
+		}
+	}
 }
 
 // Rename renames oldPath to newPath, which must be in the same directory, and syncs that directory.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -63,5 +64,6 @@ func (d Deployment) beginBundle(network *directory.Network) error {
 	if err != nil {
 		return err
 	}
+	durable.RemoveTemporaryFiles(d.joinPath(identityKeyFileName)) // The interrupted bundle may have been a replica's.
 	return os.RemoveAll(d.joinPath(certificateFileName))
 }

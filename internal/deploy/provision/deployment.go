@@ -145,6 +145,7 @@ func createFile(path string, data []byte) error {
 	if err := refuseOverwrite(path); err != nil {
 		return err
 	}
+	durable.RemoveTemporaryFiles(path) // They can hold a key.
 	return writeFile(path, data)
 }
 

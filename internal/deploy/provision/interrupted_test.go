@@ -73,3 +73,22 @@ func TestWorkerBundleGetsNoIdentityKeyFromAnEarlierCall(t *testing.T) {
 	_, err := d.WriteBundle(outputDirectory, workerName, "data", DefaultAdminAddress)
 	expectError(t, err, "hosts no replica")
 }
+
+func TestBundleKeepsNoTemporaryKeyOfAKilledCall(t *testing.T) {
+	d, _ := createNetwork(t, Shape{})
+	nodeNames := []string{"hop2-1"}
+	testutil.RequireValue(signEdit(t, d, func(topology *hushpb.Topology) {
+		nodeNames = append(nodeNames, AddNodes(topology, 1)...)
+		testutil.PanicOnError(AssignAddresses(topology, AllocateLoopback))
+	}))
+	for _, nodeName := range nodeNames {
+		outputDirectory := t.TempDir()
+		for _, fileName := range []string{identityKeyFileName, certificateFileName} {
+			testutil.RequireNoError(t, os.WriteFile(filepath.Join(outputDirectory, fileName+".123.tmp"), nil, 0o600))
+		}
+		testutil.RequireValue(d.WriteBundle(outputDirectory, nodeName, "data", DefaultAdminAddress))
+		if paths := testutil.RequireValue(filepath.Glob(filepath.Join(outputDirectory, "*.tmp"))); len(paths) > 0 {
+			t.Errorf("the bundle of %s holds %v", nodeName, paths)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package moderation_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -177,4 +178,17 @@ func TestBackupDerivesTheKeysFromAfterTheLossOfEveryServer(t *testing.T) {
 		return keyring.NewCache(recovered).HasKeys(store.FindNewestDirectory(epoch * epochRounds))
 	}
 	nodetest.WaitUntil(t, "the backup derives the keys of the past and the current epoch", func() bool { return isDerived(0) && isDerived(1) })
+}
+
+func TestStartErasesTheSeedOfAKilledBootstrap(t *testing.T) {
+	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})}
+	c.stopOperator(directory.Moderation)
+	seed := []byte(keyring.EncodeBackup(keyring.GenerateRatchet()))
+	path := filepath.Join(c.GetDataDirectory("moderation-1"), "opening-key-seed.123.tmp")
+	testutil.RequireNoError(t, os.WriteFile(path, seed, 0o600))
+	c.startOperator(directory.Moderation)
+	testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+	if !testutil.PollUntil(20*time.Second, 20*time.Millisecond, func() bool { return !c.isOnModerationDisks(seed) }) {
+		t.Error("the temporary seed file outlasts the start")
+	}
 }

@@ -40,7 +40,7 @@ func Bootstrap(dataDirectory string) error {
 	if err := durable.MkdirAll(dataDirectory); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(dataDirectory, seedFileName), []byte(keyring.EncodeBackup(keyring.GenerateRatchet())))
+	return durable.WriteSecretFile(filepath.Join(dataDirectory, seedFileName), []byte(keyring.EncodeBackup(keyring.GenerateRatchet())))
 }
 
 // recoverState establishes the conditions of Moderation.recovered.
@@ -207,6 +207,7 @@ func (m *Moderation) waitForRevocations(ctx context.Context) error {
 // has no ratchet yet, or if a directory was issued from it.
 func (m *Moderation) importSeed(ctx context.Context) error {
 	path := filepath.Join(m.env.DataDirectory, seedFileName)
+	durable.RemoveTemporaryFiles(path)
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -52,7 +52,7 @@ func listenOnSocket(home string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(path+keyFileSuffix, seed); err != nil {
+	if err := durable.WriteSecretFile(path+keyFileSuffix, seed); err != nil {
 		return nil, err
 	}
 	listener, err := net.Listen("unix", path)

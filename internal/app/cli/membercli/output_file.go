@@ -16,7 +16,7 @@ import (
 // empty file outside a profile, or one for whose content isReplaceable is true. description names such a file.
 func writeOutputFile(path string, data []byte, description string, isReplaceable func(io.Reader) bool) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		return durable.WriteFile(path, data)
+		return durable.WriteSecretFile(path, data)
 	}
 	target, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -38,5 +38,5 @@ func writeOutputFile(path string, data []byte, description string, isReplaceable
 	if !isAllowed {
 		return fmt.Errorf("%s exists, and is not %s: choose another name", path, description)
 	}
-	return durable.WriteFile(target, data)
+	return durable.WriteSecretFile(target, data)
 }
