@@ -839,9 +839,11 @@ type SyncRequest struct {
 	TopologyVersions []uint64 `protobuf:"varint,1,rep,packed,name=topology_versions,json=topologyVersions,proto3" json:"topology_versions,omitempty"`
 	DirectorySerials []uint64 `protobuf:"varint,2,rep,packed,name=directory_serials,json=directorySerials,proto3" json:"directory_serials,omitempty"`
 	// A topology that the caller is publishing. The answer includes the callee's first proposal of that version. Earlier releases ignore it.
-	Proposed      *PublicState `protobuf:"bytes,3,opt,name=proposed,proto3" json:"proposed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proposed *PublicState `protobuf:"bytes,3,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	// The signatures of the caller's topologies, in Operator order. Earlier releases ignore them.
+	TopologySignatures [][]byte `protobuf:"bytes,4,rep,name=topology_signatures,json=topologySignatures,proto3" json:"topology_signatures,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -895,6 +897,13 @@ func (x *SyncRequest) GetProposed() *PublicState {
 	return nil
 }
 
+func (x *SyncRequest) GetTopologySignatures() [][]byte {
+	if x != nil {
+		return x.TopologySignatures
+	}
+	return nil
+}
+
 type SyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The documents that the caller lacks.
@@ -902,9 +911,11 @@ type SyncResponse struct {
 	// The callee's own wall clock.
 	WallUnixNs int64 `protobuf:"varint,2,opt,name=wall_unix_ns,json=wallUnixNs,proto3" json:"wall_unix_ns,omitempty"`
 	// The agreed time of the callee's operator. It is 0 until the callee has one, and from earlier releases.
-	AgreedUnixNs  int64 `protobuf:"varint,3,opt,name=agreed_unix_ns,json=agreedUnixNs,proto3" json:"agreed_unix_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgreedUnixNs int64 `protobuf:"varint,3,opt,name=agreed_unix_ns,json=agreedUnixNs,proto3" json:"agreed_unix_ns,omitempty"`
+	// The callee's topologies that have the caller's version and another signature.
+	ConflictingTopologies []*Signed `protobuf:"bytes,4,rep,name=conflicting_topologies,json=conflictingTopologies,proto3" json:"conflicting_topologies,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -956,6 +967,13 @@ func (x *SyncResponse) GetAgreedUnixNs() int64 {
 		return x.AgreedUnixNs
 	}
 	return 0
+}
+
+func (x *SyncResponse) GetConflictingTopologies() []*Signed {
+	if x != nil {
+		return x.ConflictingTopologies
+	}
+	return nil
 }
 
 var File_hush_v1_directory_proto protoreflect.FileDescriptor
@@ -1026,16 +1044,18 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"topologies\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\n" +
 	"topologies\x121\n" +
-	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"\x99\x01\n" +
+	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"\xca\x01\n" +
 	"\vSyncRequest\x12+\n" +
 	"\x11topology_versions\x18\x01 \x03(\x04R\x10topologyVersions\x12+\n" +
 	"\x11directory_serials\x18\x02 \x03(\x04R\x10directorySerials\x120\n" +
-	"\bproposed\x18\x03 \x01(\v2\x14.hush.v1.PublicStateR\bproposed\"\x86\x01\n" +
+	"\bproposed\x18\x03 \x01(\v2\x14.hush.v1.PublicStateR\bproposed\x12/\n" +
+	"\x13topology_signatures\x18\x04 \x03(\fR\x12topologySignatures\"\xce\x01\n" +
 	"\fSyncResponse\x12.\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.hush.v1.PublicStateR\amissing\x12 \n" +
 	"\fwall_unix_ns\x18\x02 \x01(\x03R\n" +
 	"wallUnixNs\x12$\n" +
-	"\x0eagreed_unix_ns\x18\x03 \x01(\x03R\fagreedUnixNs*\xb2\x01\n" +
+	"\x0eagreed_unix_ns\x18\x03 \x01(\x03R\fagreedUnixNs\x12F\n" +
+	"\x16conflicting_topologies\x18\x04 \x03(\v2\x0f.hush.v1.SignedR\x15conflictingTopologies*\xb2\x01\n" +
 	"\bOperator\x12\x18\n" +
 	"\x14OPERATOR_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATOR_HOP1\x10\x01\x12\x11\n" +
@@ -1086,13 +1106,14 @@ var file_hush_v1_directory_proto_depIdxs = []int32{
 	1,  // 6: hush.v1.PublicState.directories:type_name -> hush.v1.Signed
 	9,  // 7: hush.v1.SyncRequest.proposed:type_name -> hush.v1.PublicState
 	9,  // 8: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
-	10, // 9: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
-	11, // 10: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 9: hush.v1.SyncResponse.conflicting_topologies:type_name -> hush.v1.Signed
+	10, // 10: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
+	11, // 11: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_directory_proto_init() }

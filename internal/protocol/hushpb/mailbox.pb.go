@@ -838,6 +838,95 @@ func (x *ReportRecord) GetOriginShard() uint32 {
 	return 0
 }
 
+type ListUnusedShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnusedShardsRequest) Reset() {
+	*x = ListUnusedShardsRequest{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnusedShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnusedShardsRequest) ProtoMessage() {}
+
+func (x *ListUnusedShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnusedShardsRequest.ProtoReflect.Descriptor instead.
+func (*ListUnusedShardsRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
+}
+
+type ListUnusedShardsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They have taken part in no committed round up to decided_round.
+	Shards        []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	DecidedRound  uint64   `protobuf:"varint,2,opt,name=decided_round,json=decidedRound,proto3" json:"decided_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnusedShardsResponse) Reset() {
+	*x = ListUnusedShardsResponse{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnusedShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnusedShardsResponse) ProtoMessage() {}
+
+func (x *ListUnusedShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnusedShardsResponse.ProtoReflect.Descriptor instead.
+func (*ListUnusedShardsResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListUnusedShardsResponse) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ListUnusedShardsResponse) GetDecidedRound() uint64 {
+	if x != nil {
+		return x.DecidedRound
+	}
+	return 0
+}
+
 type WriteAnswersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4096.
@@ -848,7 +937,7 @@ type WriteAnswersRequest struct {
 
 func (x *WriteAnswersRequest) Reset() {
 	*x = WriteAnswersRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +949,7 @@ func (x *WriteAnswersRequest) String() string {
 func (*WriteAnswersRequest) ProtoMessage() {}
 
 func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +962,7 @@ func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersRequest.ProtoReflect.Descriptor instead.
 func (*WriteAnswersRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteAnswersRequest) GetAnswers() []*AnswerRecord {
@@ -897,7 +986,7 @@ type AnswerRecord struct {
 
 func (x *AnswerRecord) Reset() {
 	*x = AnswerRecord{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +998,7 @@ func (x *AnswerRecord) String() string {
 func (*AnswerRecord) ProtoMessage() {}
 
 func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1011,7 @@ func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerRecord.ProtoReflect.Descriptor instead.
 func (*AnswerRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AnswerRecord) GetAddress() []byte {
@@ -961,7 +1050,7 @@ type WriteAnswersResponse struct {
 
 func (x *WriteAnswersResponse) Reset() {
 	*x = WriteAnswersResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1062,7 @@ func (x *WriteAnswersResponse) String() string {
 func (*WriteAnswersResponse) ProtoMessage() {}
 
 func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1075,7 @@ func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersResponse.ProtoReflect.Descriptor instead.
 func (*WriteAnswersResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{16}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{18}
 }
 
 var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
@@ -1054,7 +1143,11 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x16\n" +
 	"\x06bodies\x18\x03 \x03(\fR\x06bodies\x12!\n" +
-	"\forigin_shard\x18\x04 \x01(\rR\voriginShard\"F\n" +
+	"\forigin_shard\x18\x04 \x01(\rR\voriginShard\"\x19\n" +
+	"\x17ListUnusedShardsRequest\"W\n" +
+	"\x18ListUnusedShardsResponse\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12#\n" +
+	"\rdecided_round\x18\x02 \x01(\x04R\fdecidedRound\"F\n" +
 	"\x13WriteAnswersRequest\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"|\n" +
 	"\fAnswerRecord\x12\x18\n" +
@@ -1072,9 +1165,10 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"GetIndexes\x12\x1a.hush.v1.GetIndexesRequest\x1a\x1b.hush.v1.GetIndexesResponse\x12]\n" +
 	"\x12GetLastOpenedRound\x12\".hush.v1.GetLastOpenedRoundRequest\x1a#.hush.v1.GetLastOpenedRoundResponse2^\n" +
 	"\rMailboxIntake\x12M\n" +
-	"\fWatchReports\x12\x1c.hush.v1.WatchReportsRequest\x1a\x1d.hush.v1.WatchReportsResponse0\x012]\n" +
+	"\fWatchReports\x12\x1c.hush.v1.WatchReportsRequest\x1a\x1d.hush.v1.WatchReportsResponse0\x012\xb6\x01\n" +
 	"\x0eMailboxAnswers\x12K\n" +
-	"\fWriteAnswers\x12\x1c.hush.v1.WriteAnswersRequest\x1a\x1d.hush.v1.WriteAnswersResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\fWriteAnswers\x12\x1c.hush.v1.WriteAnswersRequest\x1a\x1d.hush.v1.WriteAnswersResponse\x12W\n" +
+	"\x10ListUnusedShards\x12 .hush.v1.ListUnusedShardsRequest\x1a!.hush.v1.ListUnusedShardsResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_mailbox_proto_rawDescOnce sync.Once
@@ -1088,7 +1182,7 @@ func file_hush_v1_mailbox_proto_rawDescGZIP() []byte {
 	return file_hush_v1_mailbox_proto_rawDescData
 }
 
-var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*Index)(nil),                      // 0: hush.v1.Index
 	(*AcceptedLoss)(nil),               // 1: hush.v1.AcceptedLoss
@@ -1104,33 +1198,37 @@ var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*WatchReportsRequest)(nil),        // 11: hush.v1.WatchReportsRequest
 	(*WatchReportsResponse)(nil),       // 12: hush.v1.WatchReportsResponse
 	(*ReportRecord)(nil),               // 13: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),        // 14: hush.v1.WriteAnswersRequest
-	(*AnswerRecord)(nil),               // 15: hush.v1.AnswerRecord
-	(*WriteAnswersResponse)(nil),       // 16: hush.v1.WriteAnswersResponse
-	(*Signed)(nil),                     // 17: hush.v1.Signed
+	(*ListUnusedShardsRequest)(nil),    // 14: hush.v1.ListUnusedShardsRequest
+	(*ListUnusedShardsResponse)(nil),   // 15: hush.v1.ListUnusedShardsResponse
+	(*WriteAnswersRequest)(nil),        // 16: hush.v1.WriteAnswersRequest
+	(*AnswerRecord)(nil),               // 17: hush.v1.AnswerRecord
+	(*WriteAnswersResponse)(nil),       // 18: hush.v1.WriteAnswersResponse
+	(*Signed)(nil),                     // 19: hush.v1.Signed
 }
 var file_hush_v1_mailbox_proto_depIdxs = []int32{
 	1,  // 0: hush.v1.Index.losses:type_name -> hush.v1.AcceptedLoss
-	17, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
-	17, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
-	17, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
-	17, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
+	19, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
+	19, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
+	19, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
+	19, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
 	13, // 5: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
-	15, // 6: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
+	17, // 6: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
 	2,  // 7: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
 	6,  // 8: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
 	8,  // 9: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
 	4,  // 10: hush.v1.MailboxRounds.GetLastOpenedRound:input_type -> hush.v1.GetLastOpenedRoundRequest
 	11, // 11: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
-	14, // 12: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
-	3,  // 13: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
-	7,  // 14: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
-	9,  // 15: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
-	5,  // 16: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
-	12, // 17: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
-	16, // 18: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
+	16, // 12: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
+	14, // 13: hush.v1.MailboxAnswers.ListUnusedShards:input_type -> hush.v1.ListUnusedShardsRequest
+	3,  // 14: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
+	7,  // 15: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
+	9,  // 16: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
+	5,  // 17: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
+	12, // 18: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
+	18, // 19: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
+	15, // 20: hush.v1.MailboxAnswers.ListUnusedShards:output_type -> hush.v1.ListUnusedShardsResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1148,7 +1246,7 @@ func file_hush_v1_mailbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_proto_rawDesc), len(file_hush_v1_mailbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -433,7 +433,8 @@ var MailboxIntake_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	MailboxAnswers_WriteAnswers_FullMethodName = "/hush.v1.MailboxAnswers/WriteAnswers"
+	MailboxAnswers_WriteAnswers_FullMethodName     = "/hush.v1.MailboxAnswers/WriteAnswers"
+	MailboxAnswers_ListUnusedShards_FullMethodName = "/hush.v1.MailboxAnswers/ListUnusedShards"
 )
 
 // MailboxAnswersClient is the client API for MailboxAnswers service.
@@ -445,6 +446,8 @@ type MailboxAnswersClient interface {
 	// Stores records with a zero trailer, no bucket and no hint. It is idempotent by address and write_id.
 	// The answers are durable when it returns. After an error, some of them may be stored.
 	WriteAnswers(ctx context.Context, in *WriteAnswersRequest, opts ...grpc.CallOption) (*WriteAnswersResponse, error)
+	// Returns the shards that have no report to answer, whether or not they run. Earlier releases lack it.
+	ListUnusedShards(ctx context.Context, in *ListUnusedShardsRequest, opts ...grpc.CallOption) (*ListUnusedShardsResponse, error)
 }
 
 type mailboxAnswersClient struct {
@@ -465,6 +468,16 @@ func (c *mailboxAnswersClient) WriteAnswers(ctx context.Context, in *WriteAnswer
 	return out, nil
 }
 
+func (c *mailboxAnswersClient) ListUnusedShards(ctx context.Context, in *ListUnusedShardsRequest, opts ...grpc.CallOption) (*ListUnusedShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListUnusedShardsResponse)
+	err := c.cc.Invoke(ctx, MailboxAnswers_ListUnusedShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MailboxAnswersServer is the server API for MailboxAnswers service.
 // All implementations must embed UnimplementedMailboxAnswersServer
 // for forward compatibility.
@@ -474,6 +487,8 @@ type MailboxAnswersServer interface {
 	// Stores records with a zero trailer, no bucket and no hint. It is idempotent by address and write_id.
 	// The answers are durable when it returns. After an error, some of them may be stored.
 	WriteAnswers(context.Context, *WriteAnswersRequest) (*WriteAnswersResponse, error)
+	// Returns the shards that have no report to answer, whether or not they run. Earlier releases lack it.
+	ListUnusedShards(context.Context, *ListUnusedShardsRequest) (*ListUnusedShardsResponse, error)
 	mustEmbedUnimplementedMailboxAnswersServer()
 }
 
@@ -486,6 +501,9 @@ type UnimplementedMailboxAnswersServer struct{}
 
 func (UnimplementedMailboxAnswersServer) WriteAnswers(context.Context, *WriteAnswersRequest) (*WriteAnswersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteAnswers not implemented")
+}
+func (UnimplementedMailboxAnswersServer) ListUnusedShards(context.Context, *ListUnusedShardsRequest) (*ListUnusedShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListUnusedShards not implemented")
 }
 func (UnimplementedMailboxAnswersServer) mustEmbedUnimplementedMailboxAnswersServer() {}
 func (UnimplementedMailboxAnswersServer) testEmbeddedByValue()                        {}
@@ -526,6 +544,24 @@ func _MailboxAnswers_WriteAnswers_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MailboxAnswers_ListUnusedShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListUnusedShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MailboxAnswersServer).ListUnusedShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MailboxAnswers_ListUnusedShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MailboxAnswersServer).ListUnusedShards(ctx, req.(*ListUnusedShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MailboxAnswers_ServiceDesc is the grpc.ServiceDesc for MailboxAnswers service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -536,6 +572,10 @@ var MailboxAnswers_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteAnswers",
 			Handler:    _MailboxAnswers_WriteAnswers_Handler,
+		},
+		{
+			MethodName: "ListUnusedShards",
+			Handler:    _MailboxAnswers_ListUnusedShards_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

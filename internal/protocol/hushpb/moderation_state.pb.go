@@ -650,8 +650,10 @@ type ModerationTotals struct {
 	// The interval without a heartbeat that is not yet known to be an outage or a rollback, or 0.
 	GapStartUnixMs uint64 `protobuf:"varint,42,opt,name=gap_start_unix_ms,json=gapStartUnixMs,proto3" json:"gap_start_unix_ms,omitempty"`
 	GapEndUnixMs   uint64 `protobuf:"varint,43,opt,name=gap_end_unix_ms,json=gapEndUnixMs,proto3" json:"gap_end_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the group started without the keys of its earlier incarnation. 0 once it has gained any.
+	KeyLossUnixMs uint64 `protobuf:"varint,50,opt,name=key_loss_unix_ms,json=keyLossUnixMs,proto3" json:"key_loss_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ModerationTotals) Reset() {
@@ -785,6 +787,13 @@ func (x *ModerationTotals) GetGapStartUnixMs() uint64 {
 func (x *ModerationTotals) GetGapEndUnixMs() uint64 {
 	if x != nil {
 		return x.GapEndUnixMs
+	}
+	return 0
+}
+
+func (x *ModerationTotals) GetKeyLossUnixMs() uint64 {
+	if x != nil {
+		return x.KeyLossUnixMs
 	}
 	return 0
 }
@@ -1235,11 +1244,13 @@ func (x *ModerationCommand_RunTimers) GetIsAfterStart() bool {
 }
 
 type ModerationCommand_AddRatchets struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ratchets      []*Ratchet             `protobuf:"bytes,1,rep,name=ratchets,proto3" json:"ratchets,omitempty"`
-	OnlyIfEmpty   bool                   `protobuf:"varint,2,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
-	CaseSenders   []*CaseSender          `protobuf:"bytes,3,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
-	Batch         *ImportBatch           `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Ratchets    []*Ratchet             `protobuf:"bytes,1,rep,name=ratchets,proto3" json:"ratchets,omitempty"`
+	OnlyIfEmpty bool                   `protobuf:"varint,2,opt,name=only_if_empty,json=onlyIfEmpty,proto3" json:"only_if_empty,omitempty"`
+	CaseSenders []*CaseSender          `protobuf:"bytes,3,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
+	Batch       *ImportBatch           `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The proposer was bootstrapped without state, for a later incarnation than the first.
+	FollowsLoss   bool `protobuf:"varint,5,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1311,13 @@ func (x *ModerationCommand_AddRatchets) GetBatch() *ImportBatch {
 		return x.Batch
 	}
 	return nil
+}
+
+func (x *ModerationCommand_AddRatchets) GetFollowsLoss() bool {
+	if x != nil {
+		return x.FollowsLoss
+	}
+	return false
 }
 
 type ModerationCommand_PublishKeys struct {
@@ -1761,7 +1779,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xae\x13\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xd1\x13\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1792,12 +1810,13 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x124\n" +
 	"\x15resolve_heartbeat_gap\x18) \x01(\x04H\x00R\x13resolveHeartbeatGap\x1a1\n" +
 	"\tRunTimers\x12$\n" +
-	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a\xc3\x01\n" +
+	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a\xe6\x01\n" +
 	"\vAddRatchets\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x12\"\n" +
 	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\x126\n" +
 	"\fcase_senders\x18\x03 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\x12*\n" +
-	"\x05batch\x18\x04 \x01(\v2\x14.hush.v1.ImportBatchR\x05batch\x1a\xb0\x01\n" +
+	"\x05batch\x18\x04 \x01(\v2\x14.hush.v1.ImportBatchR\x05batch\x12!\n" +
+	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\x1a\xb0\x01\n" +
 	"\vPublishKeys\x12#\n" +
 	"\x03hop\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\x03hop\x12#\n" +
 	"\x04keys\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04keys\x12.\n" +
@@ -1848,7 +1867,7 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"CaseSender\x12\x17\n" +
 	"\acase_id\x18\x01 \x01(\fR\x06caseId\x12\x1d\n" +
 	"\n" +
-	"member_key\x18\x02 \x01(\fR\tmemberKey\"\x90\x05\n" +
+	"member_key\x18\x02 \x01(\fR\tmemberKey\"\xb9\x05\n" +
 	"\x10ModerationTotals\x12\x1f\n" +
 	"\vfloor_epoch\x18\x01 \x01(\x04R\n" +
 	"floorEpoch\x12%\n" +
@@ -1868,7 +1887,8 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"listUnixMs\x12(\n" +
 	"\x10has_lost_members\x18) \x01(\bR\x0ehasLostMembers\x12)\n" +
 	"\x11gap_start_unix_ms\x18* \x01(\x04R\x0egapStartUnixMs\x12%\n" +
-	"\x0fgap_end_unix_ms\x18+ \x01(\x04R\fgapEndUnixMs\"q\n" +
+	"\x0fgap_end_unix_ms\x18+ \x01(\x04R\fgapEndUnixMs\x12'\n" +
+	"\x10key_loss_unix_ms\x182 \x01(\x04R\rkeyLossUnixMs\"q\n" +
 	"\x10EpochDirectories\x12*\n" +
 	"\bhop_keys\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x121\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"K\n" +
