@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
@@ -88,9 +89,7 @@ func (re *groupResender) copyTexts(conversation *conversationRecord, requester g
 		case sent.FirstRound <= request.LastRound:
 			sealed, _ = sealToKey(publicKey[:], labelMissedPost, envelope) // It fails only for a key of small order, which no roster has.
 		case request.RenewalRounds.containsRound(sent.FirstRound) && sent.RenewalRound < renewalRound:
-			if sealed = history.sealForVersion(round, envelope); !history.hasAdditionSince(round) {
-				sealed = sealResentPost(deriveForkKey(conversation.Group.state.Key), envelope)
-			}
+			sealed = history.sealForReaders(conversation.Group.state.Key, round, envelope)
 			re.recordRenewal(sent)
 		}
 		if sealed != nil {
@@ -98,6 +97,14 @@ func (re *groupResender) copyTexts(conversation *conversationRecord, requester g
 			entry.Seed, entry.Content, entry.IsResend = sent.Seed, sent.Content, true
 		}
 	}
+}
+
+// sealForReaders is sealForVersion, but uses the version with currentKey if no member has been added since round.
+func (h versionHistory) sealForReaders(currentKey channel.Key, round uint64, envelope []byte) []byte {
+	if h.hasAdditionSince(round) {
+		return h.sealForVersion(round, envelope)
+	}
+	return sealResentPost(deriveForkKey(currentKey), envelope)
 }
 
 func (re *groupResender) recordRenewal(sent sentEnvelope) {

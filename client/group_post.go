@@ -158,7 +158,9 @@ func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post re
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.Content.Kind == franking.KindText:
-		p.applyText(conversation, message)
+		if !p.screenReplacedPost(conversation, post) {
+			p.applyText(conversation, message)
+		}
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.profile.MemberKey:
 		p.messages.insertName(conversation, message, message.Content.Text)
 	case message.Content.Kind == franking.KindGroupName:

@@ -89,12 +89,6 @@ func TestPostOfRelease1IsShownToANewMember(t *testing.T) {
 	testutil.ExpectFailure(t, "the first release cannot prove its author key to a new member", joiner.compareTexts(id, "text"))
 }
 
-func TestLostPostOfRelease1IsWrittenAgain(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Author", "Reader")
-	s.loseRelease1Text(id, s.members[0], s.members[1], false)
-	testutil.ExpectFailure(t, "a post of the first release is not written again after a loss", s.members[1].compareTexts(id, "text"))
-}
-
 func TestDepartureOfAnAdminOnRelease1IsApplied(t *testing.T) {
 	for _, adminCount := range []int{1, 2} {
 		s, id := newGroupWithAdmins(t, adminCount, "Admin", "Leaver")

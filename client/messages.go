@@ -44,6 +44,8 @@ type messageRecord struct {
 	CancelledTimerSeconds uint32 `cbor:",omitzero"`
 	// IsTimerAssumed is set on a text of release 1, which carries no timer, while it has the agreed one.
 	IsTimerAssumed bool `cbor:",omitzero"`
+	// HasReplacement is set on this member's post of release 1 once a loss has made it queue a replacement.
+	HasReplacement bool `cbor:",omitzero"`
 	// IsProvisional is set on a post and its name from showNewPosts until confirmPost.
 	IsProvisional bool `cbor:",omitzero"`
 

@@ -10,7 +10,7 @@
 
 **Cost.** One write for each text of the lost rounds, which gets a later round and another tag for its author. The author must be online once more, to answer. A recipient on an earlier release recovers nothing, and one on the first may warn of a message that it cannot decrypt.
 
-**What stays.** A post's ID is the hash of its signed envelope, which cannot be made again without the discarded seed. A new envelope would show the post twice to the members who had read it.
+**Posts.** A post's ID is the hash of its signed envelope, which cannot be made again without the discarded seed. So the author writes a replacement with a new seed, which names the original's ID. A reader shows only one of the two. The replacement is sealed, so earlier releases ignore it, and their readers still lack the post. It has another ID, so a reply to it quotes nothing for those who have the original. It is written again after each loss, for 30 days.
 
 A tester found two more cases.
 
@@ -21,4 +21,4 @@ A tester found two more cases.
 
 An author who ran the first release after the restore has passed the index that shows it: `client.TestUpgradeDetectsALossThatRelease1HasIndexed` is expected to fail. Asking for the indexes from a text's round would tell the entry that round (I10). Asking for all 30 days in every upgrade was not built.
 
-**Tests.** `client.TestLostTextOfRelease1IsShownOnce`, `client/upgrade_test.go`. `client.TestLostPostOfRelease1IsWrittenAgain` is expected to fail.
+**Tests.** `client.TestLostTextOfRelease1IsShownOnce`, `client/upgrade_test.go`, `client/group_replacement_test.go`.

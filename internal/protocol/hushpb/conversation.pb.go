@@ -98,6 +98,8 @@ type Payload struct {
 	ReadsPairs bool `protobuf:"varint,13,opt,name=reads_pairs,json=readsPairs,proto3" json:"reads_pairs,omitempty"`
 	// In a text or a request: the author's clock agreed with the entry's, so sequence gives the round in which it was written.
 	IsDated bool `protobuf:"varint,19,opt,name=is_dated,json=isDated,proto3" json:"is_dated,omitempty"`
+	// In a resent_post: the ID of the author's lost post that this text replaces. A member shows only one of the two.
+	ReplacedId []byte `protobuf:"bytes,39,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
 	// With has_left, or in a version check without key_id: the change that removed the author, which a merge may discard.
 	Removal *GroupRemoval `protobuf:"bytes,26,opt,name=removal,proto3" json:"removal,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
@@ -219,6 +221,13 @@ func (x *Payload) GetIsDated() bool {
 		return x.IsDated
 	}
 	return false
+}
+
+func (x *Payload) GetReplacedId() []byte {
+	if x != nil {
+		return x.ReplacedId
+	}
+	return nil
 }
 
 func (x *Payload) GetRemoval() *GroupRemoval {
@@ -1326,7 +1335,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xac\t\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xcd\t\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1339,7 +1348,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x1f\n" +
 	"\vreads_pairs\x18\r \x01(\bR\n" +
 	"readsPairs\x12\x19\n" +
-	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12/\n" +
+	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12\x1f\n" +
+	"\vreplaced_id\x18' \x01(\fR\n" +
+	"replacedId\x12/\n" +
 	"\aremoval\x18\x1a \x01(\v2\x15.hush.v1.GroupRemovalR\aremoval\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
