@@ -34,6 +34,10 @@ func (s *contactSync) isKnownToContact(conversation *conversationRecord) bool {
 // cursors and the timers, and sends the queued control messages, because those can withdraw from a timer.
 func (s *contactSync) eraseContact(conversation *conversationRecord) {
 	s.eraser.deleteContent(conversation)
+	isUnsentAcceptance := func(entry *outboxEntry) bool { return entry.Introduction != nil && !entry.isAttempted() }
+	if names := s.outbox.listNameEntries(conversation); slices.ContainsFunc(names, isUnsentAcceptance) {
+		s.outbox.removeEntries(names...)
+	}
 	s.outbox.removeEntries(slices.DeleteFunc(s.outbox.listEntries(conversation), func(entry *outboxEntry) bool {
 		return entry.Route.Kind == routeContact && entry.MessageID.isZero()
 	})...)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -63,10 +64,13 @@ func (o *outbox) holdEntry(entry *outboxEntry) {
 	o.observer.handleFinishedEntry(entry, MessageHeld)
 }
 
-// holdRequests stops sending the requests to a blocked member, and keeps them for releaseRequests.
+// holdRequests stops sending the requests, acceptances and names to a blocked member, and keeps them for releaseRequests.
 func (o *outbox) holdRequests(conversation *conversationRecord) {
-	for _, entry := range o.listEntries(conversation, routeRequest, routeReminder) {
-		if o.removeEntries(entry); entry.Route.Kind == routeRequest {
+	for _, entry := range append(o.listEntries(conversation, routeRequest, routeReminder), o.listNameEntries(conversation)...) {
+		if o.removeEntries(entry); entry.Route.Kind != routeReminder {
+			for o.db.HasKey(buildHeldKey(entry)) { // The outbox reuses the numbers of held entries.
+				entry.Number++
+			}
 			o.db.PutValue(buildHeldKey(entry), entry)
 		}
 	}
@@ -80,4 +84,12 @@ func (o *outbox) releaseRequests(conversation *conversationRecord) {
 			o.appendEntry(entry)
 		}
 	}
+}
+
+// listNameEntries returns the entries that tell a contact this member's display name, which also means acceptance.
+func (o *outbox) listNameEntries(conversation *conversationRecord) []*outboxEntry {
+	return slices.DeleteFunc(o.listEntries(conversation, routeContact), func(entry *outboxEntry) bool {
+		content, err := franking.ParseContent(entry.Content)
+		return err != nil || content.Kind != franking.KindDisplayName
+	})
 }

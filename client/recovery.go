@@ -63,6 +63,7 @@ func (p *profileRecovery) advanceRecovery(round uint64) {
 		return
 	}
 	p.resender.sendResendRequests(round)
+	p.contactRequests.cancelWithdrawnOffers()
 	p.links.eraseRevokedLinks(round)
 }
 
