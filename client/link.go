@@ -116,13 +116,14 @@ func (t *linkTable) requestRevocation(linkID string) error {
 	if link == nil || link.IsRevoked {
 		return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)
 	}
+	t.setLinkPaused(link, false)
 	// The client may have been offline since requests were stored.
 	round := max(t.clock.getCurrentRound(), t.network.RoundAt(t.clock.getNetworkTime())-1)
 	if len(t.readers.findLinkReader(link).cursors) == 0 && t.clock.IndexRound >= round || link.Offer != nil {
 		t.revokeLink(link)
 		return nil
 	}
-	link.IsRevoked, link.IsPaused, link.RevokedRound = true, false, round
+	link.IsRevoked, link.RevokedRound = true, round
 	t.saveLink(link)
 	return nil
 }
@@ -158,7 +159,7 @@ func (t *linkTable) presentLink(link *linkRecord) Link {
 // setLinksPaused sets IsPaused on every link.
 func (t *linkTable) setLinksPaused(isPaused bool) {
 	for _, link := range scanByID(t.byID) {
-		link.IsPaused = isPaused
+		t.setLinkPaused(link, isPaused)
 		t.db.SaveRecord(link)
 	}
 }

@@ -217,7 +217,6 @@ func (w *modelWorld) applyAction(action modelAction) {
 
 func (w *modelWorld) confirmRestore(m *member) {
 	w.recordCall(m.ConfirmRestore(), "%v confirms a restore", getModelName(m))
-	w.oracle.setAcceptancesHeld(m, false)
 }
 
 func (w *modelWorld) advanceRounds(roundCount int) {
@@ -251,24 +250,9 @@ func (w *modelWorld) settleMembers() {
 	w.recordCall(nil, "settle")
 	wasLossy := w.isLossy
 	w.isLossy = false
-	if w.advanceUntilIdle(); w.oracle.isEveryoneOnline() {
-		w.releaseHeldWelcomes()
-	}
+	w.advanceUntilIdle()
 	w.isLossy = wasLossy
 	w.oracle.checkSettledMembers()
-}
-
-// releaseHeldWelcomes confirms the restore of an admin whose lost profile had accepted a member who is still pending.
-// A restored backup holds its outbox and its links until then, so checkGroup requires the welcome only afterwards.
-func (w *modelWorld) releaseHeldWelcomes() {
-	for _, admin := range w.members {
-		for _, m := range w.members {
-			if o := w.oracle; o.acceptances[modelPair{admin, m}] && o.isInRoster(admin, m) && findModelConversation(m, o.groupID).State == ConversationPending {
-				w.confirmRestore(admin)
-				w.advanceUntilIdle()
-			}
-		}
-	}
 }
 
 func (w *modelWorld) advanceUntilIdle() {
@@ -371,7 +355,6 @@ func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 			for _, requester := range w.members {
 				if pair := (modelPair{m, requester}); request.IsGroup && getModelName(requester) == request.Name {
 					delete(w.oracle.removals, pair) // The admin's later choice replaces its removal.
-					w.oracle.acceptances[pair] = false
 				}
 			}
 		} else if w.recordCall(m.DeclineRequest(request.ID), "%v declines %s (group: %t)", getModelName(m), request.Name, request.IsGroup) && !request.IsGroup {

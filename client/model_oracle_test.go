@@ -94,9 +94,6 @@ type modelOracle struct {
 	messages   []*modelMessage
 	runNumbers map[*member]int
 	writes     []modelWrite
-	// acceptances holds each admin and the member whose current request it has accepted. The value is true while the admin's
-	// later restore of a backup awaits confirmation.
-	acceptances map[modelPair]bool
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
 	// and hasChanged all who ever had one.
 	isChanging, hasChanged map[*member]bool
@@ -112,7 +109,7 @@ func newModelOracle(network *simulation) *modelOracle {
 	return &modelOracle{
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
-		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, acceptances: map[modelPair]bool{},
+		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{},
 	}
 }
 
@@ -253,20 +250,10 @@ func (o *modelOracle) listOwnMessages(m *member) []*modelMessage {
 	return slices.DeleteFunc(slices.Clone(o.messages), func(message *modelMessage) bool { return message.author != m || !message.isAtAuthor })
 }
 
-// setAcceptancesHeld follows admin's restore of a backup, or its confirmation.
-func (o *modelOracle) setAcceptancesHeld(admin *member, isHeld bool) {
-	for pair := range o.acceptances {
-		if pair.first == admin {
-			o.acceptances[pair] = isHeld
-		}
-	}
-}
-
 // recordRestore owes the member again whatever its restored history lacks. A client cannot detect files that
 // were copied during its last run, so it must say that it lacks its own messages only from firstDetectableRun on.
 func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMessages []*modelMessage) {
 	restore := o.newRestore(m, firstDetectableRun)
-	o.setAcceptancesHeld(m, restore.isBackup)
 	o.runNumbers[m]++
 	o.hasRestored[m] = true
 	maps.Copy(o.isChanging, o.hasChanged) // The restored profile has yet to read those changes.
@@ -494,7 +481,6 @@ func (o *modelOracle) checkSettledMembers() {
 		o.checkGroup()
 		o.checkTimers()
 		clear(o.isChanging)
-		clear(o.acceptances)
 	}
 }
 

@@ -19,7 +19,7 @@ type readPolicy struct {
 }
 
 func (p *readPolicy) isPaused(r *reader) bool {
-	return r.kind == channelLink && (p.requests.count >= MaxRequestCount || p.links.byID[r.ownerID].IsPaused) || p.isReaderBlocked(r)
+	return r.kind == channelLink && (p.requests.count >= MaxRequestCount || p.links.byID[r.ownerID].isReadingPaused()) || p.isReaderBlocked(r)
 }
 
 // isReaderBlocked reports whether r reads a blocked contact. It then keeps its cursors, and reads nothing.

@@ -187,3 +187,16 @@ func (t *readerTable) addConversation(conversation *conversationRecord) {
 	t.conversations.saveConversation(conversation)
 	t.updateReaders(conversation)
 }
+
+// rereadRounds rewinds the mailboxes of rounds that r has read.
+func (t *readerTable) rereadRounds(r *reader, rounds roundRange) {
+	cursors := slices.Clone(r.cursors)
+	for _, idle := range database.ListValues[database.Transient[channel.Cursor]](&t.db, tableIdleCursors.buildKey(r.ownerID[:], r.key[:])) {
+		cursors = append(cursors, &idle.Value)
+	}
+	for _, cursor := range cursors {
+		if period := cursor.Period; period.FirstRound <= rounds.LastRound && rounds.FirstRound <= period.LastRound {
+			t.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.Rewind(max(rounds.FirstRound, period.FirstRound)) })
+		}
+	}
+}

@@ -30,6 +30,10 @@ func (ri *requestInbox) receiveRequest(link *linkRecord, envelope *receivedEnvel
 			return true
 		}
 	}
+	if link.IsPaused {
+		ri.links.recordSkippedRequest(link, envelope.head.Round)
+		return false
+	}
 	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !ri.requests.isRequestUnanswered(envelope.id) && !ri.requests.isRequestAnswered(envelope.id) {
 		return false
 	}

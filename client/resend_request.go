@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -132,20 +130,7 @@ func (re *resender) rereadOverflow(conversation *conversationRecord, resend *res
 	if re.clock.isExpired(overflow.FirstRound) {
 		re.timeline.recordLoss(conversation, overflow.FirstRound)
 	}
-	re.rereadRounds(r, overflow)
-}
-
-// rereadRounds rewinds the mailboxes of rounds that r has read.
-func (re *resender) rereadRounds(r *reader, rounds roundRange) {
-	cursors := slices.Clone(r.cursors)
-	for _, idle := range database.ListValues[database.Transient[channel.Cursor]](&re.db, tableIdleCursors.buildKey(r.ownerID[:], r.key[:])) {
-		cursors = append(cursors, &idle.Value)
-	}
-	for _, cursor := range cursors {
-		if period := cursor.Period; period.FirstRound <= rounds.LastRound && rounds.FirstRound <= period.LastRound {
-			re.readers.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.Rewind(max(rounds.FirstRound, period.FirstRound)) })
-		}
-	}
+	re.readers.rereadRounds(r, overflow)
 }
 
 func (re *resender) enqueueResendEnvelope(conversation *conversationRecord, envelopeType byte, body []byte, franked *hushpb.Payload) {

@@ -204,7 +204,8 @@ func (s *settingImporter) applyLinkSetting(link *linkRecord, isRevoked bool, fir
 		s.readers.probeChannel(s.readers.findLinkReader(link), firstRound, s.clock.IndexRound)
 	}
 	if isRevoked {
-		link.IsRevoked, link.IsPaused = true, false
+		link.IsRevoked = true
+		s.links.setLinkPaused(link, false)
 	}
 	s.links.saveLink(link)
 }

@@ -225,7 +225,7 @@ type Link struct {
 	// Member and MemberName describe the only member who can use a link from [Client.RequestGroupContact].
 	Member     string `json:"member,omitempty"`
 	MemberName string `json:"member_name,omitempty"`
-	// IsPaused means that requests stay in the mailbox until [Client.ConfirmRestore].
+	// IsPaused means that unanswered requests stay in the mailbox until [Client.ConfirmRestore].
 	IsPaused bool `json:"is_paused,omitempty"`
 }
 

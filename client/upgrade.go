@@ -28,15 +28,15 @@ func (re *resender) rereadDiscardedEnvelopes() {
 			continue
 		}
 		if contact.FirstRound != 0 && (contact.AwaitsProof || !re.clock.isExpired(contact.FirstRound)) {
-			re.rereadRounds(r, roundRange{contact.FirstRound, re.findFirstProvenRound(conversation)})
+			re.readers.rereadRounds(r, roundRange{contact.FirstRound, re.findFirstProvenRound(conversation)})
 		}
 		for _, gap := range re.timeline.listGaps(conversation) {
 			if gap.Kind == GapLost && !re.clock.isExpired(gap.LastRound) {
-				re.rereadRounds(r, roundRange{gap.FirstRound, gap.LastRound})
+				re.readers.rereadRounds(r, roundRange{gap.FirstRound, gap.LastRound})
 			}
 		}
 		if unreadables := re.resends.listUnreadable(conversation.ID); len(unreadables) > 0 {
-			re.rereadRounds(r, roundRange{unreadables[0].Head.Round, unreadables[len(unreadables)-1].Head.Round})
+			re.readers.rereadRounds(r, roundRange{unreadables[0].Head.Round, unreadables[len(unreadables)-1].Head.Round})
 		}
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** They trusted the client's own store or gaps, or assumed a loss without looking at the mailboxes.
 
-**Fix.** Without them, 6 of the recorded seeds fail, and none of 150 new seeds in each mix. Each minimized schedule was judged again, and the client was right in all.
+**Fix.** Without them, 6 of the recorded seeds fail, and none of 150 new seeds in each mix. Each minimized schedule was judged again, and the client was right in those below.
 The oracle now records every slot that a mailbox stores, finds a text's copies by their seed, and tracks from the schedule whether its author still has it.
 
 | Seed | Why the client is right | The exemption now needs | Mutation that passed, and now fails |
@@ -18,11 +18,10 @@ The oracle now records every slot that a mailbox stores, finds a text's copies b
 Other members may still hold such a post, but no member relays another's.
 A wait of 30 s for timers hid [a bug](bug-false-timer-after-unblocking.md), and is gone. Dropping the timer while a request is open was rejected: after an ordinary restore, texts would be kept although both had agreed to a timer.
 
-Two more seeds had failed without an exemption. The oracle was wrong in both:
+Two more seeds had failed without an exemption. `groupRestores/6300168` was [a bug](bug-restored-admin-omits-welcome.md). The oracle was wrong in the other:
 
 | Seed | Schedule | Now |
 | --- | --- | --- |
-| `groupRestores/6300168` | An admin adds a member, and restores a backup before the welcome. Its links and outbox [wait for the confirmation](bug-restored-admin-omits-welcome.md), and the member sees `pending` | The model confirms that admin's restore, and then requires the welcome. It fails if the confirmation does not resume the links |
 | `contactRestores/6300184` | A member blocks, and restores before any round or copy. Nothing holds that choice | The oracle returns to the previous choice and requires it. It used to accept either state |
 
 **Cost.** None in the product.
