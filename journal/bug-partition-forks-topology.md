@@ -11,4 +11,4 @@
 **Cost.** Without a majority, the command fails after 10 s. An edit that a majority needs in order to run takes `publish --force`, which can still fork. So can a signed topology that is passed on in a bundle or through another operator. `cluster apply` has one directory, and needs no majority.
 A replica holds its proposal in memory, so the winner must reach it by gossip, within about a second, before it restarts.
 
-**Test.** `server.TestTopologiesOfPartitionedReplicasConverge` and `operatorcli.TestEditNeedsAMajorityOfTheControlReplicas`. `server.TestTopologiesWithoutAMajorityConverge` shows the remaining fork, as an expected failure.
+**Test.** `server.TestTopologiesOfPartitionedReplicasConverge` and `operatorcli.TestEditNeedsAMajorityOfTheControlReplicas`. The remaining forks needed [another fix](bug-forced-topology-fork.md).

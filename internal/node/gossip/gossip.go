@@ -54,11 +54,13 @@ type Gossip struct {
 	answerTimes sync.Map
 	startTime   time.Time
 	proposal    heldProposal
+	// conflicts passes the conflicting topologies of one answer to resolveConflicts.
+	conflicts chan []*hushpb.Signed
 }
 
 // New registers the gossip service.
 func New(env *role.Environment) *Gossip {
-	g := &Gossip{env: env, startTime: time.Now()}
+	g := &Gossip{env: env, startTime: time.Now(), conflicts: make(chan []*hushpb.Signed)}
 	hushpb.RegisterGossipServer(env.Server.AllowCallers(directory.Operators...), g)
 	return g
 }
@@ -66,6 +68,7 @@ func New(env *role.Environment) *Gossip {
 // Sync implements hushpb.GossipServer.
 func (g *Gossip) Sync(ctx context.Context, request *hushpb.SyncRequest) (*hushpb.SyncResponse, error) {
 	response := &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}
+	response.ConflictingTopologies = listConflictingTopologies(g.env.Store, request)
 	if callerOperator, _ := transport.GetCaller(ctx); request.Proposed != nil && callerOperator == g.env.Operator {
 		held, err := g.holdProposal(request)
 		if err != nil {
@@ -85,6 +88,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 	defer workers.Wait()
 	workers.Go(func() { g.saveChanges(ctx) })
 	workers.Go(func() { g.refreshWhileIsolated(ctx) })
+	workers.Go(func() { g.resolveConflicts(ctx) })
 	for {
 		for _, nodeName := range g.choosePeers() {
 			if _, isBusy := g.inFlight.LoadOrStore(nodeName, true); !isBusy {
@@ -138,7 +142,7 @@ func (g *Gossip) pullFrom(ctx context.Context, nodeName string) error {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	requested := time.Now()
-	response, err := hushpb.NewGossipClient(connection).Sync(ctx, g.env.Store.Summarize())
+	response, err := hushpb.NewGossipClient(connection).Sync(ctx, summarizeWithSignatures(g.env.Store))
 	if err != nil {
 		return err
 	}
@@ -147,6 +151,12 @@ func (g *Gossip) pullFrom(ctx context.Context, nodeName string) error {
 	}
 	if err := g.env.Store.Merge(response.Missing); err != nil {
 		g.env.Logger.Warn("peer sent an invalid document", "peer", nodeName, "error", err)
+	}
+	if len(response.ConflictingTopologies) > 0 {
+		select {
+		case g.conflicts <- response.ConflictingTopologies:
+		default: // A later pull returns them again.
+		}
 	}
 	return nil
 }

@@ -26,20 +26,28 @@ func RefreshStore(ctx context.Context, store *directory.Store, certificate tls.C
 	defer pool.Close()
 	var calls sync.WaitGroup
 	for _, nodeName := range nodeNames {
-		calls.Go(func() { _ = syncStore(ctx, pool, nodeName, store.Summarize(), store) }) // No node answers before a network's first start.
+		calls.Go(func() {
+			response, _ := fetchAndMerge(ctx, pool, nodeName, summarizeWithSignatures(store), store) // No node answers before a network's first start.
+			adoptPrevailingTopologies(ctx, store, certificate, response.GetConflictingTopologies())
+		})
 	}
 	calls.Wait()
 }
 
 // syncStore adds nodeName's answer to request, if any, to store.
 func syncStore(ctx context.Context, pool *transport.Pool, nodeName string, request *hushpb.SyncRequest, store *directory.Store) error {
+	_, err := fetchAndMerge(ctx, pool, nodeName, request, store)
+	return err
+}
+
+func fetchAndMerge(ctx context.Context, pool *transport.Pool, nodeName string, request *hushpb.SyncRequest, store *directory.Store) (*hushpb.SyncResponse, error) {
 	connection, err := pool.Dial(nodeName)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := hushpb.NewGossipClient(connection).Sync(ctx, request)
 	_ = store.Merge(response.GetMissing()) // It skips invalid documents.
-	return err
+	return response, err
 }
 
 // IsIsolated reports whether no majority of this operator's control replicas has answered for isolationTimeout.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -69,11 +70,46 @@ func TestTopologiesWithoutAMajorityConverge(t *testing.T) {
 	testutil.RequireNoError(t, n.GetNodeStore("hop2-1").Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{adopted.Signed}}))
 	gossip.RefreshStore(t.Context(), isolated, n.getEnvironment("hop2-2").Certificate, []string{"hop2-1"})
 	_ = n.GetNodeStore("hop2-1").Merge(isolated.Export(nil)) // It may refuse the conflicting topology.
-	var checkErr error
 	if !proto.Equal(isolated.Topology(hop).Topology, n.GetNodeStore("hop2-1").Topology(hop).Topology) {
-		checkErr = errors.New("two stores keep different topologies of one version after a sync")
+		t.Error("two stores keep different topologies of one version after a sync")
 	}
-	testutil.ExpectFailure(t, "a forced or bundled topology can fork the topology", checkErr)
+}
+
+func TestTopologyOfAMajorityReplacesAForcedOne(t *testing.T) {
+	t.Parallel()
+	if actual := resolveFork(t, [3]uint64{100, 101, 101}); actual != 101 {
+		t.Errorf("the member count is %d, expected the majority's 101", actual)
+	}
+}
+
+func TestThreeForcedTopologiesConverge(t *testing.T) {
+	t.Parallel()
+	if actual := resolveFork(t, [3]uint64{102, 100, 101}); actual < 100 || actual > 102 {
+		t.Errorf("the member count is %d, expected that of a forced topology", actual)
+	}
+}
+
+// resolveFork gives each replica of a hop one of memberCounts, and the other operators the first.
+// It returns the count on which all nodes then agree.
+func resolveFork(t *testing.T, memberCounts [3]uint64) (agreedCount uint64) {
+	const hop = directory.Entry + 1
+	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{hop}})
+	nodeNames, replicaNames := n.ListNodes(directory.Operators...), n.ListNodes(hop)
+	for _, name := range nodeNames {
+		n.StopNode(name)
+	}
+	for _, name := range nodeNames {
+		cached, forced := directory.NewStore(n.Network), n.signMemberCount(hop, memberCounts[max(slices.Index(replicaNames, name), 0)])
+		testutil.RequireNoError(t, errors.Join(gossip.LoadCache(cached, n.GetDataDirectory(name)),
+			cached.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{forced.Signed}}), gossip.SaveCache(cached, n.GetDataDirectory(name))))
+		n.StartNode(name)
+	}
+	nodetest.WaitUntil(t, "every node has the same topology", func() bool {
+		agreedCount = n.GetNodeStore(replicaNames[0]).Topology(hop).ActiveMemberCount
+		return !slices.ContainsFunc(nodeNames, func(name string) bool { return n.GetNodeStore(name).Topology(hop).ActiveMemberCount != agreedCount })
+	})
+	n.waitForCommit()
+	return agreedCount
 }
 
 func TestFailedProposalDoesNotSupersedeALaterVersion(t *testing.T) {

@@ -157,6 +157,20 @@ func (s *Store) Merge(documents *hushpb.PublicState) error {
 	return errors.Join(problems...)
 }
 
+// ReplaceTopology replaces held, if the store still has it, by a parsed topology of the same operator and version.
+func (s *Store) ReplaceTopology(held, replacement *Topology) (isReplaced bool) {
+	s.mergeMutex.Lock()
+	defer s.mergeMutex.Unlock()
+	if s.Topology(replacement.Operator) != held || replacement.Version != held.Version {
+		return false
+	}
+	next := *s.state.Load()
+	next.topologies[held.Operator-Entry] = replacement
+	s.state.Store(&next)
+	s.Broadcast()
+	return true
+}
+
 func (s *Store) dropExpired(directories []*Directory) []*Directory {
 	var newestEpoch uint64
 	for _, directory := range directories {
