@@ -54,15 +54,15 @@ func (m *Moderation) findDrainedRound(view *state.View) uint64 {
 	return min(m.env.CurrentRound(), m.findIntakeRound(view))
 }
 
-// findIntakeRound returns the round that every shard's cursor has reached. It does not depend on this operator's clocks.
+// findIntakeRound returns the round that every used shard's cursor has reached. It does not depend on this operator's clocks.
 func (m *Moderation) findIntakeRound(view *state.View) uint64 {
-	shards := m.env.Store.Topology(directory.Mailbox).Shards
-	if len(shards) == 0 {
+	topology := m.env.Store.Topology(directory.Mailbox)
+	if len(topology.Shards) == 0 {
 		return 0
 	}
 	round := uint64(math.MaxUint64)
-	for _, shard := range shards {
-		round = min(round, view.GetCursor(shard.Number).Round)
+	for _, shard := range topology.Shards {
+		round = min(round, max(view.GetCursor(shard.Number).Round, m.findUnusedRound(topology, shard.Number)))
 	}
 	return round
 }

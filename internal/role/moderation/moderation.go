@@ -75,6 +75,7 @@ type Moderation struct {
 	// revocationsRecovered is closed once the state includes the revocations that an entry shard holds.
 	revocationsRecovered chan struct{}
 	keys                 atomic.Pointer[loadedKeys]
+	unusedShards         atomic.Pointer[unusedShards]
 }
 
 // New starts the replica and registers its services.
@@ -115,6 +116,7 @@ func (m *Moderation) Run(parent context.Context) error {
 		}
 		close(m.recovered)
 		tasks.Go(func() error { return m.recoverRevocations(ctx) })
+		tasks.Go(func() error { return m.pollUnusedShards(ctx) })
 		m.group.RunAsLeader(ctx, m.runLeaderTasks)
 		return nil
 	})
