@@ -103,7 +103,7 @@ func bootstrapGroups(topology *directory.Topology, nodeName, dataDirectory strin
 			return err
 		}
 		if topology.Operator == directory.Moderation {
-			if err := moderation.Bootstrap(dataDirectory); err != nil {
+			if err := errors.Join(moderation.Bootstrap(dataDirectory), moderation.SetLossMarker(dataDirectory, options.Incarnation > FirstIncarnation)); err != nil {
 				return err
 			}
 		}

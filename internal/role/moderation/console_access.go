@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 	"regexp"
 	"strings"
 
@@ -143,8 +142,9 @@ func (c *console) ExportKeys(ctx context.Context, _ *emptypb.Empty) (*hushpb.Key
 	if err != nil {
 		return nil, err
 	}
-	backup := &hushpb.KeyBackup{IsIncomplete: c.findLostDirectory(cache, math.MaxUint64) != nil}
+	backup := new(hushpb.KeyBackup)
 	return backup, c.readState(func(view *state.View) {
+		backup.IsIncomplete = c.hasLostKeys(cache, view.Totals)
 		senders := view.ListCaseSenders(view.Totals.FloorEpoch * c.env.Network.Parameters.EpochRounds)
 		backup.Code = keyring.AppendCaseSenders(keyring.EncodeNetworkBackup(c.env.Network.ID[:], view.ListRatchets()), senders)
 	})

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -191,4 +193,77 @@ func TestStartErasesTheSeedOfAKilledBootstrap(t *testing.T) {
 	if !testutil.PollUntil(20*time.Second, 20*time.Millisecond, func() bool { return !c.isOnModerationDisks(seed) }) {
 		t.Error("the temporary seed file outlasts the start")
 	}
+}
+
+// bootstrapNode takes the documented step for a stopped node whose groups have lost their disks.
+func (c *testCluster) bootstrapNode(operator directory.Operator, nodeName string, isSurvivor bool) {
+	if !isSurvivor {
+		testutil.RequireNoError(c.t, os.RemoveAll(c.GetDataDirectory(nodeName)))
+	}
+	options := daemon.BootstrapOptions{Incarnation: 2, KeepState: isSurvivor, DiscardState: !isSurvivor}
+	testutil.RequireNoError(c.t, daemon.Bootstrap(c.Store.Topology(operator), nodeName, c.GetDataDirectory(nodeName), options))
+}
+
+func (c *testCluster) expectLostKeys(expected bool) *hushpb.KeyBackup {
+	c.t.Helper()
+	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+	if backup.IsIncomplete != expected {
+		c.t.Fatalf("the backup's is_incomplete is %t, expected %t", backup.IsIncomplete, expected)
+	}
+	for _, name := range c.ListNodes(directory.Moderation) {
+		nodetest.WaitUntil(c.t, "the status of "+name+" agrees", func() bool {
+			return strings.Contains(c.GetNode(name).GetStatus().RoleProblem, "import-keys") == expected
+		})
+	}
+	return backup
+}
+
+func (c *testCluster) recoverEveryServer() {
+	for _, operator := range directory.Operators {
+		c.stopOperator(operator)
+	}
+	for _, operator := range directory.Operators {
+		for _, name := range c.ListNodes(operator) {
+			c.bootstrapNode(operator, name, false)
+		}
+		c.startOperator(operator)
+	}
+}
+
+func TestStatusNamesLostKeysAfterTheLossOfEveryServer(t *testing.T) {
+	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
+	backup := c.expectLostKeys(false)
+	c.recoverEveryServer()
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, c.expectLostKeys(true))) // That backup has only the new keys.
+	c.stopOperator(directory.Moderation)
+	c.startOperator(directory.Moderation)
+	c.expectLostKeys(true)
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	c.expectLostKeys(false)
+}
+
+func TestStatusNamesNoLostKeysAfterTheirExpiry(t *testing.T) {
+	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
+	c.recoverEveryServer()
+	c.expectLostKeys(true)
+	c.SetClockOffset(45 * day)
+	nodetest.WaitUntil(t, "the lost keys have expired", func() bool { return c.GetNode("moderation-1").GetStatus().RoleProblem == "" })
+	c.expectLostKeys(false)
+}
+
+func TestStatusNamesNoLostKeysWithASurvivor(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ReplicatedOperators: []directory.Operator{directory.Moderation}})
+	c := &testCluster{Cluster: cluster, t: t, ctx: t.Context()}
+	c.admin = c.connectModerator(modclient.NewCredential(c.Store, modclient.DeriveAdminToken(c.IdentityKeys[directory.Moderation])))
+	c.expectLostKeys(false)
+	nodetest.WaitUntil(t, "moderation-1 has the keys", func() bool {
+		return c.GetMetric("moderation-1", "hush_replica_commit_index", role.ControlGroup.Name) > 15
+	})
+	c.stopOperator(directory.Moderation)
+	for index, name := range c.ListNodes(directory.Moderation) {
+		c.bootstrapNode(directory.Moderation, name, index == 0)
+	}
+	c.startOperator(directory.Moderation)
+	c.WaitReady()
+	c.expectLostKeys(false)
 }

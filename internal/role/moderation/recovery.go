@@ -29,6 +29,8 @@ import (
 
 const (
 	seedFileName = "opening-key-seed"
+	// lossMarkerName exists beside the seed of a group that has lost its disks.
+	lossMarkerName = "follows-loss"
 	// revocationTimeout is how long a call waits for revocationsRecovered before it is refused.
 	revocationTimeout = 5 * time.Second
 )
@@ -41,6 +43,15 @@ func Bootstrap(dataDirectory string) error {
 		return err
 	}
 	return durable.WriteSecretFile(filepath.Join(dataDirectory, seedFileName), []byte(keyring.EncodeBackup(keyring.GenerateRatchet())))
+}
+
+// SetLossMarker records, for the node's next start, whether an earlier incarnation of its group had keys.
+// After the loss of every server, no directory shows that.
+func SetLossMarker(dataDirectory string, followsLoss bool) error {
+	if !followsLoss {
+		return os.RemoveAll(filepath.Join(dataDirectory, lossMarkerName))
+	}
+	return durable.WriteFile(filepath.Join(dataDirectory, lossMarkerName), nil)
 }
 
 // recoverState establishes the conditions of Moderation.recovered.
@@ -218,11 +229,12 @@ func (m *Moderation) importSeed(ctx context.Context) error {
 			return fmt.Errorf("restore or delete %s: %w", path, err)
 		}
 	}
-	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: ratchets, OnlyIfEmpty: len(m.selectUsedRatchets(ratchets)) == 0}
+	_, markerErr := os.Stat(filepath.Join(m.env.DataDirectory, lossMarkerName))
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: ratchets, OnlyIfEmpty: len(m.selectUsedRatchets(ratchets)) == 0, FollowsLoss: markerErr == nil}
 	if err := m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}}); err != nil {
 		return err
 	}
-	return os.RemoveAll(path)
+	return errors.Join(os.RemoveAll(path), SetLossMarker(m.env.DataDirectory, false))
 }
 
 // importSealedKeys adds the ratchets that directories seal to the state's own. They are missing after a rollback to
@@ -251,9 +263,15 @@ func (m *Moderation) selectUsedRatchets(ratchets []*hushpb.Ratchet) []*hushpb.Ra
 	return keyring.RecoverRatchets(ratchets, m.env.Store.ListAllDirectories())
 }
 
+// hasLostKeys reports whether a report can need a key that only an import restores.
+func (m *Moderation) hasLostKeys(cache *keyring.Cache, totals *hushpb.ModerationTotals) bool {
+	lossUnixMs := totals.GetKeyLossUnixMs()
+	return lossUnixMs != 0 && m.getNowUnixMs() < lossUnixMs+uint64(directory.ReportWindow.Milliseconds()) || m.findLostDirectory(cache, math.MaxUint64) != nil
+}
+
 // DescribeProblem implements role.ProblemReporter. The node stays ready, because an operator may have no backup.
 func (m *Moderation) DescribeProblem() string {
-	if m.findLostDirectory(m.keys.Load().cache, math.MaxUint64) == nil {
+	if loaded := m.keys.Load(); !m.hasLostKeys(loaded.cache, loaded.totals) {
 		return ""
 	}
 	return "has lost opening keys, and answers no report or join that needs them: run 'hush operator import-keys'"
