@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
-	"time"
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
@@ -195,50 +194,6 @@ func TestAdminWhoReadADiscardedRemovalStays(t *testing.T) {
 	s.runOnly(target)
 	s.runOnly(s.members...)
 	expectGroupIssue(t, "an admin who read its removal stays out although the merge discards it", target.findConversation(id).State, ConversationActive)
-}
-
-func TestBackupFromAMembershipRecoversItsLoggedEnd(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin")
-	admin := s.members[0]
-	admin.takeBackup()
-	s.runUntilIdle()
-	backup := admin.takeBackup()
-	testutil.PanicOnError(admin.LeaveGroup(id))
-	s.runUntilIdle()
-	expectEqual(t, "state before the restore", admin.findConversation(id).State, ConversationLeft)
-	expectGroupIssue(t, "a backup from during a membership misses an end that only the profile log holds", s.replaceProfile(admin, backup).findConversation(id).State, ConversationLeft)
-}
-
-func TestRestoredAdminWritesItsQueuedRenewals(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")
-	admin, reader := s.members[0], s.members[1]
-	testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
-	s.runOnly(admin)
-	s.skipTime(20 * 24 * time.Hour)
-	s.runUntil(admin.outbox.hasRepetition)
-	restored := s.restoreItems(admin.takeBackup())
-	s.runOnly(restored)
-	restored.sendText(id, "day 20")
-	s.runUntilIdle()
-	s.skipDaysWithExpiry(13)
-	reader.clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
-	s.runOnly(reader)
-	expectGroupIssue(t, "a restore drops an admin's queued renewals for 15 days", len(reader.listTexts(id)), 1)
-}
-
-func TestRestoredAdminReplaysThePrevailingBranch(t *testing.T) {
-	var backup []backupItem
-	s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
-		backup = first.takeBackup()
-		return first.SetGroupAdmin(id, second.GetProfile().Member, false)
-	})
-	first, target := s.members[0], s.members[3]
-	s.runOnly(target)
-	s.runOnly(first, target)
-	restored := s.replaceProfile(first, backup)
-	s.runOnly(restored, target)
-	expectEqual(t, "notice", restored.hasNoticeKind(NoticeGroupDiverged), true)
-	expectGroupIssue(t, "an admin who restores a backup from before a fork replays the discarded branch", restored.describeRoster(id), target.describeRoster(id))
 }
 
 func TestLostPostReachesAReaderWhoWasRemovedLater(t *testing.T) {

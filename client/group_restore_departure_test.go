@@ -60,3 +60,63 @@ func TestRestoredDepartureOfTheOnlyAdminFails(t *testing.T) {
 	s.runOnly(other, restored)
 	s.expectTexts(other, id, "queued before a restart")
 }
+
+func TestBackupFromAMembershipRecoversItsLoggedEnd(t *testing.T) {
+	for _, isChatDeleted := range []bool{false, true} {
+		s, id := newGroupWithAdmins(t, 1, "Admin")
+		admin := s.members[0]
+		admin.takeBackup()
+		s.runUntilIdle()
+		backup := admin.takeBackup()
+		testutil.PanicOnError(admin.LeaveGroup(id))
+		s.runUntilIdle()
+		expectEqual(t, "state before the restore", admin.findConversation(id).State, ConversationLeft)
+		if isChatDeleted {
+			testutil.PanicOnError(admin.DeleteConversation(id))
+		}
+		expectEqual(t, "state", s.replaceProfile(admin, backup).findConversation(id).State, ConversationLeft)
+	}
+}
+
+func TestBackupFromAMembershipSendsItsLoggedDeparture(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Leaver")
+	admin, leaver := s.members[0], s.members[1]
+	backup := leaver.takeBackup()
+	admin.sendText(id, "before the departure")
+	s.runUntilIdle()
+	testutil.PanicOnError(leaver.LeaveGroup(id))
+	for _, entry := range leaver.outbox.entries { // Only the log's entry is stored before the profile is lost.
+		entry.Fragments[0].retryRound = s.round + 100
+	}
+	s.runRounds(10)
+	restored := s.restoreItems(backup)
+	s.runOnly(admin, restored)
+	expectEqual(t, "state", restored.findConversation(id).State, ConversationLeft)
+	expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
+	s.expectTexts(restored, id, "before the departure")
+}
+
+func TestRestoredAdminSendsNoPostAfterItsLoggedEnd(t *testing.T) {
+	for _, departureDay := range []int{0, 17} {
+		t.Run(fmt.Sprint("day ", departureDay), func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 1, "Admin", "Removed")
+			admin, removed := s.members[0], s.members[1]
+			backup := admin.takeBackup()
+			testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+			for day := 0; day < 34; day += 17 {
+				if s.runOnly(admin); day == departureDay {
+					testutil.PanicOnError(admin.LeaveGroup(id))
+					s.runUntilIdle()
+				}
+				s.deleteRetainedChanges(id)
+				s.skipDaysWithExpiry(17)
+			}
+			restored := s.restoreItems(backup)
+			post := restored.sendText(id, "before the log is read")
+			s.runOnly(restored, removed)
+			s.expectTexts(removed, id)
+			expectEqual(t, "state", restored.findConversation(id).State, ConversationLeft)
+			expectEqual(t, "state of the post", restored.getState(post), MessageFailed)
+		})
+	}
+}

@@ -149,7 +149,10 @@ func (t *settingTable) isPermanent(stored *settingRecord) bool {
 	case settingContact:
 		return !s.IsDeleted
 	case settingGroup:
-		return !s.IsDeleted && len(s.Value) > len(encodedTrue)
+		if conversation := t.conversations.findSettingGroup(s.Key); s.IsDeleted { // An old backup would otherwise post to an outdated roster.
+			return conversation != nil && !conversation.isHidden() && !hasMembership(conversation)
+		}
+		return len(s.Value) > len(encodedTrue)
 	case settingLocalName: // A contactSetting holds the name too.
 		return !s.IsDeleted && t.byKey[settingContact.buildKey([]byte(s.Key[1:]))] == nil
 	default:

@@ -64,7 +64,25 @@ func (s *settingImporter) resumeSettings() {
 	}
 }
 
+// findSettingGroup returns the conversation that key, the key of a settingGroup, names, or nil.
+func (t *conversationTable) findSettingGroup(key string) *conversationRecord {
+	if len(key) <= 1+len(identifier{}) {
+		return nil
+	}
+	return t.byID[identifier([]byte(key[1:]))]
+}
+
+// mayHaveEndedMembership reports whether the log may hold the end of the current membership of conversation.
+func (l *profileLog) mayHaveEndedMembership(conversation *conversationRecord) bool {
+	stored := l.settings.byKey[buildGroupSettingKey(conversation)]
+	return l.mayLackSettings() || stored != nil && stored.IsEnded
+}
+
 func (s *settingImporter) applyGroupSetting(stored *settingRecord) {
+	if current := s.conversations.findSettingGroup(stored.Setting.Key); hasMembership(current) && current.Group.state != nil && buildGroupSettingKey(current) == stored.Setting.Key {
+		stored.IsEnded = stored.Setting.IsDeleted && current.State == ConversationActive // In ConversationLeft, this copy is sending the departure.
+		return
+	}
 	id, value, ok := parseGroupSetting(stored.Setting)
 	conversation, name := s.conversations.byID[id], s.settings.byKey[settingLocalName.buildKey(id[:])]
 	isCurrent, isEnded := hasMembership(conversation) && buildGroupSettingKey(conversation) == stored.Setting.Key, stored.Setting.IsDeleted
@@ -76,7 +94,7 @@ func (s *settingImporter) applyGroupSetting(stored *settingRecord) {
 		if name == nil { // An earlier release logged the local name only here.
 			defer s.applyLocalName(id, value.Name, stored.Setting.ChangedMs)
 		}
-	case conversation.Group == nil || value.Joining == nil || isCurrent && conversation.State != ConversationPending:
+	case conversation.Group == nil || value.Joining == nil:
 		return
 	case isCurrent:
 	case isEnded && s.hasLaterMembership(conversation, stored.Setting.ChangedMs):
@@ -144,6 +162,9 @@ func (s *settingImporter) startDeparture(conversation *conversationRecord, store
 	g := conversation.Group
 	if g.state == nil || len(g.listMembers()) < 2 {
 		return false
+	}
+	if s.profile.isAdmin(conversation) && s.clock.mayLackExpiredChange(g) {
+		return false // An admin logs its end only after the change that demotes it, or that removes the last other member.
 	}
 	s.intents.outbox.markAttemptedPostsHeld(conversation)
 	s.outcomes.setPostDeadline(conversation, postDeadline{Key: g.state.Key})

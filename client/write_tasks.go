@@ -139,7 +139,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 		return channel.Mailbox{}, false
 	}
 	if destination.Kind == routePost {
-		if !s.groupOrder.canPost(conversation, entry, round) || !s.groupOrder.hasReadChanges(conversation, s.connection.status.SyncRound) {
+		if !s.groupOrder.canPost(conversation, entry, round) || !s.groupOrder.hasReadChanges(conversation, s.connection.status.SyncRound) || s.log.mayHaveEndedMembership(conversation) {
 			return channel.Mailbox{}, false
 		}
 		destination.Key = conversation.Group.state.Key
