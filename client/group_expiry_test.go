@@ -105,3 +105,33 @@ func TestReturningMemberAppliesAnyNumberOfExpiredChanges(t *testing.T) {
 	s.expectTexts(reader, id, "day 17")
 	expectEqual(t, "roster", reader.describeRoster(id), "Admin* Reader")
 }
+
+func TestRestoredAdminWritesItsQueuedRenewals(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")
+	admin, reader := s.members[0], s.members[1]
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
+	s.runOnly(admin)
+	s.skipTime(20 * 24 * time.Hour)
+	s.runUntil(admin.outbox.hasRepetition)
+	restored := s.restoreItems(admin.takeBackup())
+	s.runOnly(restored)
+	restored.sendText(id, "day 20")
+	s.runUntilIdle()
+	s.skipDaysWithExpiry(13)
+	reader.clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
+	s.runOnly(reader)
+	s.expectTexts(reader, id, "day 20")
+}
+
+func TestRestoredMemberRepeatsALostRemoval(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Witness", "Reader", "Removed")
+	admin, witness, reader, removed, backupRound := s.members[0], s.members[1], s.members[2], s.members[3], s.round
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(admin, witness)
+	admin.isOffline = true
+	s.restoreServers(backupRound)
+	s.runUntil(witness.outbox.hasRepetition)
+	s.runOnly(s.restoreItems(witness.takeBackup()))
+	s.runOnly(reader)
+	expectEqual(t, "roster", reader.describeRoster(id), "Admin* Reader Witness")
+}

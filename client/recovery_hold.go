@@ -69,6 +69,10 @@ func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 		if entry.AbandonedState != "" || entry.MessageID.isZero() && p.conversations.byID[entry.ConversationID].State == ConversationLeft {
 			continue
 		}
+		// Nothing would queue a repetition again. This member's own statement may precede a readmission.
+		if sent := newSentEnvelope(entry); entry.Route.Kind == routeFork && entry.IsResend && !p.profile.isOwnDeparture(sent) {
+			continue
+		}
 		p.outbox.removeEntries(entry)
 		entry.IsAnnouncement = false
 		if message := p.messages.findMessage(entry.MessageID); message != nil {
