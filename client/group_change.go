@@ -35,6 +35,11 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 	if err != nil && !errors.Is(err, group.ErrRemoved) {
 		return false
 	}
+	if c.forks.isRivalOfLoggedChange(g, next, post.completionRound) {
+		g.IsCheckDue = true // An admin sends the current version if the logged change has no repetition.
+		c.db.SaveRecord(conversation)
+		return false
+	}
 	c.forks.retainRepetition(c.forks.newRepetition(conversation, post.forkKey, round, post.data), post.completionRound, g.LostRounds.containsRound(post.completionRound))
 	if err != nil {
 		g.Removal = &removalRecord{Admin: post.author, Deadline: deadline, OriginalRound: round}
@@ -101,6 +106,7 @@ func (c *groupChanges) enforceRole(conversation *conversationRecord, deadline po
 		c.resender.invalidateCopies(conversation, g.VersionRound)
 	}
 	c.intents.reconcileGroup(conversation)
+	c.judgeDeferredStatements(conversation)
 }
 
 type removalRecord struct {
@@ -147,7 +153,7 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 // After a loss, an admin's statement that it has left counts too, if another admin remains.
 func (c *groupChanges) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
-	if c.expectsReadmission(conversation, post) {
+	if c.expectsReadmission(conversation, post) || post.precedesChange && c.deferStatement(conversation, post) {
 		return false // The author has kept its key: see group_readmission.go.
 	}
 	isOtherAdmin := func(member group.Member) bool { return member.IsAdmin && member.MemberKey != author.MemberKey }

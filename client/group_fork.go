@@ -216,6 +216,7 @@ func (f *groupForks) watchForks(conversation *conversationRecord, interruption r
 		if isLost := interruption.containsRound(applied.Round); isLost || applied.Round > interruption.LastRound && isFirstLater {
 			w := f.addForkWatch(conversation, applied.ForkKey)
 			w.SuccessorID, w.IsLost, isFirstLater = applied.SuccessorID, w.IsLost || isLost, isLost
+			f.conversations.saveConversation(conversation) // Its event causes the logging of a settingSuccessor.
 		}
 	}
 	f.watchCurrentFork(conversation)

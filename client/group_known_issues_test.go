@@ -195,16 +195,3 @@ func TestAdminWhoReadADiscardedRemovalStays(t *testing.T) {
 	s.runOnly(s.members...)
 	expectGroupIssue(t, "an admin who read its removal stays out although the merge discards it", target.findConversation(id).State, ConversationActive)
 }
-
-func TestLostPostReachesAReaderWhoWasRemovedLater(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Poster", "Removed")
-	admin, poster, removed, backupRound := s.members[0], s.members[1], s.members[2], s.round
-	poster.sendText(id, "before the removal")
-	s.runOnly(poster, admin)
-	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
-	s.runOnly(poster, admin)
-	s.restoreServers(backupRound)
-	s.runOnly(poster, admin)
-	s.runOnly(poster, admin, removed)
-	expectGroupIssue(t, "a lost post is not written again for a reader who has since been removed", len(removed.listTexts(id)), 1)
-}

@@ -71,3 +71,54 @@ func TestLateRefusalAfterAMergeLeavesNoNotice(t *testing.T) {
 	s.runUntilIdle()
 	s.expectRoster(id, "First* Second*", first)
 }
+
+func TestRestoredAdminReplaysThePrevailingBranch(t *testing.T) {
+	for _, variant := range []string{"before the merge", "after the merge", "restored twice"} {
+		t.Run(variant, func(t *testing.T) {
+			var backup []backupItem
+			s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
+				backup = first.takeBackup()
+				return first.SetGroupAdmin(id, second.GetProfile().Member, false)
+			})
+			first, second, follower, target := s.members[0], s.members[1], s.members[2], s.members[3]
+			s.runOnly(target)
+			s.runOnly(first, target)
+			target.sendText(id, "before the restore")
+			s.runOnly(first, target)
+			switch variant {
+			case "after the merge":
+				s.runOnly(s.members...)
+			case "restored twice":
+				first = s.replaceProfile(first, backup)
+			}
+			restored := s.replaceProfile(first, backup)
+			s.runOnly(restored, target)
+			expectEqual(t, "roster", restored.describeRoster(id), target.describeRoster(id))
+			s.runOnly(restored, second, follower, target)
+			restored.sendText(id, "after the restore")
+			s.runOnly(restored, second, follower, target)
+			s.expectRoster(id, "First* Follower Second Target", restored, second, follower, target)
+			for _, m := range []*member{restored, target} {
+				s.expectTexts(m, id, "before the restore", "after the restore")
+			}
+		})
+	}
+}
+
+func TestRestoredMemberSkipsADiscardedRemoval(t *testing.T) {
+	for _, isRemoverAdmin := range []bool{false, true} {
+		s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
+			return first.SetGroupAdmin(id, second.GetProfile().Member, isRemoverAdmin)
+		})
+		first, target := s.members[0], s.members[3]
+		backup := target.takeBackup()
+		s.runOnly(first)
+		s.runOnly(s.members...)
+		restored := s.replaceProfile(target, backup)
+		s.runOnly(first, restored)
+		first.sendText(id, "after the restore")
+		s.runOnly(first, restored)
+		expectEqual(t, "state", restored.findConversation(id).State, target.findConversation(id).State)
+		expectEqual(t, "the post is missing", len(restored.listTexts(id)) == 0, isRemoverAdmin)
+	}
+}

@@ -170,7 +170,7 @@ func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 	switch r.kind {
 	case channelCheck, channelFork:
 		conversation := o.conversations.byID[r.ownerID]
-		return !o.hasReadChanges(conversation, round-1) || r.kind == channelCheck && o.awaitsRepetition(conversation, round-1, maxCatchUpBacklogCount)
+		return !o.hasReadChanges(conversation, round-1) || r.kind == channelCheck && o.awaitsRepetition(conversation, max(round-1, o.profile.RestoredRound), maxCatchUpBacklogCount)
 	case channelGroup:
 		return o.awaitsChanges(r, round) || o.mayFollowRepeatedChange(o.conversations.byID[r.ownerID], round)
 	case channelChange:

@@ -22,6 +22,8 @@ type readmissionRecord struct {
 	LastVersionRound uint64 `cbor:",omitzero"`
 	// FinalStatements end the membership on every branch. They are written if the member erases its key before its checks are answered.
 	FinalStatements []sentEnvelope `cbor:",omitempty"`
+	// DeferredStatements holds other members' statements that they were removed: see group_statement.go.
+	DeferredStatements []deferredStatement `cbor:",omitempty"`
 	// SettingKeySuffix distinguishes a readmission in the profile log from the earlier membership with its author key.
 	SettingKeySuffix []byte `cbor:",omitempty"`
 }

@@ -23,6 +23,7 @@ const (
 	settingReadMark     settingKind = 8  // conversation -> readMark
 	settingDeclinedMark settingKind = 9  // conversation -> readMark
 	settingReportSeries settingKind = 10 // reportCopyLocation.SeriesRound -> true
+	settingSuccessor    settingKind = 11 // ID of forkWatch.Key -> forkWatch.SuccessorID
 )
 
 func (k settingKind) buildKey(id ...[]byte) string {
@@ -90,6 +91,7 @@ func (t *settingTable) collectSettings() map[string][]byte {
 		}
 		if contact := conversation.Contact; contact == nil {
 			t.collectGroupSetting(settings, conversation)
+			collectSuccessorSettings(settings, conversation.Group)
 		} else if conversation.State == ConversationActive || conversation.State == ConversationPending {
 			settings[settingContact.buildKey(id[:])] = store.Encode(contactSetting{
 				MemberKey: contact.MemberKey, IdentityKey: contact.IdentityKey, BucketValue: contact.BucketValue, State: conversation.State,
