@@ -195,3 +195,16 @@ func TestAdminWhoReadADiscardedRemovalStays(t *testing.T) {
 	s.runOnly(s.members...)
 	expectGroupIssue(t, "an admin who read its removal stays out although the merge discards it", target.findConversation(id).State, ConversationActive)
 }
+
+func TestBackupRecoversTheExpiredEndOfADeletedGroup(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin := s.members[0]
+	backup := admin.takeBackup()
+	testutil.PanicOnError(admin.LeaveGroup(id))
+	s.runUntilIdle()
+	testutil.PanicOnError(admin.DeleteConversation(id))
+	s.runUntilIdle()
+	s.skipDaysWithExpiry(17)
+	s.skipDaysWithExpiry(17)
+	expectGroupIssue(t, "a backup misses the end of a membership whose chat was deleted over 30 days ago", s.replaceProfile(admin, backup).findConversation(id).State, ConversationLeft)
+}

@@ -1,4 +1,4 @@
-# A backup from during a membership ignores its logged end (open)
+# A backup from during a membership ignores its logged end
 
 **Found by** a model that wrote none of the code, testing the fixes of groups.
 
@@ -6,6 +6,11 @@
 
 **Cause.** `applyGroupSetting` returns for a membership that the backup already has, before it sets `IsEnded`.
 
-**Fix.** None was tried: it was found too late to test one. Setting `IsEnded` there is the next step.
+**Fix.** It now sets `IsEnded`, and posts wait for the log and for the end. An admin whose changes may have expired closes the group without a departure, which would fail for the only admin of an outdated roster.
+The end is logged again daily, until the member deletes the chat or joins again.
 
-**Test.** `client.TestBackupFromAMembershipRecoversItsLoggedEnd` is an expected failure.
+**Cost.** After each start, a post waits until the log is read. Each listed former group adds about 50 bytes to the daily log entries.
+The end of a deleted chat's membership is logged only once, because the profile must forget that group's ID, and so is recovered for 30 days.
+
+**Test.** `TestBackupFromAMembershipRecoversItsLoggedEnd`, `TestBackupFromAMembershipSendsItsLoggedDeparture` and `TestRestoredAdminSendsNoPostAfterItsLoggedEnd` in `client` fail without the fix.
+`TestBackupRecoversTheExpiredEndOfADeletedGroup` is an expected failure.

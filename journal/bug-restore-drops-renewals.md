@@ -1,4 +1,4 @@
-# A restore drops an admin's queued renewals (open)
+# A restore drops an admin's queued renewals
 
 **Found by** a model that wrote none of the code, testing the fixes of groups.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A change counts as renewed once its renewal is queued. `holdOutbox` deletes those entries, and the next renewal is 15 days later.
 
-**Fix.** None was tried: it was found too late to test one. Moving those entries back to `DueRenewals` is the next step.
+**Fix.** `holdOutbox` keeps every queued repetition, except the member's own statements that it has left. It had dropped the repetitions of a lost removal too.
 
-**Test.** `client.TestRestoredAdminWritesItsQueuedRenewals` is an expected failure.
+**Cost.** A restored profile can write a repetition that the lost profile has written since.
+
+**Test.** `TestRestoredAdminWritesItsQueuedRenewals` and `TestRestoredMemberRepeatsALostRemoval` in `client` fail without the fix.
