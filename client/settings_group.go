@@ -73,9 +73,10 @@ func (t *conversationTable) findSettingGroup(key string) *conversationRecord {
 }
 
 // mayHaveEndedMembership reports whether the log may hold the end of the current membership of conversation.
+// An unread log counts only if the group's mailboxes may lack a removal that preceded that end.
 func (l *profileLog) mayHaveEndedMembership(conversation *conversationRecord) bool {
 	stored := l.settings.byKey[buildGroupSettingKey(conversation)]
-	return l.mayLackSettings() || stored != nil && stored.IsEnded
+	return stored != nil && stored.IsEnded || l.mayLackSettings() && l.clock.mayLackExpiredChange(conversation.Group)
 }
 
 func (s *settingImporter) applyGroupSetting(stored *settingRecord) {

@@ -9,7 +9,7 @@
 **Fix.** It now sets `IsEnded`, and posts wait for the log and for the end. An admin whose changes may have expired closes the group without a departure, which would fail for the only admin of an outdated roster.
 The end is logged again daily, until the member deletes the chat or joins again.
 
-**Cost.** After each start, a post waits until the log is read. Each listed former group adds about 50 bytes to the daily log entries.
+**Cost.** After an absence of over 30 days, a post waits until the log is read. Each listed former group adds about 50 bytes to the daily log entries.
 The end of a deleted chat's membership is logged only once, because the profile must forget that group's ID, and so is recovered for 30 days.
 
 **Test.** `TestBackupFromAMembershipRecoversItsLoggedEnd`, `TestBackupFromAMembershipSendsItsLoggedDeparture` and `TestRestoredAdminSendsNoPostAfterItsLoggedEnd` in `client` fail without the fix.
