@@ -97,17 +97,3 @@ func TestRefusedSubmissionsDoNotIdentifyAReporter(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "dishonest moderation can recognize a reporter", err)
 }
-
-func TestResendAfterTheWindowTakesNoToken(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	s.issueCredential(bob)
-	s.reportThreat(alice, bob, id)
-	s.skipTime(directory.ReportWindow + 24*time.Hour)
-	clear(s.mailboxes)
-	s.runUntil(func() bool { return len(s.intake) == 2 })
-	var err error
-	if s.intake[1].Attachments.GetToken() != nil {
-		err = errors.New("the resend of a report past its window has a token")
-	}
-	testutil.ExpectFailure(t, "a report whose answer has expired takes that day's first priority token", err)
-}

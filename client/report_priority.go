@@ -61,7 +61,7 @@ func (t *priorityTokens) createToken(report *reportRecord, plan *schedule.Plan) 
 	if report.TokenScope != nil && report.hasVerdict() && !report.IsAnswerLost {
 		day = max(report.TokenScope.Day, reportwire.ComputeRenewalDay(t.network, plan.Round))
 	}
-	if !category.HasBudget() || t.isRestoredSince(day) {
+	if !category.HasBudget() || t.isRestoredSince(day) || t.isPastWindow(report, plan.Round) {
 		return nil
 	}
 	scope := report.TokenScope
@@ -87,6 +87,12 @@ func (t *priorityTokens) createToken(report *reportRecord, plan *schedule.Plan) 
 	return &hushpb.PriorityToken{Day: scope.Day, Rank: scope.Rank, Proof: proof}
 }
 
+// isPastWindow reports whether an attempt of report in round is too late to open a case. Moderation would ignore its token.
+func (t *priorityTokens) isPastWindow(report *reportRecord, round uint64) bool {
+	parsed, err := franking.ParseReport(report.Filing.Report)
+	return err != nil || round > parsed.Round+t.network.CountRounds(directory.ReportWindow)
+}
+
 // isRestoredSince reports whether the lost profile may have made tokens of day. A repeated token would link two reports.
 func (t *priorityTokens) isRestoredSince(day uint32) bool {
 	return t.profile.RestoredRound != 0 && reportwire.ComputeTokenDay(t.network, t.profile.RestoredRound) >= day
@@ -97,11 +103,8 @@ func (t *priorityTokens) isRestoredSince(day uint32) bool {
 // of a day the renewal day is the previous one, which leaves the first token to a new report.
 func (t *priorityTokens) isRenewalDue(report *reportRecord, round uint64) bool {
 	scope, day := report.TokenScope, reportwire.ComputeRenewalDay(t.network, round)
-	if scope == nil || scope.Day >= day || reportwire.ComputeRenewalDay(t.network, report.SubmittedRound) == day {
+	if scope == nil || scope.Day >= day || reportwire.ComputeRenewalDay(t.network, report.SubmittedRound) == day || t.isPastWindow(report, round) {
 		return false
-	}
-	if parsed, err := franking.ParseReport(report.Filing.Report); err != nil || round > parsed.Round+t.network.CountRounds(directory.ReportWindow) {
-		return false // Moderation would answer "expired", and ignore the token.
 	}
 	record := t.loadPriority()
 	isRenewing := func(other *reportRecord) bool { return other.LostRound != 0 && other.Filing.Category == scope.Category }
