@@ -1,7 +1,12 @@
 package moderation_test
 
 import (
+	"context"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -34,5 +39,28 @@ func TestUnstartedShardDoesNotShortenAnInvite(t *testing.T) {
 	})
 	if expected := intakeUnixMs + 1000*lifetimeSeconds; expiresUnixMs < expected {
 		t.Errorf("ExpiresUnixMs = %d, expected at least %d", expiresUnixMs, expected)
+	}
+}
+
+func TestInviteWithoutAMajorityOfHopsNeedsAConfirmedClock(t *testing.T) {
+	c, _ := startWithoutMailbox(t)
+	for _, hop := range directory.Hops[1:] {
+		c.stopOperator(hop)
+	}
+	c.createShortInvite() // The entry confirms the clock.
+
+	expectRefusal := func(condition string) {
+		ctx, cancel := context.WithTimeout(c.ctx, 4*time.Second)
+		defer cancel()
+		if _, err := c.admin.CreateInvite(ctx, new(hushpb.CreateInviteRequest)); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s, CreateInvite returned %v, expected Unavailable", condition, err)
+		}
+	}
+	c.setModerationOffset(day)
+	expectRefusal("with a clock that is ahead of the entry's")
+	c.stopOperator(directory.Entry)
+	expectRefusal("without any hop")
+	if invites := testutil.RequireValue(c.admin.ListInvites(c.ctx, new(hushpb.ListInvitesRequest))).Invites; len(invites) != 1 {
+		t.Errorf("%d invites exist, expected 1", len(invites))
 	}
 }

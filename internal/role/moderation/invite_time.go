@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -20,14 +22,22 @@ const hopTimeTimeout = 1500 * time.Millisecond
 // addReferenceTimes gives a CreateInvite command the times by which the state detects a clock that is ahead.
 func (m *Moderation) addReferenceTimes(ctx context.Context, command *hushpb.ModerationCommand) error {
 	err := m.readState(func(view *state.View) { command.IntakeUnixMs = m.findNewestCursorUnixMs(view) })
-	if err == nil && state.IsCreatedAhead(command.GetCreateInvite(), command.IntakeUnixMs) {
-		command.HopUnixMs = m.fetchHopTime(ctx)
+	if err != nil || !state.IsCreatedAhead(command.GetCreateInvite(), command.IntakeUnixMs) {
+		return err
 	}
-	return err
+	switch times := m.fetchHopTimes(ctx); {
+	case len(times) > len(directory.Hops)/2:
+		command.HopUnixMs = times[len(times)/2]
+	case len(times) > 0 && !state.IsCreatedAhead(command.GetCreateInvite(), times[0]):
+		command.HopUnixMs = times[0]
+	default: // A minority can confirm the clock, but cannot show which of two clocks is wrong.
+		return status.Errorf(codes.Unavailable, "moderation's clock is not confirmed by the %d hops that answered", len(times))
+	}
+	return nil
 }
 
-// fetchHopTime returns the median time of the first majority of the hops that answers, or 0 without a majority.
-func (m *Moderation) fetchHopTime(ctx context.Context) (unixMs uint64) {
+// fetchHopTimes returns the sorted times of the first majority of the hops that answers, or fewer after hopTimeTimeout.
+func (m *Moderation) fetchHopTimes(ctx context.Context) (unixMs []uint64) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, hopTimeTimeout)
@@ -43,14 +53,13 @@ func (m *Moderation) fetchHopTime(ctx context.Context) (unixMs uint64) {
 			}
 		})
 	}
-	times := make([]int64, len(directory.Hops)/2+1)
-	for index := range times {
+	for len(unixMs) <= len(directory.Hops)/2 && ctx.Err() == nil {
 		select {
-		case times[index] = <-answers:
+		case unixNs := <-answers:
+			unixMs = append(unixMs, uint64(time.Unix(0, unixNs).UnixMilli()))
 		case <-ctx.Done():
-			return 0
 		}
 	}
-	slices.Sort(times)
-	return uint64(time.Unix(0, times[len(times)/2]).UnixMilli())
+	slices.Sort(unixMs)
+	return unixMs
 }

@@ -1,8 +1,8 @@
 package state
 
 // An invite that is created ahead of the other operators' time gets a fallback expiry, counted from that time. It applies
-// once moderation's clock has returned to before the creation, or the intake has reached it. If the hops did not answer,
-// their time is the intake's. That is only a lower bound, so then only the first condition applies.
+// once moderation's clock has returned to before the creation, or the intake has reached it. In a command without the
+// hops' time, it is the intake's. That is only a lower bound, so then only the first condition applies.
 
 import (
 	"encoding/binary"

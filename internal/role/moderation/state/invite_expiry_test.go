@@ -1,13 +1,11 @@
 package state
 
 import (
-	"errors"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/testutil"
 )
 
 // createInviteAheadOfIntake sets the clock one day ahead of the intake, and creates an invite with a lifetime of 3 days.
@@ -36,16 +34,6 @@ func TestFallbackExpiryAppliesOnlyAfterAClockCorrection(t *testing.T) {
 			t.Errorf("with isCorrected = %t, isActive = %t at the fallback expiry", isCorrected, isActive)
 		}
 	}
-}
-
-func TestInviteExpiresInTimeAfterALateClockCorrection(t *testing.T) {
-	m := newTestMachine(t)
-	intakeUnixMs := m.createInviteAheadOfIntake()
-	var err error
-	if m.isInviteActiveAt(intakeUnixMs+3*dayMs) && m.isInviteActiveAt(intakeUnixMs+2*dayMs) && m.isInviteActiveAt(intakeUnixMs+3*dayMs) {
-		err = errors.New("the invite is active after its lifetime")
-	}
-	testutil.ExpectFailure(t, "an invite that was made while most hops were unreachable lives longer if moderation's clocks stay ahead for longer than their error", err)
 }
 
 func TestSlowClockDoesNotShortenAnInviteFromAMailboxOutage(t *testing.T) {
