@@ -39,12 +39,19 @@ type fakeNetwork struct {
 	// initialDisks holds copies of moderation's disks from before its first start.
 	initialDisks string
 	environments sync.Map
+	// lastReplica is the replica of moderation that started last.
+	lastReplica atomic.Pointer[moderation.Moderation]
 }
 
 func startFakeNetwork(t testing.TB) *fakeNetwork {
+	return startFakeNetworkWithOptions(t, nodetest.Options{})
+}
+
+func startFakeNetworkWithOptions(t testing.TB, options nodetest.Options) *fakeNetwork {
 	n := &fakeNetwork{initialDisks: t.TempDir()}
 	n.mailbox.answers = map[[32]byte][]*hushpb.AnswerRecord{}
-	n.testCluster = startCluster(t, nodetest.Options{BuildRoles: n.buildRoles})
+	options.BuildRoles = n.buildRoles
+	n.testCluster = startCluster(t, options)
 	n.chain = frankingtest.NewChain()
 	n.chain.Network, n.chain.Layout = n.Network.ID, n.Network.FrankingLayout
 	for _, hop := range slices.Backward(directory.Hops) {
@@ -69,6 +76,7 @@ func (n *fakeNetwork) buildRoles(env *role.Environment) ([]role.Role, error) {
 			}
 		}
 		built, err := moderation.New(env)
+		n.lastReplica.Store(built)
 		return []role.Role{built}, err
 	}
 	return nil, nil

@@ -57,6 +57,7 @@ func (m *Moderation) followShards(ctx context.Context) {
 				shardContext, cancel := context.WithCancel(ctx)
 				cancels[shard.Number] = cancel
 				followers.Go(func() { (&shardFollower{Moderation: m, shard: shard.Number}).followReports(shardContext) })
+				followers.Go(func() { m.backfillAnswers(shardContext, shard.Number) })
 			}
 		}
 		return false
@@ -77,13 +78,18 @@ type shardFollower struct {
 func (f *shardFollower) followReports(ctx context.Context) {
 	f.answering = new(errgroup.Group)
 	defer func() { _ = f.answering.Wait() }()
-	subscription := transport.Subscription[hushpb.WatchReportsResponse]{
-		ListNodes:   func() []string { return f.env.Store.Topology(directory.Mailbox).FindShard(f.shard).GetReplicas() },
-		Open:        f.openStream,
-		Handle:      func(response *hushpb.WatchReportsResponse) error { return f.handleResponse(ctx, response) },
-		IdleTimeout: max(intakeIdleRounds*f.env.Network.RoundInterval, 2*cursorInterval),
-	}
+	subscription := f.buildReportSubscription(f.shard)
+	subscription.Open = f.openStream
+	subscription.Handle = func(response *hushpb.WatchReportsResponse) error { return f.handleResponse(ctx, response) }
 	role.FollowStream(ctx, f.env, fmt.Sprint("reports of shard ", f.shard), retryDelay, subscription)
+}
+
+// buildReportSubscription leaves Open and Handle to the caller.
+func (m *Moderation) buildReportSubscription(shard uint32) transport.Subscription[hushpb.WatchReportsResponse] {
+	return transport.Subscription[hushpb.WatchReportsResponse]{
+		ListNodes:   func() []string { return m.env.Store.Topology(directory.Mailbox).FindShard(shard).GetReplicas() },
+		IdleTimeout: max(intakeIdleRounds*m.env.Network.RoundInterval, 2*cursorInterval),
+	}
 }
 
 func (f *shardFollower) openStream(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchReportsResponse], error) {

@@ -76,7 +76,7 @@ func TestMovedReportWithoutAnOriginAfterAnEarlierShardRemoval(t *testing.T) {
 	if count := m.getCase(1).ReportCount; count != 1 {
 		err = fmt.Errorf("the report count is %d, expected 1", count)
 	}
-	testutil.ExpectFailure(t, "if a mailbox shard was removed before the upgrade, a resharding during it or a later key import can count an earlier report again", err)
+	testutil.ExpectFailure(t, "until moderation has read the retained reports again, a resharding or key import can miscount the reports of an earlier closure", err)
 }
 
 func TestMovedReportAfterAnEarlierShardRemoval(t *testing.T) {

@@ -4,6 +4,7 @@ package state
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
@@ -38,4 +39,27 @@ func (v *View) FindEarlierResolution(caseID string, reporter *hushpb.CaseReporte
 		return reportwire.ResolutionNone
 	}
 	return found
+}
+
+// FindBackfillRound returns the round up to which versions 1 and 2 had filed the reports of shard, or 0 if they closed
+// no case. It is valid only if isMigrated.
+func (v *View) FindBackfillRound(shard uint32) (round uint64, isMigrated bool) {
+	closureKey, _ := findFirst(v.scanPrefix(closureTable.buildKey()))
+	if stored := v.getBytes(slices.Concat(filedRoundKey, buildCursorKey(shard))); stored != nil && closureKey != nil {
+		round = binary.BigEndian.Uint64(stored)
+	}
+	return round, v.getTableVersion() >= 3
+}
+
+// FindEarlierDelivery returns the delivery by which version 1 or 2 resolved report, or nil if there was none or its
+// reporter has a stored answer. The delivery names no review, so confirming it only stores that answer.
+func (v *View) FindEarlierDelivery(report *hushpb.FiledReport) *hushpb.ResolutionDelivery {
+	resolution := v.FindEarlierResolution(report.Case.Id, report.Reporter, report.WrittenUnixMs)
+	if resolution == reportwire.ResolutionNone {
+		return nil
+	}
+	if c := v.findCase(report.Case.Id); c != nil && report.Case.Category > c.Category {
+		return nil // Version 1 ignored a late report's category. With a stored answer, a second read would reopen the case.
+	}
+	return &hushpb.ResolutionDelivery{Resolution: uint32(resolution), AnswerSecret: report.Reporter.AnswerSecret, Reporters: []*hushpb.CaseReporter{report.Reporter}}
 }

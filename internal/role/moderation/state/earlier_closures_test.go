@@ -63,5 +63,5 @@ func TestResendWithoutAVerdictDoesNotReopenACaseOfVersion2(t *testing.T) {
 	if m.getCase(1).State != stateClosed {
 		err = errors.New("the resend reopened the dismissed case")
 	}
-	testutil.ExpectFailure(t, "a case that an earlier release closed does not recognize a reporter without its verdict", err)
+	testutil.ExpectFailure(t, "until moderation has read the retained reports again, a resend can reopen a case that an earlier release closed", err)
 }
