@@ -29,7 +29,9 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB, options nodetest.Options) *testCluster {
-	options.ReplicatedOperators = nodetest.ReplicateUnderRace(directory.Moderation)
+	if options.ReplicatedOperators == nil {
+		options.ReplicatedOperators = nodetest.ReplicateUnderRace(directory.Moderation)
+	}
 	cluster := nodetest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)

@@ -14,6 +14,8 @@ import (
 
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -29,7 +31,9 @@ func measureHeapSize() int64 {
 // The test is not parallel, because it measures the heap.
 func TestUnfinishedRequestsWithoutCredentialHoldNoMemory(t *testing.T) {
 	const connectionCount, streamCount, requestSize, maxHeldSize = 32, 16, 256 << 10, 32 << 20
-	credential := modclient.NewCredential(startFakeNetwork(t).Store, [modclient.TokenSize]byte{})
+	// The pooled gRPC buffers of a fully replicated network vary by half of maxHeldSize.
+	n := startFakeNetworkWithOptions(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Moderation}})
+	credential := modclient.NewCredential(n.Store, [modclient.TokenSize]byte{})
 	body := append(binary.BigEndian.AppendUint32([]byte{0}, requestSize), make([]byte, requestSize-1)...)
 	ctx, cancel := context.WithCancel(t.Context())
 	var calls sync.WaitGroup
