@@ -10,6 +10,6 @@
 
 **Cost.** Five calls for such an invite, and up to 1.5 s if most hops are unreachable. One more row if the clock is ahead.
 
-**Open.** If three hops are unreachable too, the earlier rule applies. Moderation then has no evidence of the time, and could only refuse every invite during such an outage. `state.TestInviteExpiresInTimeAfterALateClockCorrection` is expected to fail.
+[A later fix](bug-invite-with-unconfirmed-clock.md) covers an outage of three hops.
 
 **Test.** `TestInviteFromBeforeTheFirstRoundExpiresInTime` and `TestInviteExpiresInTimeWhileTheClockStaysAhead` in `internal/role/moderation`, and `state.TestSlowClockDoesNotShortenAnInviteFromAMailboxOutage`.

@@ -10,6 +10,6 @@
 
 **Cost.** One row for each shard, and an optional field in a filed report.
 
-**Open.** A filed report without an origin is still counted again if it is streamed after the upgrade: when an earlier release moved it just before, or a key import restarts the intake. It looks the same as an unread one, which must be filed. `state.TestMovedReportWithoutAnOriginAfterAnEarlierShardRemoval` is expected to fail.
+**Open.** A filed report without an origin is still counted again if it is streamed after the upgrade: when an earlier release moved it just before, or a key import restarts the intake. It looks the same as an unread one, which must be filed. [Rebuilding the answers](bug-resend-without-earlier-verdict.md) limits this to the time until that pass ends. `state.TestMovedReportWithoutAnOriginAfterAnEarlierShardRemoval` is expected to fail.
 
 **Test.** `state.TestMovedReportAfterAnEarlierShardRemoval`.

@@ -1,4 +1,4 @@
-# A report past its window kept taking the day's first token (partly open)
+# A report past its window kept taking the day's first token
 
 **Found by** a model that wrote none of the code, reading the client. It was reproduced in the simulation.
 
@@ -6,10 +6,8 @@
 
 **Cause.** The client did not check the window, although moderation answers such an attempt with `expired`, and ignores its token.
 
-**Fix.** A report is renewed only within its window.
-
-**What stays.** A tester found that the resend which follows the expiry of the answer still takes a token. `createToken` needs the same check, which was not tried. `client.TestResendAfterTheWindowTakesNoToken` is expected to fail.
+**Fix.** A report is renewed only within its window. A tester then found that the resend which follows the expiry of the answer still took a token, so no attempt past the window gets one.
 
 **Cost.** None.
 
-**Test.** `client.TestReportIsNotRenewedAfterItsWindow`.
+**Test.** `client.TestReportIsNotRenewedAfterItsWindow` and `client.TestResendAfterTheWindowTakesNoToken`.

@@ -65,3 +65,14 @@ func TestResendWithoutAVerdictDoesNotReopenACaseOfVersion2(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "until moderation has read the retained reports again, a resend can reopen a case that an earlier release closed", err)
 }
+
+func TestErasedReporterOfVersion2GetsItsResolution(t *testing.T) {
+	m := closeCaseAfterShardRemoval(t)
+	m.applyAtVersion(2, buildExpireCommand(1, m.nowUnixMs+1))
+	m.expectCode(codes.OK, buildFileCommand()) // It migrates the tables.
+	var err error
+	if queryView(m, func(view *View) *hushpb.ReportAnswer { return view.findStoredAnswer(m.buildAttempt(40).Reporter) }).GetResolution() == 0 {
+		err = errors.New("a resend without a verdict finds no resolution")
+	}
+	testutil.ExpectFailure(t, "a reporter without a verdict misses a resolution if the window ended before the upgrade", err)
+}
