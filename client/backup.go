@@ -31,7 +31,7 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	if err := c.db.Run(c.log.enableProfileLog); err != nil {
+	if err := c.db.Run(func() error { c.outbox.markTextsInBackup(); return c.log.enableProfileLog() }); err != nil {
 		return err
 	}
 	// The copy keeps a slow output from holding the profile lock.

@@ -44,6 +44,8 @@ type messageRecord struct {
 	CancelledTimerSeconds uint32 `cbor:",omitzero"`
 	// IsTimerAssumed is set on a text of release 1, which carries no timer, while it has the agreed one.
 	IsTimerAssumed bool `cbor:",omitzero"`
+	// IsUnsentInBackup is set on this member's disappearing text if a backup has it unsent. See recordSentMark.
+	IsUnsentInBackup bool `cbor:",omitzero"`
 	// HasReplacement is set on this member's post of release 1 once a loss has made it queue a replacement.
 	HasReplacement bool `cbor:",omitzero"`
 	// IsProvisional is set on a post and its name from showNewPosts until confirmPost.
@@ -177,6 +179,7 @@ func (t *messageTable) deleteMessage(message *messageRecord) {
 	t.db.Delete(tableEvidence.buildKey(message.ID[:]))
 	if message.Author == t.profile.MemberKey {
 		t.db.Delete(buildSentEnvelopeKey(message.ConversationID, message.ID))
+		t.recordSentMark(message, message.Sequence)
 		if message.Seed != nil { // The contact would return it after a restore.
 			t.markReceivedFrom(message.ConversationID, message.ID, message.Round)
 		}

@@ -121,6 +121,7 @@ func (o *outbox) setMessageState(entry *outboxEntry, state MessageState) {
 				}
 			}
 			o.messages.startTimer(message)
+			o.messages.recordSentMark(message, 0)
 		case MessageFailed:
 			o.messages.addFailure(message)
 		}

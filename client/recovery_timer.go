@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/store"
 )
 
@@ -22,7 +23,7 @@ func (m readMark) coversMessage(message *messageRecord) bool {
 	return message.Sequence <= m.Sequence && message.Round <= m.Round
 }
 
-// readMarks maps the ID of a conversation to its readMark.
+// readMarks maps the ID of a conversation to its readMark. For the ID of a text, see recordSentMark.
 type readMarks map[identifier]readMark
 
 // raiseMark also drops the marks before firstLiveRound.
@@ -63,11 +64,39 @@ func (t *messageTable) hasDisappeared(conversation *conversationRecord, message 
 	return timerSeconds != 0 && mark.coversMessage(message) && endRound <= t.profile.RestoredRound
 }
 
-// deleteDisappearedTexts applies the rule of screenDisappearedText to the texts that the backup held unread.
+// deleteDisappearedTexts applies the rule of screenDisappearedText to the texts that the backup held unread, and
+// the marks of recordSentMark to those that it held unsent.
 func (t *messageTable) deleteDisappearedTexts(conversation *conversationRecord) {
+	for _, entry := range database.ListValues[outboxEntry](&t.db, tableHeld.buildKey(conversation.ID[:])) {
+		mark, isDelivered := t.profile.OtherReadMarks[entry.MessageID]
+		if message := t.findMessage(entry.MessageID); message != nil && isDelivered {
+			if t.settleHeldMessage(message, mark.Round); mark.coversMessage(message) {
+				t.deleteMessage(message)
+			}
+		}
+	}
 	for _, message := range t.listReferencedMessages(selectUnread(conversation.ID), math.MaxInt) {
 		if t.hasDisappeared(conversation, message, message.TimerSeconds) {
 			t.deleteMessage(message)
 		}
+	}
+}
+
+// markTextsInBackup precedes a backup, and sets IsUnsentInBackup.
+func (o *outbox) markTextsInBackup() {
+	for _, entry := range append(database.ListValues[outboxEntry](&o.db, tableHeld.buildKey()), o.entries...) {
+		if message := o.findEntryMessage(entry); message != nil && message.TimerSeconds != 0 {
+			message.IsUnsentInBackup = true
+			o.messages.putMessage(message)
+		}
+	}
+}
+
+// recordSentMark logs a mark under the ID of a delivered text with IsUnsentInBackup, which no contact returns.
+// sequence is 0 at the delivery, and the text's own at its deletion.
+func (t *messageTable) recordSentMark(message *messageRecord, sequence uint64) {
+	if message.IsUnsentInBackup && message.State == MessageDelivered {
+		t.profile.ReadMarks.raiseMark(message.ID, readMark{Sequence: sequence, Round: message.Round}, t.clock.getFirstLiveRound(t.clock.IndexRound))
+		t.db.SaveRecord(&t.profile)
 	}
 }

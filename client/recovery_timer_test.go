@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -63,4 +64,31 @@ func TestRestoreDoesNotReturnATextDeletedBeforeTheBackup(t *testing.T) {
 	s.runUntil(func() bool { return bob.getState(sent) == MessageDelivered })
 	testutil.PanicOnError(bob.DeleteMessage(sent.ID))
 	s.expectTexts(s.replaceProfile(bob, bob.takeBackup()), id)
+}
+
+func TestRestoreSettlesADisappearingTextThatItsBackupHadUnsent(t *testing.T) {
+	s, alice, _, id := newContactPair(t)
+	for _, m := range s.members {
+		testutil.PanicOnError(m.SetTimer(id, time.Hour))
+	}
+	s.runUntilIdle()
+	cancelled, sent := alice.sendText(id, "cancelled"), alice.sendText(id, "sent")
+	var backup bytes.Buffer
+	testutil.PanicOnError(alice.WriteBackup(&backup, "passphrase"))
+	items := testutil.RequireValue(readBackup(&backup, "passphrase"))
+	testutil.RequireValue(alice.CancelMessage(cancelled.ID))
+	s.runUntilIdle()
+	delivered := testutil.RequireValue(alice.GetMessage(sent.ID))
+
+	alice = s.replaceProfile(alice, items)
+	restored := testutil.RequireValue(alice.GetMessage(sent.ID))
+	expectEqual(t, "State", restored.State, MessageDelivered)
+	expectEqual(t, "Tag", string(restored.Tag), string(delivered.Tag))
+	s.skipTime(2 * time.Hour)
+	s.runUntilIdle()
+	s.expectTexts(alice, id, "cancelled")
+
+	alice = s.replaceProfile(alice, items)
+	s.expectTexts(alice, id, "cancelled")
+	expectEqual(t, "state of the text that was never sent", alice.getState(cancelled), MessageHeld)
 }
