@@ -174,6 +174,9 @@ func (re *groupResender) finishPost(conversation *conversationRecord, entry *out
 		conversation.Group.CopyRound = re.clock.FilledRound
 		re.db.SaveRecord(conversation)
 	}
+	if state == MessageDelivered && entry.OriginalRound != 0 {
+		re.recordMissedReaders(conversation, entry)
+	}
 	isRefused, isLost := state != MessageDelivered && !entry.ResentID.isZero(), state == MessageDelivered && entry.hasLostFragment()
 	if !isRefused && !isLost {
 		return
@@ -191,8 +194,13 @@ func (re *groupResender) finishWelcome(conversation *conversationRecord, entry *
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](newSentEnvelope(entry).joinFragments())
 	welcome, firstTimelyRound := payload.GetGroupWelcome(), re.clock.getFirstTimelyRound(entry.getCompletionRound())
 	if welcome != nil && welcome.Round < firstTimelyRound {
-		re.resendPosts(conversation, slices.DeleteFunc(re.listPostsAfter(conversation, welcome.Round), func(sent sentEnvelope) bool { return sent.FirstRound >= firstTimelyRound }))
+		re.resendEarlyPosts(conversation, welcome.Round, firstTimelyRound)
 	}
+}
+
+// resendEarlyPosts copies the posts whose newest copy is after round, and before firstTimelyRound.
+func (re *groupResender) resendEarlyPosts(conversation *conversationRecord, round, firstTimelyRound uint64) {
+	re.resendPosts(conversation, slices.DeleteFunc(re.listPostsAfter(conversation, round), func(sent sentEnvelope) bool { return sent.FirstRound >= firstTimelyRound }))
 }
 
 // openResentPost returns the envelope in sealed, or nil unless this member has had its version, or has asked for this copy.

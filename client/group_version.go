@@ -107,7 +107,9 @@ func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord)
 
 // closeGroup erases the group's keys, and stops all reading and writing but the answers to requests.
 func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
-	v.forks.sendFinalForkClaims(conversation)
+	if v.forks.sendFinalForkClaims(conversation); state == ConversationRemoved {
+		v.forks.markLossBeforeRemoval(conversation)
+	}
 	intents, isDeleted := conversation.Group.Intents, conversation.Group.IsDeleted
 	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents, Rewrites: conversation.Group.Rewrites, NameRound: conversation.Group.NameRound}
 	v.db.DeletePrefix(tableGroupStates.buildKey(conversation.ID[:]))

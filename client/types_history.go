@@ -30,6 +30,8 @@ const (
 	// HistoryResynchronized means that this member had missed a change of the group's key. Until
 	// then it received no posts, and its own did not reach the group.
 	HistoryResynchronized HistoryEventKind = "resynchronized"
+	// HistoryPostsMissed means that Subject may lack this member's posts from before its removal, which were written again only after that.
+	HistoryPostsMissed HistoryEventKind = "posts_missed"
 	// HistoryRequested means that Actor asked for this direct conversation with the note Text.
 	HistoryRequested HistoryEventKind = "requested"
 	// HistoryTimerAgreed means that Actor's change made new messages disappear after TimerSeconds.

@@ -23,6 +23,7 @@ var eventTemplates = map[client.HistoryEventKind]string{
 	client.HistoryRestricted:      "announcement-only was turned on{by}",
 	client.HistoryUnrestricted:    "announcement-only was turned off{by}",
 	client.HistoryWithheld:        "posts that claim to be from {actor} are not shown",
+	client.HistoryPostsMissed:     "{subject} may not have received some of your posts from before their removal",
 	client.HistoryRequestReturned: "{subject} was told to ask another admin to join",
 	client.HistoryResynchronized:  "you had missed a change of the group's key; posts may be missing, and your latest ones did not reach the group",
 	client.HistoryRequested:       "{actor} asked for this chat{id}: {text}",

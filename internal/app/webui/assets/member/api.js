@@ -53,7 +53,7 @@ import { postJSON } from '../shared/rpc.js';
 /**
  * @typedef {{
  *   kind: 'renamed' | 'group_renamed' | 'added' | 'key_replaced' | 'removed' | 'left' | 'promoted' | 'demoted' | 'restricted' | 'unrestricted' |
- *     'withheld' | 'request_returned' | 'resynchronized' | 'change_failed' | 'requested' | 'timer_agreed' | 'timer_ended',
+ *     'withheld' | 'posts_missed' | 'request_returned' | 'resynchronized' | 'change_failed' | 'requested' | 'timer_agreed' | 'timer_ended',
  *   before_id?: string, actor?: Participant, subject?: Participant, text?: string, message_id?: string, timer_seconds?: number, change?: GroupChange,
  * }} HistoryEvent
  */

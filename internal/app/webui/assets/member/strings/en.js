@@ -173,6 +173,7 @@ export const english = {
     restricted: ({ actor }) => `${actor} turned on announcements only.`,
     unrestricted: ({ actor }) => `${actor} turned off announcements only.`,
     withheld: ({ actor }) => `Posts that claim to be from ${actor} are hidden, because Hush could not confirm who wrote them.`,
+    posts_missed: ({ subject }) => `${subject} may not have received some of your posts from before their removal.`,
     request_returned: ({ subject }) => `${subject} was waiting to join, and was told to ask another admin.`,
     change_failed: () => 'A change did not take effect.',
     requested: ({ actor, text }) => `${actor} asked for this chat: “${text}”`,

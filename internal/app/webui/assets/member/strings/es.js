@@ -170,6 +170,7 @@ export const spanish = {
     restricted: ({ actor }) => `${actor} activó el modo de solo anuncios.`,
     unrestricted: ({ actor }) => `${actor} desactivó el modo de solo anuncios.`,
     withheld: ({ actor }) => `Se ocultan mensajes que dicen ser de ${actor}, porque Hush no pudo confirmar quién los escribió.`,
+    posts_missed: ({ subject }) => `Puede que ${subject} no haya recibido algunos de tus mensajes de antes de que se le quitara del grupo.`,
     request_returned: ({ subject }) => `${subject} esperaba para unirse, y se le indicó que pida un enlace a otro administrador.`,
     change_failed: () => 'Un cambio no se aplicó.',
     requested: ({ actor, text }) => `${actor} pidió este chat: «${text}»`,
