@@ -233,6 +233,9 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 		if entry.Route.Kind == routeWelcome && state == MessageDelivered {
 			gi.resender.finishWelcome(conversation, entry)
 		}
+		if entry.Route.Kind == routeSnapshot && entry.IsResend && state == MessageDelivered {
+			gi.resender.finishSnapshotCopy(conversation, entry)
+		}
 		if entry.Route.Kind == routeFork {
 			gi.forks.enqueueRenewals(conversation)
 		}

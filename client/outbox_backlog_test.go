@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -125,7 +126,72 @@ func TestNewTextOvertakesAnyNumberOfCopies(t *testing.T) {
 		}
 		return nil
 	}))
-	testutil.ExpectFailure(t, "a chat's new texts wait while it has over 1,500 copies queued", s.checkNewTextIsTimely(author, reader, id))
+	testutil.RequireNoError(t, s.checkNewTextIsTimely(author, reader, id))
+}
+
+// The reader lacks more texts of one chain than its ratchet can skip. Its reply would end that chain.
+func TestNewTextOvertakesTheCopiesOfALongChain(t *testing.T) {
+	s, author, reader, id := newContactPair(t)
+	expected, textCount := []string{author.sendText(id, "read").Text}, 2100
+	if testing.Short() {
+		textCount = 100
+	}
+	s.runUntilIdle()
+	backupRound := s.round
+	reader.isOffline = true
+	expected = append(expected, s.sendBacklog(author, id, textCount)...)
+	s.runUntilIdle()
+	s.acceptLossWithIndexGap(backupRound)
+	author.slotCount, reader.isOffline = 1, false
+	s.runUntil(author.hasRollbackNotice)
+	reader.sendText(id, "reply")
+	s.runUntil(func() bool { return author.findLastMessage(id).Text == "reply" })
+	testutil.RequireNoError(t, s.checkNewTextIsTimely(author, reader, id))
+	author.slotCount, reader.slotCount = 32, 32
+	s.runUntilIdle()
+	received := slices.DeleteFunc(reader.listTexts(id), func(text string) bool { return text == "reply" })
+	expectEqual(t, "the reader has every text in order", slices.Equal(received, append(expected, "new")), true)
+	expectEqual(t, "NextResetRound", reader.conversations.byID[parseIdentifier(id)].Contact.NextResetRound, 0)
+}
+
+// queueSnapshotCopies has the servers lose the joiner's unread snapshot, and gives the admin 100 copies of its snapshots to write.
+func queueSnapshotCopies(t *testing.T) (s *simulation, admin, reader, joiner *member, groupID string) {
+	s, groupID = newGroupWithAdmins(t, 1, "Admin", "Reader")
+	admin, reader, joiner = s.members[0], s.members[1], s.addMember("Joiner")
+	s.requestToJoin(groupID, admin, joiner)
+	backupRound := s.round
+	joiner.isOffline = true
+	s.acceptRequests(admin)
+	s.runOnly(admin, reader)
+	s.acceptLoss(backupRound, 0)
+	admin.slotCount = 1
+	testutil.PanicOnError(admin.updateConversation(groupID, func(conversation *conversationRecord) error {
+		for _, sent := range admin.outbox.listSentEnvelopes(conversation) {
+			if sent.Value.Route.Kind == routeSnapshot && sent.Round < backupRound {
+				for range 100 {
+					admin.outbox.resendEnvelope(sent.Value)
+				}
+			}
+		}
+		return nil
+	}))
+	s.runUntil(admin.hasRollbackNotice)
+	return s, admin, reader, joiner, groupID
+}
+
+func TestAdminsPostOvertakesCopiesOfItsSnapshots(t *testing.T) {
+	for _, absence := range []time.Duration{0, 2 * maxAnnouncementDelay} {
+		s, admin, reader, joiner, id := queueSnapshotCopies(t)
+		testutil.RequireNoError(t, s.checkNewTextIsTimely(admin, reader, id))
+		s.skipTime(absence)
+		s.runOnly(admin, reader)
+		s.runOnly(admin, reader, joiner)
+		for _, m := range []*member{reader, joiner} {
+			s.expectTexts(m, id, "new")
+			s.expectReportable(m, id)
+		}
+		s.expectRoster(id, "Admin* Joiner Reader", joiner)
+	}
 }
 
 func TestPostOvertakesAFloodOfItsGroup(t *testing.T) {

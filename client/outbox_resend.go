@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/franking"
 )
 
@@ -115,7 +116,8 @@ func (o *outbox) resendEnvelope(sent sentEnvelope) {
 
 // splitBacklog returns the entries that are written in the outbox's order, and the backlog of copies, newest first. The loss
 // of a whole shard queues copies of 30 days, of which recipients lack mostly the newest. Up to maxBacklogCount fragments
-// are no backlog. Nor are over maxOvertakenCount copies for one contact, whose ratchet may be unable to skip them.
+// are no backlog. While a contact has over maxOvertakenCount copies, the entries that its ratchet may be unable
+// to skip to keep their order, and follow the others.
 func (o *outbox) splitBacklog() (ordered, backlog []*outboxEntry) {
 	fragmentCount, copyCounts := 0, map[identifier]int{}
 	for _, entry := range o.entries {
@@ -127,16 +129,37 @@ func (o *outbox) splitBacklog() (ordered, backlog []*outboxEntry) {
 	if fragmentCount <= maxBacklogCount {
 		return o.entries, nil
 	}
+	var sequential []*outboxEntry
 	for _, entry := range o.entries {
-		if entry.OriginalRound == 0 || entry.Route.Kind == routeContact && copyCounts[entry.ConversationID] > maxOvertakenCount {
+		switch {
+		case copyCounts[entry.ConversationID] > maxOvertakenCount && entry.followsLongChain():
+			sequential = append(sequential, entry)
+		case entry.OriginalRound == 0:
 			ordered = append(ordered, entry)
-		} else {
+		default:
 			backlog = append(backlog, entry)
 		}
 	}
-	slices.SortStableFunc(backlog, func(a, b *outboxEntry) int { return cmp.Compare(a.OriginalRound, b.OriginalRound) })
+	slices.SortStableFunc(backlog, compareOriginalRounds)
 	slices.Reverse(backlog)
-	return ordered, backlog
+	return append(ordered, sequential...), backlog
+}
+
+func (e *outboxEntry) followsLongChain() bool {
+	return e.Route.Kind == routeContact && ratchet.MaySkipOver(e.Fragments[0].Fragment.Data, maxOvertakenCount)
+}
+
+// endBackloggedSession follows a loss. If new texts would wait for a contact's copies, it has them start another session.
+func (o *outbox) endBackloggedSession(conversation *conversationRecord) {
+	copies := slices.DeleteFunc(o.listEntries(conversation, routeContact), func(entry *outboxEntry) bool { return entry.OriginalRound == 0 })
+	if len(copies) > maxOvertakenCount && slices.MaxFunc(copies, compareOriginalRounds).followsLongChain() {
+		conversation.Contact.Sessions = conversation.Contact.Sessions.MarkReceiveOnly()
+		o.db.SaveRecord(conversation)
+	}
+}
+
+func compareOriginalRounds(a, b *outboxEntry) int {
+	return cmp.Compare(a.OriginalRound, b.OriginalRound)
 }
 
 func (o *outbox) listSentEnvelopes(conversation *conversationRecord) []*database.Transient[sentEnvelope] {

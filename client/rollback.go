@@ -111,6 +111,7 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 		}
 	}
 	for id, conversation := range scanByID(d.conversations.byID) {
+		d.outbox.endBackloggedSession(conversation)
 		d.postResender.resendPosts(conversation, lostPosts[id])
 		d.postResender.replaceLostPosts(conversation, roundRange{firstRound, lastRound})
 		d.resender.renewLostTexts(conversation, roundRange{firstRound, lastRound})

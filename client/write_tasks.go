@@ -134,8 +134,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 	if destination.Kind == routeChange && (s.outbox.hasEntry(conversation, routeNotice) || !s.groupOrder.canWriteChange(conversation, round)) {
 		return channel.Mailbox{}, false
 	}
-	// New members refuse what this admin writes over maxAnnouncementDelay before their snapshot, and the client can stop at any time.
-	if (entry.isGroupText() || destination.Kind == routeAnnouncement) && s.outbox.hasEntry(conversation, routeSnapshot) {
+	if s.outbox.awaitsSnapshot(conversation, entry) {
 		return channel.Mailbox{}, false
 	}
 	if destination.Kind == routePost {

@@ -19,10 +19,9 @@ The two bounds count no copies.
 On real processes, after a wipe with 185 copies, an unread text took 3 s instead of 106 s, a new text 4 s instead of 107 s, and a new post 11 s instead of 52 s. A verdict took 7 and 8 s. Each time is from the network's recovery, in one run.
 
 **Cost.** A reader who lacks many texts gets their events newest first. The history has each author's order. The backlog takes longer while its author is busy.
-Three waits remain, each of which only delays:
+Two further waits were [fixed later](bug-texts-behind-copies.md). Two remain, each of which only delays:
 
-- A chat keeps its order while it has over 1,500 copies, because an absent contact's ratchet skips at most 2,000 keys.
-- An admin's posts follow the copies of its snapshots, and a departure follows the copies of its author's posts.
+- A departure follows the copies of its author's posts.
 - A group's readers must read every author's copies, as in a [flood](floods.md).
 
-**Test.** `client/outbox_backlog_test.go`. The first wait, and a flood, are expected failures there.
+**Test.** `client/outbox_backlog_test.go`. A flood is an expected failure there.

@@ -73,3 +73,17 @@ func endChain(ended *record.ChainStructure, messageCount uint32) {
 	}
 	ended.ChainKey = chain.NewStructFromKey(key)
 }
+
+// MaySkipOver reports whether decrypting ciphertext can skip over keyCount keys of its chain, or of the previous one.
+// It reads only the header, so ciphertext may be truncated. It returns true if that is malformed.
+func MaySkipOver(ciphertext []byte, keyCount uint64) bool {
+	offset := 1 + 32
+	if !IsAnswered(ciphertext) {
+		offset = initialHeaderSize + 32
+	}
+	if len(ciphertext) < offset || ciphertext[0] != typeNormal && ciphertext[0] != typeInitial {
+		return true
+	}
+	counters, _, ok := parseCounters(ciphertext[offset:])
+	return !ok || uint64(max(counters[0], counters[1])) > keyCount
+}

@@ -86,18 +86,25 @@ func (messageSerializer) Serialize(message *protocol.SignalMessageStructure) []b
 	return slices.Concat(message.RatchetKey[1:], counters, message.CipherText, message.Mac)
 }
 
+// parseCounters returns the counter and the previous chain's length, with which encoded starts.
+func parseCounters(encoded []byte) (counters [2]uint32, remainder []byte, ok bool) {
+	for i := range counters {
+		value, size := binary.Uvarint(encoded)
+		if size <= 0 || value > math.MaxUint32 {
+			return counters, nil, false
+		}
+		counters[i], encoded = uint32(value), encoded[size:]
+	}
+	return counters, encoded, true
+}
+
 func (messageSerializer) Deserialize(encoded []byte) (*protocol.SignalMessageStructure, error) {
 	if len(encoded) < 32 {
 		return nil, ErrUndecryptable
 	}
-	var counters [2]uint32
-	remainder := encoded[32:]
-	for i := range counters {
-		value, size := binary.Uvarint(remainder)
-		if size <= 0 || value > math.MaxUint32 {
-			return nil, ErrUndecryptable
-		}
-		counters[i], remainder = uint32(value), remainder[size:]
+	counters, remainder, ok := parseCounters(encoded[32:])
+	if !ok {
+		return nil, ErrUndecryptable
 	}
 	// The library panics on a partial block under a valid MAC, which a peer can produce.
 	ciphertextSize := len(remainder) - protocol.MacLength
