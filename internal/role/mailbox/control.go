@@ -78,9 +78,9 @@ func (c *Control) Run(ctx context.Context) error {
 	c.env.RetryStep(ctx, "check for a rollback", c.checkPeers)
 	var checker sync.WaitGroup
 	defer checker.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	checkContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	checker.Go(func() { c.runShardCheck(ctx) })
+	checker.Go(func() { c.runShardCheck(checkContext) })
 	c.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
 		workers.Go(func() { c.env.RepeatStep(ctx, "follow the entry's plans", c.followPlans) })
