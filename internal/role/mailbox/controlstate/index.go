@@ -141,7 +141,7 @@ func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision)
 		index := &hushpb.Index{
 			Bucket: bucket, BucketBits: current.GetBucketBits(), DirectoryDigest: current.GetDirectoryDigest(),
 			FirstRound: decision.PreviousRound + 1, LastRound: decision.Round, IdleRoundCount: idleRoundCount,
-			Losses: listLosses(head, decision.PreviousRound+1, decision.Round),
+			Losses: listLosses(reader, head, decision.PreviousRound+1, decision.Round),
 		}
 		if hints := reader.Get(buildIndexKey(bucket, decision.Round)); hints != nil {
 			appendHints(index, decision.Round, hints)
@@ -183,7 +183,7 @@ func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRo
 	for _, hints := range rounds {
 		appendHints(index, hints.Round, hints.Hints)
 	}
-	index.Losses = listLosses(head, firstRound, index.LastRound)
+	index.Losses = listLosses(reader, head, firstRound, index.LastRound)
 	return generalizeEmptyIndex(index)
 }
 

@@ -44,11 +44,15 @@ func (t transaction) announceLoss(loss *hushpb.AcceptedLoss, announcedRound uint
 	}
 }
 
-// listLosses returns the losses that were announced from firstRound to lastRound.
-func listLosses(head *Head, firstRound, lastRound uint64) (losses []*hushpb.AcceptedLoss) {
+// listLosses returns the losses that were announced from firstRound to lastRound. An announcement moves to the next
+// round that has a decision: after a restore of every server, members may have passed the skipped rounds before that.
+func listLosses(reader *kv.Reader, head *Head, firstRound, lastRound uint64) (losses []*hushpb.AcceptedLoss) {
 	for _, loss := range head.Losses {
-		if firstRound <= loss.AnnouncedRound && loss.AnnouncedRound <= lastRound {
-			losses = append(losses, loss)
+		if loss.AnnouncedRound < head.FirstRetainedRound || loss.AnnouncedRound > lastRound {
+			continue
+		}
+		if next := ListDecisions(reader, loss.AnnouncedRound-1, 1); len(next) > 0 && firstRound <= next[0].Round && next[0].Round <= lastRound {
+			losses = append(losses, &hushpb.AcceptedLoss{FirstRound: loss.FirstRound, LastRound: loss.LastRound, AnnouncedRound: next[0].Round})
 		}
 	}
 	return losses
