@@ -16,6 +16,6 @@ On real processes, with the fault at each of ten nodes or links, the first texts
 | Limit the segment size of every connection | Any limit is too high for some path, and costs all others throughput |
 
 **Cost.** Up to 4.5 kB a second to each node that keeps a call waiting. Each caller detects the fault for itself, so the first round loses several seconds.
-The probe's answer is small, so a path that drops only large responses is not detected.
+The probe's answer was small, so a path that drops only large responses needed [another fix](bug-large-responses-dropped.md).
 
 **Test.** `TestDeliveryResumesDuringAFaultThatHeartbeatsPass` in `internal/bench/failover`.

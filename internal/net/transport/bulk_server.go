@@ -90,16 +90,12 @@ func (s *Server) serveBulk(ctx context.Context, conn net.Conn, authInfo credenti
 	ctx = peer.NewContext(ctx, &peer.Peer{LocalAddr: conn.LocalAddr(), AuthInfo: authInfo})
 	bulk := &BulkConn{conn: conn}
 	for err := conn.SetDeadline(time.Time{}); err == nil; err = bulk.Flush() {
-		request, refusal, err := s.readBulkRequest(ctx, bulk)
+		callError, err := s.serveBulkCall(ctx, bulk)
 		if err != nil {
 			return
 		}
-		bulk.writtenFrameCount = 0
-		if err = refusal; err == nil {
-			err = s.routeBulkRequest(ctx, request, bulk)
-		}
-		if err != nil {
-			failure := status.Convert(err)
+		if callError != nil {
+			failure := status.Convert(callError)
 			if bulk.appendFrame(failure.Code(), []byte(failure.Message()), nil); bulk.writtenFrameCount > 1 {
 				_ = bulk.Flush() // The connection ends either way.
 				return
@@ -108,18 +104,29 @@ func (s *Server) serveBulk(ctx context.Context, conn net.Conn, authInfo credenti
 	}
 }
 
-// readBulkRequest allocates no memory for the request of a caller that it refuses.
-func (s *Server) readBulkRequest(ctx context.Context, bulk *BulkConn) (request []byte, refusal, err error) {
-	var skippedSize int64
-	request, err = bulk.ReadFrame(func(size int) []byte {
-		if refusal = s.authorizeCall(ctx, bulkProtocol); refusal != nil {
+// serveBulkCall reads and answers one request. It allocates no memory for one that it refuses. err is the connection's.
+func (s *Server) serveBulkCall(ctx context.Context, bulk *BulkConn) (callError, err error) {
+	operator, _ := GetCaller(ctx)
+	var skippedSize, chargedSize int64
+	defer func() { s.bulkBudgets[operator].Release(chargedSize) }()
+	request, err := bulk.ReadFrame(func(size int) []byte {
+		switch callError = s.authorizeCall(ctx, bulkProtocol); {
+		case callError != nil, size <= readBufferSize: // Large requests for shares must not exclude a round's fetches.
+		case s.bulkBudgets[operator].TryAcquire(int64(size)):
+			chargedSize = int64(size)
+		default:
+			callError = errRequestMemory
+		}
+		if callError != nil {
 			skippedSize = int64(size)
 			return nil
 		}
 		return make([]byte, size)
 	})
-	if err == nil && refusal != nil {
+	if bulk.writtenFrameCount = 0; err == nil && callError == nil {
+		callError = s.routeBulkRequest(ctx, request, bulk)
+	} else if err == nil {
 		_, err = io.CopyN(io.Discard, bulk.conn, skippedSize)
 	}
-	return request, refusal, err
+	return callError, err
 }

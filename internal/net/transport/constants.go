@@ -14,6 +14,9 @@ const (
 	connectionWindowSize = 32 << 20
 	readBufferSize       = 64 << 10
 	writeBufferSize      = 128 << 10
+	// maxRequestMemory bounds the bytes of one operator's unfinished gRPC requests, and separately of its large bulk requests.
+	maxRequestMemory  = 2 * maxMessageSize
+	maxHeaderListSize = 16 << 10
 	// maxIdleConnCount bounds the unused bulk connections to one node.
 	maxIdleConnCount = 64
 	// unlistedCallsPerSecond is the rate and the burst that a service allows all unlisted nodes of one operator.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
@@ -99,13 +100,18 @@ func (l *link) probePath() {
 	}
 }
 
+// padProbeMessage adds an unknown field, which every release ignores.
+func padProbeMessage(message proto.Message) {
+	field := protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.BytesType)
+	message.ProtoReflect().SetUnknown(protowire.AppendBytes(field, make([]byte, probePaddingSize)))
+}
+
 func (l *link) sendProbe(isPadded bool) (isAnswered bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), health.ProbeTimeout)
 	defer cancel()
 	request := new(grpc_health_v1.HealthCheckRequest)
 	if isPadded {
-		field := protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.BytesType)
-		request.ProtoReflect().SetUnknown(protowire.AppendBytes(field, make([]byte, probePaddingSize)))
+		padProbeMessage(request)
 	}
 	_, err := grpc_health_v1.NewHealthClient(l.connection).Check(ctx, request)
 	if isPadded {

@@ -33,6 +33,9 @@ type Server struct {
 	callers map[string][]directory.Operator
 	// unlistedLimiters has an entry for each service that unlisted nodes may call, with a limiter for each operator.
 	unlistedLimiters map[string]map[directory.Operator]*rate.Limiter
+	bulkBudgets      memoryBudgets
+	// isClientStream has the full method names whose calls are not metered: one call carries any number of messages.
+	isClientStream map[string]bool
 }
 
 // NewServer returns a server that presents certificate and admits the nodes listed in store.
@@ -40,30 +43,47 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	bulkContext, stopBulk := context.WithCancel(context.Background())
 	s := &Server{store: store, health: health.NewServer(), stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
 	s.unlistedLimiters = map[string]map[directory.Operator]*rate.Limiter{}
+	s.bulkBudgets, s.isClientStream = newMemoryBudgets(), map[string]bool{}
 	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
 	gated := gatedCredentials{newCredentials(newMutualTLSConfig(store.Network, certificate)), connlimit.NewGate(unauthenticatedLimits), s}
 	s.server = grpc.NewServer(
-		grpc.Creds(dispatchingCredentials{gated, serveBulk}),
+		grpc.Creds(meteredCredentials{dispatchingCredentials{gated, serveBulk}, newMemoryBudgets()}),
+		grpc.MaxHeaderListSize(maxHeaderListSize),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
-		grpc.ReadBufferSize(0), // recordConn has the buffer.
+		grpc.ReadBufferSize(0), // recordConn has the buffer, and meterCall relies on this.
 		grpc.WriteBufferSize(writeBufferSize),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		// Unlike an interceptor, this runs before a request is received.
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-			return ctx, s.authorizeCall(ctx, info.FullMethodName)
+			err := s.authorizeCall(ctx, info.FullMethodName)
+			if err == nil && !s.isClientStream[info.FullMethodName] {
+				meterCall(ctx)
+			}
+			return ctx, err
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 			operator, nodeName := GetCaller(stream.Context())
 			return handler(service, revocableStream{stream, s, operator, nodeName})
 		}),
 	)
-	grpc_health_v1.RegisterHealthServer(s.AllowCallers(directory.Operators...), s.health)
+	grpc_health_v1.RegisterHealthServer(s.AllowCallers(directory.Operators...), paddingHealthServer{s.health})
 	return s
+}
+
+// paddingHealthServer pads its answer to a padded probe, which then tests both directions of the link.
+type paddingHealthServer struct{ *health.Server }
+
+func (s paddingHealthServer) Check(ctx context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	response, err := s.Server.Check(ctx, request)
+	if err == nil && len(request.ProtoReflect().GetUnknown()) >= probePaddingSize {
+		padProbeMessage(response)
+	}
+	return response, err
 }
 
 // AllowCallers returns a registrar whose services only the given operators' nodes may call.
@@ -86,6 +106,9 @@ type registrar struct {
 
 func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	r.owner.callers[description.ServiceName] = r.operators
+	for _, stream := range description.Streams {
+		r.owner.isClientStream["/"+description.ServiceName+"/"+stream.StreamName] = stream.ClientStreams
+	}
 	if r.allowsUnlisted {
 		limiters := map[directory.Operator]*rate.Limiter{}
 		for _, operator := range r.operators {
