@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	lockFileName     = "profile.lock"
-	keyFileName      = "profile.key"
+	lockFileName = "profile.lock"
+	keyFileName  = "profile.key"
+	// keyLockFileName orders the changes of keyFileName, which can happen while another process holds lockFileName.
+	keyLockFileName  = keyFileName + ".lock"
 	databaseFileName = "profile.db"
 	journalFileName  = databaseFileName + "-journal"
 	// These empty files say, without the passphrase, that the store is not a usable profile.
@@ -167,6 +169,11 @@ func ChangePassphrase(directory, passphrase, newPassphrase string) error {
 	if newPassphrase == "" {
 		return errEmptyPassphrase
 	}
+	lock := flock.New(filepath.Join(directory, keyLockFileName))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
 	key, err := readKeyFile(directory, passphrase)
 	if err != nil {
 		return err

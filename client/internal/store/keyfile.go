@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/text/unicode/norm"
 
@@ -80,9 +81,18 @@ func readKeyFile(directory, passphrase string) (databaseKey [32]byte, err error)
 	if !ok {
 		return databaseKey, ErrWrongPassphrase
 	}
-	// ChangePassphrase takes no lock, and may have replaced the file during the derivation.
-	if current, _ := os.ReadFile(path); isVersion1 && bytes.Equal(current, contents) {
-		_ = durable.WriteFile(path, encodeKeyFile(header[1:], wrappingKey, [32]byte(plaintext))) // Version 1 stays readable.
+	if isVersion1 {
+		replaceUnchangedKeyFile(directory, contents, encodeKeyFile(header[1:], wrappingKey, [32]byte(plaintext)))
 	}
 	return [32]byte(plaintext), nil
+}
+
+// replaceUnchangedKeyFile does nothing during or after a ChangePassphrase. It ignores errors, because previous stays readable.
+func replaceUnchangedKeyFile(directory string, previous, next []byte) {
+	path, lock := filepath.Join(directory, keyFileName), flock.New(filepath.Join(directory, keyLockFileName))
+	defer lock.Close()
+	isLocked, _ := lock.TryLock()
+	if current, _ := os.ReadFile(path); isLocked && bytes.Equal(current, previous) {
+		_ = durable.WriteSecretFile(path, next)
+	}
 }

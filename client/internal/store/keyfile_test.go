@@ -61,3 +61,17 @@ func TestOpenRemovesATemporaryKeyFile(t *testing.T) {
 		t.Errorf("%s still exists", path)
 	}
 }
+
+func TestOneOfConcurrentPassphraseChangesSucceeds(t *testing.T) {
+	directory := t.TempDir()
+	disk := testutil.RequireValue(Open(directory, "passphrase", Create))
+	defer disk.Close()
+	testutil.RequireNoError(t, disk.Finish())
+	firstResult := make(chan error)
+	go func() { firstResult <- ChangePassphrase(directory, "passphrase", "first") }()
+	secondErr := ChangePassphrase(directory, "passphrase", "second")
+	firstErr := <-firstResult
+	if _, err := readKeyFile(directory, "first"); (firstErr == nil) == (secondErr == nil) || (err == nil) != (firstErr == nil) {
+		t.Errorf("the changes returned %v and %v, and the first passphrase %v, expected one success that holds", firstErr, secondErr, err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -173,11 +174,20 @@ func (i *invocation) confirmSent(err error, message string) error {
 	return i.confirmChange(i.sendQueued(i.Flush), message)
 }
 
+// resolvePath returns the file that path names in the caller's process. Except on Windows, ".." after a symbolic
+// link is the parent of the link's target, so path must not be cleaned first.
 func (i *invocation) resolvePath(path string) string {
-	if filepath.IsAbs(path) {
-		return path
+	if !filepath.IsAbs(path) {
+		path = i.caller.WorkingDirectory + string(filepath.Separator) + path
 	}
-	return filepath.Join(i.caller.WorkingDirectory, path)
+	if runtime.GOOS == "windows" {
+		return filepath.Clean(path)
+	}
+	parent, name := filepath.Split(path)
+	if resolved, err := filepath.EvalSymlinks(parent); err == nil {
+		return filepath.Join(resolved, name)
+	}
+	return path // The write reports the error.
 }
 
 func (i *invocation) getBool(flagName string) bool {

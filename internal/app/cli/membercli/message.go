@@ -107,10 +107,11 @@ func (i *invocation) deliverMessage(message client.Message, err error) error {
 		return err
 	}
 	if err := i.sendQueued(func(ctx context.Context) error { return i.waitForMessage(ctx, message.ID) }); err != nil {
-		return err
+		return explainQueued(err, message.ID)
 	}
-	if message, err = i.GetMessage(message.ID); err != nil {
-		return err
+	messageID := message.ID
+	if message, err = i.GetMessage(messageID); err != nil {
+		return explainQueued(err, messageID)
 	}
 	if !message.ExpiresAt.IsZero() { // The contact may have withdrawn from the timer, in a record that is still unread.
 		i.waitIfOneShot(i.Sync)
@@ -125,6 +126,14 @@ func (i *invocation) deliverMessage(message client.Message, err error) error {
 		return explainHeld(message)
 	}
 	return fmt.Errorf("the message's state is %s, and the recipient will not see it: run 'hush message retry %s'", message.State, message.ID)
+}
+
+// explainQueued distinguishes err from a failure to queue the message, after which the member would send it again.
+func explainQueued(err error, messageID string) error {
+	if errors.Is(err, client.ErrSuspended) || errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	return fmt.Errorf("%w\nmessage %s is queued or already sent: do not send it again; 'hush run' completes it", err, messageID)
 }
 
 func explainHeld(message client.Message) error {
