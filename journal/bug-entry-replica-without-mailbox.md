@@ -14,4 +14,4 @@ A relay that reaches no mailbox control replica refuses its requests, and the fr
 **Cost.** A node that misses two decisions at the start of an outage of the whole mailbox tier disconnects its members once, needlessly.
 
 **Test.** `TestEntryNodeThatCannotReachTheMailboxTierReleasesItsMembers` in `internal/bench/failover`. In virtual time, texts are up to 0.8 s later for a shard replica, and 1.5 s for a front.
-`entry.TestReplicaThatCannotReachTheMailboxTierReleasesItsMembers` checks the refusal's reason on real sockets, also under the race detector. It took 0.7 to 1.5 s on an idle machine and allows 5 s; as an expected failure it allowed 2 s, which the simulation now requires.
+`entry.TestReplicaThatCannotReachTheMailboxTierReleasesItsMembers` checks the refusal's reason on real sockets, also under the race detector. It took 0.7 to 1.5 s on an idle machine and allows 2 s, as the simulation does.

@@ -12,5 +12,9 @@
 
 With all of its instrumented readers, `TestEveryBucketReadsItsRowsAndTheBroadcastRows` has delays of 1 to 3 s, at which a front skips segments by design. That phase keeps the exemption.
 Without any exemption, it and the test of dedicated nodes each passed 10 of 10 runs, but it [has failed](test-networks.md) that way. Neither has an exemption without the detector.
+A later attempt to remove the exemption failed 3 of 3 runs with `GOMAXPROCS=4` on a busy machine, so that phase cannot be both strict and reliable under the detector.
+
+Two tests of the entry had also been loosened with their fixes. `TestReplicaThatCannotReachTheMailboxTierReleasesItsMembers` allows 2 s again, instead of 5 s.
+The tests of a rolled-back entry keep moderation down for 20 s, instead of 2 s, and ask for admission throughout.
 
 **Cost.** One test of about 10 s, and 12 s under the detector.

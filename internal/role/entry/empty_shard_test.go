@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -95,18 +94,21 @@ func testRolledBackEntry(t *testing.T, shardCount int) {
 
 	runOnNodes(moderationNodes, cluster.StopNode)
 	copyDisks(t, cluster, entryNodes, oldDisks, dataRoot)
-	var returns sync.WaitGroup
-	defer returns.Wait()
 	nodetest.WaitUntil(t, "the entry's groups are ready", func() bool {
 		return !slices.ContainsFunc(entryNodes, func(name string) bool {
 			groups := cluster.GetNode(name).GetStatus().Groups
 			return len(groups) == 0 || slices.ContainsFunc(groups, func(group replica.Status) bool { return !group.Ready })
 		})
 	})
-	returns.Go(func() {
-		time.Sleep(2 * time.Second)
-		runOnNodes(moderationNodes, cluster.StartNode)
-	})
+	// outageDuration exceeds the timeouts of a dial, a stalled stream and a keepalive, after which a shard might stop waiting.
+	const outageDuration, helloInterval = 20 * time.Second, 500 * time.Millisecond
+	for range outageDuration / helloInterval {
+		if _, answer := member.sendHelloOnce(firstShard[0]); answer.Welcome != nil {
+			t.Fatal("the shard welcomed a suspended member while moderation was down")
+		}
+		time.Sleep(helloInterval)
+	}
+	runOnNodes(moderationNodes, cluster.StartNode)
 	if _, answer := member.sendHello(firstShard[0]); answer.Refusal.GetReason() != hushpb.Refusal_REASON_SUSPENDED {
 		t.Errorf("the shard answered a suspended member with the refusal %v, expected SUSPENDED", answer.Refusal)
 	}

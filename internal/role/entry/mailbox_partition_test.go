@@ -46,8 +46,7 @@ func TestReplicaThatCannotReachTheMailboxTierReleasesItsMembers(t *testing.T) {
 	start := time.Now()
 	unreachable.Store(cluster.Store.Topology(directory.Mailbox).Nodes[0])
 	link.expectRefusal(0, hushpb.Refusal_REASON_UNAVAILABLE)
-	// The failover simulation limits the added latency to 2 s, in virtual time. This limit excludes the stall detection, which takes 8 s.
-	if elapsed := time.Since(start); elapsed > 5*time.Second {
-		t.Errorf("the replica kept its member for %v, expected at most 5s", elapsed)
+	if elapsed := time.Since(start); elapsed > 2*time.Second {
+		t.Errorf("the replica kept its member for %v, expected at most 2s", elapsed)
 	}
 }

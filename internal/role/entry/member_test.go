@@ -57,17 +57,21 @@ func (m *testMember) dialNode(nodeName string) *testLink {
 
 // sendHello returns the first answer other than UNAVAILABLE.
 func (m *testMember) sendHello(nodeName string) (link *testLink, answer *hushpb.ServerFrame) {
-	network := m.cluster.Network
-	certificate := network.Sign(m.cluster.IdentityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: m.key[ed25519.SeedSize:]})
 	nodetest.WaitUntil(m.t, nodeName+" serves members", func() bool {
-		link = m.dialNode(nodeName)
-		signature, err := link.conn.SignHello(network, m.key)
-		testutil.RequireNoError(m.t, err)
-		link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{Certificate: certificate, Signature: signature}}})
-		answer = link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Welcome != nil || frame.Refusal != nil })
+		link, answer = m.sendHelloOnce(nodeName)
 		return answer.Refusal.GetReason() != hushpb.Refusal_REASON_UNAVAILABLE
 	})
 	return link, answer
+}
+
+func (m *testMember) sendHelloOnce(nodeName string) (link *testLink, answer *hushpb.ServerFrame) {
+	network := m.cluster.Network
+	certificate := network.Sign(m.cluster.IdentityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: m.key[ed25519.SeedSize:]})
+	link = m.dialNode(nodeName)
+	signature, err := link.conn.SignHello(network, m.key)
+	testutil.RequireNoError(m.t, err)
+	link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{Certificate: certificate, Signature: signature}}})
+	return link, link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Welcome != nil || frame.Refusal != nil })
 }
 
 func (m *testMember) connectNode(nodeName string) *testLink {
