@@ -5,6 +5,7 @@ import { setLanguage } from '../shared/locale.js';
 import { renderPage, showToast } from '../shared/page.js';
 import { coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
+import { loadDrafts } from './drafts.js';
 import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
 import { refreshSearch } from './search.js';
 import { findConversation, state } from './state.js';
@@ -42,6 +43,8 @@ export const refreshState = coalesceCalls(async () => {
   renderPage();
   void markVisibleRead();
   void refreshSearch().catch(() => {}); // The event stream reports a lost connection.
+  // Deleting a conversation erases its stored draft, without has_draft_change.
+  if (Object.entries(state.drafts).some(([id, { text }]) => text && !findConversation(id))) void loadDrafts().catch(() => {});
 }, refreshIntervalMs);
 
 /** Removes the quotes whose messages have disappeared or were deleted. */

@@ -123,6 +123,7 @@ export function renderSelect(label, value, options, onChange) {
  * @property {(values: FormValues) => Promise<unknown>} onSubmit Its InputError or CallError appears in the form.
  * @property {boolean} [isDestructive]
  * @property {boolean} [isInline] Puts a single field and the button on one row.
+ * @property {boolean} [resetsAfterSubmit] Unless they were edited meanwhile, the fields then follow their defaultValue again.
  * @property {() => void} [onCancel]
  */
 
@@ -130,12 +131,15 @@ export function renderSelect(label, value, options, onChange) {
  * @param {FormOptions} options
  * @param {Content[]} fields
  */
-export function renderForm({ submitLabel, onSubmit, isDestructive, isInline, onCancel }, ...fields) {
+export function renderForm({ submitLabel, onSubmit, isDestructive, isInline, resetsAfterSubmit, onCancel }, ...fields) {
   /** @param {SubmitEvent} event */
   const onsubmit = (event) => {
     event.preventDefault();
     const form = /** @type {HTMLFormElement} */ (event.target);
-    return runExclusively(form, () => submitForm(form, onSubmit));
+    return runExclusively(form, () => submitForm(form, async (values) => {
+      await onSubmit(values);
+      if (resetsAfterSubmit && [...new FormData(form)].every(([name, value]) => value === values.get(name))) form.reset();
+    }));
   };
   const variant = isDestructive ? 'primary danger' : 'primary';
   return html.form({ class: isInline ? 'inline-form' : 'stack', novalidate: true, onsubmit },
