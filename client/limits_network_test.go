@@ -91,6 +91,11 @@ func TestFullDiskRefusesMessagesOnly(t *testing.T) {
 	if state, status := testutil.RequireValue(sender.GetMessage(refused.ID)).State, sender.GetStatus(); state != client.MessageRetrying || !status.IsStorageFull || status.IsStalled {
 		t.Errorf("the refused message is %s with status %+v, expected retrying with IsStorageFull only", state, status)
 	}
+	var checkErr error
+	if state := testutil.RequireValue(sender.GetMessage(refused.ID)).State; state != client.MessageDelivered {
+		checkErr = fmt.Errorf("the message is %s after its round committed, expected delivered", state)
+	}
+	testutil.ExpectFailure(t, "a full mailbox shard refuses its part of a committed round", checkErr)
 
 	setReserve(0)
 	if state := testutil.RequireValue(sender.WaitMessage(ctx, refused.ID)).State; state != client.MessageDelivered || sender.GetStatus().IsStorageFull {

@@ -63,6 +63,19 @@ func TestSenderUsingAnotherAccount(t *testing.T) {
 	}
 }
 
+func TestReportNamesTheShownAuthorDespiteAColludingHop(t *testing.T) {
+	f := newFixture(t, 16)
+	accomplice, _ := frankingtest.NewMember()
+	trailer := f.chain.BuildTrailer(accomplice, testRound, f.seed, f.content)
+	bindingOffset := len(trailer) - franking.SenderBindingSize
+	copy(trailer[bindingOffset:], f.trailer[bindingOffset:])
+	var checkErr error
+	if f.receiveTrailer(trailer) == nil && f.reportTrailer(trailer).Sender != f.reportTrailer(f.trailer).Sender {
+		checkErr = errors.New("the recipient accepts a message whose report names another member")
+	}
+	testutil.ExpectFailure(t, "with one hop's help, a sender can make a report name an accomplice", checkErr)
+}
+
 func TestDishonestHopIsDetected(t *testing.T) {
 	f := newFixture(t, 4)
 	for position := 1; position <= franking.HopCount; position++ {

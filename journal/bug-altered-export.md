@@ -12,6 +12,8 @@ For version 1, moderation records the ranges of rounds that its intake has follo
 
 **What remains.** A forger can omit the directory and name unknown keys, or choose a round in a gap. Such a report is `unavailable`: it opens no case and names no sender. Moderation cannot tell it from a genuine report whose directory a restore has lost, because both are valid under some keys that moderation does not hold. Any rule that rejects the one rejects the other, and a signed false rejection is final. A genuine reporter answers `unavailable` with the directory, and a forger cannot. Reports through the mix do not use the followed ranges for that reason.
 
+**What was tried.** Rejecting a report whose named keys are unknown made the expected failure pass. It also rejected a genuine export (`TestExportedReportIsNotRejectedForALostDirectory`), and a genuine report never got its case after a rollback of the whole cluster (`TestRollbackPastTheDirectoryOfAReport`). It was not kept.
+
 **Cost.** One row for each gap of each shard's intake, in state machine version 3. An altered file of version 1 is `unavailable` for about a second after its message, and for a message from before the upgrade.
 
-**Tests.** `moderation.TestAlteredHeaderOfAnExportIsRejected`, `moderation.TestAlteredProofIsRejected`, `moderation.TestAlteredFileOfVersion1IsRejectedUnlessItsRoundWasMissed`. `TestExportedReportIsNotRejectedForALostDirectory` shows the other side, and `TestForgedReportThatNamesUnknownKeysIsRejected` is expected to fail.
+**Tests.** `moderation.TestAlteredHeaderOfAnExportIsRejected`, `moderation.TestAlteredProofIsRejected`, `moderation.TestAlteredFileOfVersion1IsRejectedUnlessItsRoundWasMissed`. `TestExportedReportIsNotRejectedForALostDirectory` shows the other side, and `TestForgedReportThatNamesUnknownKeysIsRejected` and `TestAlteredFileOfVersion1FromAnOutageIsRejected` are expected to fail.

@@ -19,4 +19,4 @@ For stops of a later release, two replicas could record a joint stop on both dis
 
 **Cost.** One more step. The node's status has a new field, `has_recovered`.
 
-**Test.** `TestResumeSucceedsOnOneReplicaAtATime` in `internal/app/cli/operatorcli`. `TestCopyOfCleanlyStoppedDiskDoesNotResume` in `internal/replica/consensus` shows why a clean stop alone is not enough.
+**Test.** `TestResumeSucceedsOnOneReplicaAtATime` in `internal/app/cli/operatorcli`. `TestCopyOfCleanlyStoppedDiskDoesNotResume` in `internal/replica/consensus` shows why a clean stop alone is not enough, and `TestGroupWithADeadReplicaResumesAfterAJointStop` is expected to fail.

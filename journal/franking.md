@@ -59,7 +59,7 @@ shown under one of their accounts and reported under the other. That did not jus
 
 The sender binding is unsigned, so that it proves nothing to an outsider. Any one hop that colludes with a sender can therefore XOR
 it into another member's. A message sent through an accomplice's account is then displayed, and its report names the accomplice, who did sign it.
-`TestSenderUsingAnotherAccount` pins this.
+`TestSenderUsingAnotherAccount` pins this, and `TestReportNamesTheShownAuthorDespiteAColludingHop` is expected to fail.
 
 ## Costs
 
