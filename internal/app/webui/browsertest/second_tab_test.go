@@ -17,7 +17,10 @@ func TestSavedNameFollowsAnotherTab(t *testing.T) {
 		page.clickControls("Save")
 		page.waitUntil("document.querySelector('.toast')")
 	}
+	evaluateScript[chromedp.Void](chat.tab, "void import('/shared/rpc.js').then(({ followStream }) => followStream('watchEvents', (batch) => (window.batches ??= []).push(batch)))")
+	chat.waitUntil("window.batches")
 	saveName(chat.tab, "Pseudonym")
+	chat.waitUntil("batches.some((batch) => batch.has_profile_change)")
 	saveName(openTab(t, webui.MemberPage, chat.api.Handler), "Real Name")
 	chat.waitUntil("findField('Your name').value === 'Real Name'")
 }

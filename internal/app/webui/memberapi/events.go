@@ -19,8 +19,9 @@ const (
 
 // eventBatch is one message of the stream. A heartbeat is empty.
 type eventBatch struct {
-	Events         []client.Event `json:"events,omitempty"`
-	HasDraftChange bool           `json:"has_draft_change,omitempty"`
+	Events           []client.Event `json:"events,omitempty"`
+	HasDraftChange   bool           `json:"has_draft_change,omitempty"`
+	HasProfileChange bool           `json:"has_profile_change,omitempty"`
 }
 
 // streamEvents serves a WebSocket of eventBatch messages. The first has the status, and follows the
@@ -39,7 +40,7 @@ func (a *API) streamEvents(writer http.ResponseWriter, request *http.Request, pa
 	ctx := socket.CloseRead(request.Context())
 	events, unsubscribe := member.Subscribe(eventCapacity)
 	defer unsubscribe()
-	draftChanged := page.draftSignal.Changed()
+	draftChanged, profileChanged := page.draftSignal.Changed(), page.profileSignal.Changed()
 	batch := eventBatch{Events: []client.Event{{Kind: client.EventStatus, Status: new(member.GetStatus())}}, HasDraftChange: true}
 	for wsjson.Write(ctx, socket, batch) == nil {
 		batch = eventBatch{}
@@ -49,6 +50,8 @@ func (a *API) streamEvents(writer http.ResponseWriter, request *http.Request, pa
 		case <-time.After(heartbeatInterval):
 		case <-draftChanged:
 			draftChanged, batch.HasDraftChange = page.draftSignal.Changed(), true
+		case <-profileChanged:
+			profileChanged, batch.HasProfileChange = page.profileSignal.Changed(), true
 		case event, isOpen := <-events:
 			if !isOpen {
 				return

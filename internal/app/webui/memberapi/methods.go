@@ -51,10 +51,10 @@ type call struct {
 
 var memberMethods = map[string]func(call) (any, error){
 	"getOverview":    getOverview,
-	"setDisplayName": func(c call) (any, error) { return nil, c.SetDisplayName(c.Name) },
+	"setDisplayName": withProfileSignal(func(c call) (any, error) { return nil, c.SetDisplayName(c.Name) }),
 	"dismissNotice":  func(c call) (any, error) { return nil, c.DismissNotice(c.ID) },
 	"setBlocked":     func(c call) (any, error) { return nil, c.SetBlocked(c.Member, c.IsEnabled) },
-	"setDataUsage":   func(c call) (any, error) { return nil, c.SetDataUsage(c.DataUsage) },
+	"setDataUsage":   withProfileSignal(func(c call) (any, error) { return nil, c.SetDataUsage(c.DataUsage) }),
 	"boost":          func(c call) (any, error) { c.Boost(boostDuration); return nil, nil },
 	"createBackup":   createBackup,
 	"confirmRestore": func(c call) (any, error) { return nil, c.ConfirmRestore() },
@@ -100,6 +100,14 @@ var memberMethods = map[string]func(call) (any, error){
 	"submitReport":   func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },
 	"refreshReports": refreshReports,
 	"getReportProof": func(c call) (any, error) { return c.GetReportProof(c.ID) },
+}
+
+// withProfileSignal makes every tab load the profile again after method.
+func withProfileSignal(method func(call) (any, error)) func(call) (any, error) {
+	return func(c call) (any, error) {
+		defer c.page.profileSignal.Broadcast()
+		return method(c)
+	}
 }
 
 // withRecoveredName delays method, which sends the display name, until a restored profile has read any later name from its log.

@@ -15,7 +15,9 @@ import (
 type pageState struct {
 	routeSecret string
 	draftSignal notify.Signal
-	sendMutex   sync.Mutex
+	// profileSignal announces a change for which the client has no event.
+	profileSignal notify.Signal
+	sendMutex     sync.Mutex
 	// lastSends is by tab ID.
 	lastSends map[string]completedSend
 }

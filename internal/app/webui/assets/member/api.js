@@ -68,7 +68,7 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {{messages: Message[], page_index: number, first_index: number, total_count: number}} SearchResults */
 /** @typedef {{safety_number?: string, members?: GroupMember[], changes?: GroupChange[], names: Message[]}} Details */
 /** @typedef {{kind: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
-/** @typedef {{events?: ClientEvent[], has_draft_change?: boolean}} EventBatch */
+/** @typedef {{events?: ClientEvent[], has_draft_change?: boolean, has_profile_change?: boolean}} EventBatch */
 
 /** @typedef {{id: string}} ById */
 /** @typedef {{conversation_id: string}} InConversation */

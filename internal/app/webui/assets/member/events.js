@@ -37,7 +37,7 @@ async function followEvents() {
   for (;;) {
     let isConnected = false;
     await followStream('watchEvents', (message) => {
-      const { events, has_draft_change } = /** @type {EventBatch} */ (message);
+      const { events, has_draft_change, has_profile_change } = /** @type {EventBatch} */ (message);
       if (!isConnected) {
         isConnected = true;
         state.disconnection = '';
@@ -45,6 +45,7 @@ async function followEvents() {
         void saveDrafts();
       }
       if (has_draft_change) void loadDrafts().catch(() => {}); // The stream reports a lost connection.
+      if (has_profile_change) void refreshState();
       if (events) void handleEvents(events);
     });
     if (!state.disconnection) showDisconnection(null);
