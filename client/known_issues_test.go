@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -133,4 +134,30 @@ func TestCopyOfAPostOfRelease2KeepsItsSendersName(t *testing.T) {
 		err = fmt.Errorf("the post has the name %q, expected %q", name, "Renamed")
 	}
 	testutil.ExpectFailure(t, "a post of an earlier release shows its sender's previous name if the servers lost the rename", err)
+}
+
+func TestCopiedFilesLearnOfATextRightAfterARestoreOfTheServers(t *testing.T) {
+	const a, b = 0, 1
+	runOne, runTwo := modelAction{kind: "run"}, modelAction{kind: "run", parameter: 2}
+	testutil.ExpectFailure(t, "copied files miss a text that preceded the repetition of a lost log entry", checkModelSchedule([]modelAction{
+		{"restoreFiles", b, a, 0}, runOne, runOne, runTwo, runOne, runOne, {"copyProfile", b, a, 1}, {kind: "copyServers"}, runOne,
+		{"send", b, a, 0}, {kind: "rollBackServers"}, runOne, {"restoreFiles", b, a, 0},
+	}, false))
+}
+
+func TestRestoredProfileLogsABlockThatEndedBeforeTheLog(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	s.upgradeMember(alice, 1)
+	alice.setMemberBlocked(bob, true)
+	olderBackup := alice.copyItems()
+	testutil.PanicOnError(alice.db.Run(func() error { // Release 1 keeps no BlockHistory.
+		alice.profile.BlockedMembers, alice.profile.BlockHistory = nil, nil
+		alice.db.SaveRecord(&alice.profile)
+		return nil
+	}))
+	var err error
+	if isModelBlocking(s.replaceProfile(s.replaceProfile(alice, alice.copyItems()), olderBackup), bob) {
+		err = errors.New("the block applies, expected it to have ended")
+	}
+	testutil.ExpectFailure(t, "a second restore can return a block that ended under the first release", err)
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -128,7 +127,9 @@ func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedu
 		l.settings.deleteExpiredSettings()
 	}
 	if l.write == nil && (l.needsEntry || len(l.settings.unloggedKeys) > 0) {
-		l.buildLogEntry(round)
+		if unlogged := l.listUnloggedSettings(); l.needsEntry || len(unlogged) > 0 {
+			l.write, l.needsEntry = l.buildLogWrite(round, unlogged), false
+		}
 	}
 	if flows = l.appendRefreshFlow(flows, round); l.write == nil {
 		return flows
@@ -161,14 +162,6 @@ func (l *profileLog) appendRefreshFlow(flows []schedule.Flow, round uint64) []sc
 		}
 		return nil
 	}})
-}
-
-func (l *profileLog) buildLogEntry(round uint64) {
-	var unlogged []setting
-	for _, key := range slices.Sorted(maps.Keys(l.settings.unloggedKeys)) {
-		unlogged = append(unlogged, l.settings.byKey[key].Setting)
-	}
-	l.write, l.needsEntry = l.buildLogWrite(round, unlogged), false
 }
 
 // buildLogWrite returns an entry with the longest prefix of settings that maxLogEntrySize allows.

@@ -144,7 +144,7 @@ func (t *settingTable) markSettingsLogged(logged []setting, round uint64) {
 // isPermanent reports whether a backup of any age must recover stored, so that the log must always hold it.
 func (t *settingTable) isPermanent(stored *settingRecord) bool {
 	switch s := stored.Setting; settingKind(s.Key[0]) {
-	case settingName, settingBlock: // An old backup would otherwise keep a block that has ended.
+	case settingName, settingBlock, settingBlockList: // An old backup would otherwise keep a block that has ended.
 		return true
 	case settingContact:
 		return !s.IsDeleted

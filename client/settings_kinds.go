@@ -24,6 +24,7 @@ const (
 	settingDeclinedMark settingKind = 9  // conversation -> readMark
 	settingReportSeries settingKind = 10 // reportCopyLocation.SeriesRound -> true
 	settingSuccessor    settingKind = 11 // ID of forkWatch.Key -> forkWatch.SuccessorID
+	settingBlockList    settingKind = 20 // -> profileRecord.BlockedMembers
 )
 
 func (k settingKind) buildKey(id ...[]byte) string {
@@ -76,6 +77,7 @@ func (t *settingTable) collectSettings() map[string][]byte {
 	for member, intervals := range t.profile.BlockHistory {
 		settings[settingBlock.buildKey([]byte(member))] = store.Encode(intervals)
 	}
+	t.collectBlockList(settings)
 	for id, mark := range t.profile.ReadMarks {
 		settings[settingReadMark.buildKey(id[:])] = store.Encode(mark)
 	}

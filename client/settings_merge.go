@@ -24,6 +24,8 @@ func (t *settingTable) mergeSettings(others []setting, round uint64) {
 				t.profile.addReportSeries(t.network, binary.BigEndian.Uint64(id), t.clock.getFirstLiveRound(t.clock.IndexRound))
 				t.db.SaveRecord(&t.profile)
 			}
+		case settingBlockList:
+			t.mergeBlockList(other, round)
 		case settingSuccessor:
 			t.mergeSuccessorSetting(other, round)
 		case settingContact:
