@@ -23,6 +23,16 @@ func (l *profileLog) listUnloggedSettings() (unlogged []setting) {
 	return unlogged
 }
 
+// hasLoggableSetting reports whether the log lacks a setting that does not wait for the end of a replay.
+func (t *settingTable) hasLoggableSetting() bool {
+	for key := range t.unloggedKeys {
+		if t.profile.Replay == nil || t.byKey[key].Setting.ChangedMs != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // collectBlockList adds the settingBlockList of a profile from release 1. A restored one may lack a newer backup's blocks.
 func (t *settingTable) collectBlockList(settings map[string][]byte) {
 	if p := &t.profile; p.FirstProofRound > 1 && p.RestoredRound == 0 && p.Replay == nil && len(p.BlockedMembers) <= maxBlockListSize {

@@ -128,7 +128,7 @@ func (t *statusTracker) hasRecoveryWork() bool {
 			return true
 		}
 	}
-	return len(t.settings.unloggedKeys) > 0 || t.reports.copies.hasDueCopy()
+	return t.settings.hasLoggableSetting() || t.reports.copies.hasDueCopy()
 }
 
 // hasContactRepair reports whether there is recovery work, or an unsent envelope to a contact that is not a text.
