@@ -19,6 +19,8 @@ type timerHistory struct {
 	EndedTimers []endedTimer `cbor:",omitempty"`
 	// IsPeerTimerStale is set while this client may have missed a change. It then promises no timer.
 	IsPeerTimerStale bool `cbor:",omitzero"`
+	// PeerTimerSequences holds the sequence numbers of the contact's newest payloads with a timer, ascending.
+	PeerTimerSequences []uint64 `cbor:",omitempty"`
 	// AssumedTimerSequence is the highest sequence number of a text with IsTimerAssumed.
 	AssumedTimerSequence uint64 `cbor:",omitzero"`
 }
@@ -91,6 +93,9 @@ func (s *contactSync) sendTimer(conversation *conversationRecord) {
 func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds uint32, round, sequence uint64) {
 	contact := conversation.Contact
 	s.cancelAssumedTimers(conversation, seconds, sequence)
+	if nextSequence := contact.insertPeerTimerSequence(sequence); nextSequence != 0 {
+		s.applyOvertakenTimer(conversation, seconds, round, getSequenceRound(nextSequence))
+	}
 	if sequence <= contact.TimerSequence {
 		return
 	}
@@ -126,14 +131,18 @@ func (s *contactSync) cancelTimers(conversation *conversationRecord, round uint6
 		}
 	}
 	s.removeTimers(kept)
+	s.restoreTimers(restored)
+	for _, entry := range s.outbox.listEntries(conversation) {
+		entry.message = nil
+	}
+}
+
+func (s *contactSync) restoreTimers(restored []*messageRecord) {
 	for _, message := range restored {
 		if message.TimerSeconds, message.CancelledTimerSeconds = message.CancelledTimerSeconds, 0; message.State == MessageDelivered {
 			s.messages.startTimer(message)
 		}
 		s.messages.putMessage(message)
-	}
-	for _, entry := range s.outbox.listEntries(conversation) {
-		entry.message = nil
 	}
 }
 

@@ -101,3 +101,30 @@ func TestTimerFollowsTheRecipientsChoiceInTheRoundThatStoredTheText(t *testing.T
 		}
 	}
 }
+
+func TestOvertakenWithdrawalCancelsTheTimersOfItsInterval(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	for _, m := range s.members {
+		testutil.PanicOnError(m.SetTimer(id, time.Hour))
+	}
+	s.runUntilIdle()
+	expectedSeconds := map[string]uint32{}
+	for index, timer := range []time.Duration{time.Hour, 0, time.Hour, 0, time.Hour} {
+		if index > 0 {
+			testutil.PanicOnError(bob.SetTimer(id, timer))
+		}
+		s.runOnly(alice)
+		expectedSeconds[alice.sendText(id, "text").ID] = uint32(timer.Seconds())
+		s.runOnly(alice)
+	}
+	for index, delayRounds := range []uint64{5, 15, 10, 0} {
+		bob.outbox.entries[index].Fragments[0].retryRound = s.round + delayRounds
+	}
+	bob.isOffline = false
+	s.runRounds(30)
+	for messageID, expected := range expectedSeconds {
+		for _, m := range s.members {
+			expectEqual(t, "TimerSeconds for "+m.profile.Name, testutil.RequireValue(m.GetMessage(messageID)).TimerSeconds, expected)
+		}
+	}
+}
