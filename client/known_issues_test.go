@@ -136,15 +136,6 @@ func TestCopyOfAPostOfRelease2KeepsItsSendersName(t *testing.T) {
 	testutil.ExpectFailure(t, "a post of an earlier release shows its sender's previous name if the servers lost the rename", err)
 }
 
-func TestCopiedFilesLearnOfATextRightAfterARestoreOfTheServers(t *testing.T) {
-	const a, b = 0, 1
-	runOne, runTwo := modelAction{kind: "run"}, modelAction{kind: "run", parameter: 2}
-	testutil.ExpectFailure(t, "copied files miss a text that preceded the repetition of a lost log entry", checkModelSchedule([]modelAction{
-		{"restoreFiles", b, a, 0}, runOne, runOne, runTwo, runOne, runOne, {"copyProfile", b, a, 1}, {kind: "copyServers"}, runOne,
-		{"send", b, a, 0}, {kind: "rollBackServers"}, runOne, {"restoreFiles", b, a, 0},
-	}, false))
-}
-
 func TestRestoredProfileLogsABlockThatEndedBeforeTheLog(t *testing.T) {
 	s, alice, bob, _ := newContactPair(t)
 	s.upgradeMember(alice, 1)

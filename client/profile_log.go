@@ -112,6 +112,12 @@ func (l *profileLog) enableProfileLog() error {
 // repeatRunEntry follows a loss, which may include the only entry that tells an older copy of this run.
 func (l *profileLog) repeatRunEntry() { l.needsEntry, l.storedRound = true, 0 }
 
+// mayHaveLostRunEntry reports whether a text may be written in round, after an interruption whose indexes are unread.
+func (l *profileLog) mayHaveLostRunEntry(round uint64) bool {
+	return l.storedRound != 0 && round > max(l.clock.IndexRound, l.storedRound)+l.network.CountRoundsCeil(minInterruption) &&
+		slices.ContainsFunc(l.outbox.entries, func(entry *outboxEntry) bool { return !entry.MessageID.isZero() })
+}
+
 // appendLogFlow adds the writes of the log. The member's own messages precede them, except during a
 // replay, and for the first entry of a run: only that entry tells an older copy that the run has sent anything.
 func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedule.Flow {
@@ -125,6 +131,9 @@ func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedu
 		l.profile.LogKey = l.profile.LogKey.advanceTo(day - 1)
 		l.db.SaveRecord(&l.profile)
 		l.settings.deleteExpiredSettings()
+	}
+	if l.mayHaveLostRunEntry(round) {
+		l.repeatRunEntry()
 	}
 	if l.write == nil && (l.needsEntry || len(l.settings.unloggedKeys) > 0) {
 		if unlogged := l.listUnloggedSettings(); l.needsEntry || len(unlogged) > 0 {

@@ -91,3 +91,15 @@ func TestRestoreRecoversMoreUnreadableTextsThanItStores(t *testing.T) {
 	s.expectTexts(bob, id, expected...)
 	expectEqual(t, "notices", bob.formatNotices(), "restored")
 }
+
+func TestCopiedFilesLearnOfATextRightAfterARestoreOfTheServers(t *testing.T) {
+	t.Parallel()
+	const a, b = 0, 1
+	runOne, runTwo := modelAction{kind: "run"}, modelAction{kind: "run", parameter: 2}
+	for range 20 { // The order of the text and the log entry depends on the client's random choices.
+		testutil.RequireNoError(t, checkModelSchedule([]modelAction{
+			{"restoreFiles", b, a, 0}, runOne, runOne, runTwo, runOne, runOne, {"copyProfile", b, a, 1}, {kind: "copyServers"}, runOne,
+			{"send", b, a, 0}, {kind: "rollBackServers"}, runOne, {"restoreFiles", b, a, 0},
+		}, false))
+	}
+}
