@@ -15,7 +15,7 @@ The first version asked only other shards. An existing test of the front showed 
 | Always wait for moderation | Tried. After a plain restart during an outage of moderation, the entry served nobody until the tests below timed out, after 2 minutes |
 | Keep the list, or its version, at another operator | On paper: that operator would learn who is sanctioned, or when |
 
-**Cost.** If every shard is rolled back while moderation is down, delivery waits for moderation. A shard that only missed rounds also waits, while moderation and every other shard are down. A replica that starts while it reaches neither moderation, the mailbox tier nor a serving replica is not ready.
+**Cost.** If every shard is rolled back while moderation is down, delivery waits for moderation. A shard with intact disks that only missed rounds, for example while it was stopped, has the same evidence as a rolled-back one. So it also waits for moderation, unless it reaches a replica that is serving. A replica that starts while it reaches neither moderation, the mailbox tier nor a serving replica is not ready.
 `GetHeldSuspensionsResponse` has a new field. One case remains, in which no running server differs from one that never saw the suspension: no round that the mailbox tier holds committed after the disks were copied.
 Its disks, and all that it can reach, are then those of a plain restart. Every rule therefore admits the member in both runs, or nobody in either.
 
