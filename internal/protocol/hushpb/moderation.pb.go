@@ -258,7 +258,9 @@ func (x *Revocation) GetExpiresUnixMs() uint64 {
 }
 
 type GetHeldSuspensionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A signed SuspensionList that the shard commits first, if it supersedes the shard's.
+	OfferedList   *Signed `protobuf:"bytes,1,opt,name=offered_list,json=offeredList,proto3" json:"offered_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *GetHeldSuspensionsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetHeldSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeldSuspensionsRequest) Descriptor() ([]byte, []int) {
 	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetHeldSuspensionsRequest) GetOfferedList() *Signed {
+	if x != nil {
+		return x.OfferedList
+	}
+	return nil
 }
 
 type GetHeldSuspensionsResponse struct {
@@ -815,8 +824,9 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
-	"\x0fexpires_unix_ms\x18\x02 \x01(\x04R\rexpiresUnixMs\"\x1b\n" +
-	"\x19GetHeldSuspensionsRequest\"\x8c\x01\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x04R\rexpiresUnixMs\"O\n" +
+	"\x19GetHeldSuspensionsRequest\x122\n" +
+	"\foffered_list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vofferedList\"\x8c\x01\n" +
 	"\x1aGetHeldSuspensionsResponse\x12#\n" +
 	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x12%\n" +
@@ -890,25 +900,26 @@ var file_hush_v1_moderation_proto_depIdxs = []int32{
 	6,  // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
 	3,  // 1: hush.v1.SuspensionList.revocations:type_name -> hush.v1.Revocation
 	14, // 2: hush.v1.SuspensionList.contact:type_name -> hush.v1.Signed
-	14, // 3: hush.v1.GetHeldSuspensionsResponse.list:type_name -> hush.v1.Signed
-	14, // 4: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
-	11, // 5: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
-	14, // 6: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
-	14, // 7: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
-	14, // 8: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
-	4,  // 9: hush.v1.EntrySuspensions.GetHeldSuspensions:input_type -> hush.v1.GetHeldSuspensionsRequest
-	7,  // 10: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
-	9,  // 11: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
-	12, // 12: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
-	5,  // 13: hush.v1.EntrySuspensions.GetHeldSuspensions:output_type -> hush.v1.GetHeldSuspensionsResponse
-	8,  // 14: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
-	10, // 15: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
-	13, // 16: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 3: hush.v1.GetHeldSuspensionsRequest.offered_list:type_name -> hush.v1.Signed
+	14, // 4: hush.v1.GetHeldSuspensionsResponse.list:type_name -> hush.v1.Signed
+	14, // 5: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
+	11, // 6: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
+	14, // 7: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
+	14, // 8: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
+	14, // 9: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
+	4,  // 10: hush.v1.EntrySuspensions.GetHeldSuspensions:input_type -> hush.v1.GetHeldSuspensionsRequest
+	7,  // 11: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
+	9,  // 12: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
+	12, // 13: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
+	5,  // 14: hush.v1.EntrySuspensions.GetHeldSuspensions:output_type -> hush.v1.GetHeldSuspensionsResponse
+	8,  // 15: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
+	10, // 16: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
+	13, // 17: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_proto_init() }

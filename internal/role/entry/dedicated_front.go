@@ -63,21 +63,27 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 		})
 	})
 	// A shard's copy outlives an outage of moderation, during which a restart must not lift a suspension.
-	for attemptCount := 0; d.loadSuspensions(ctx, attemptCount) != nil; attemptCount++ {
+	for attemptCount := 0; d.loadSuspensions(ctx, attemptCount, nil) != nil; attemptCount++ {
 		if notify.Sleep(ctx, resubscribeDelay) != nil {
 			return nil
 		}
 	}
-	workers.Go(func() { followSuspensions(ctx, d.env, d.suspensions.Load, d.storeSuspensions, func() {}) })
+	workers.Go(func() {
+		followSuspensions(ctx, d.env, d.suspensions.Load, func(signed *hushpb.Signed, list *hushpb.SuspensionList) error {
+			// The shard may not have this list yet. It is enforced even if the shard is unreachable.
+			_ = d.loadSuspensions(ctx, 0, signed)
+			return d.storeSuspensions(signed, list)
+		}, func() {})
+	})
 	d.monitorHealth(ctx)
 	return nil
 }
 
 // loadSuspensions asks the shards in turn, starting with the one that this node's name is assigned to.
-func (d *DedicatedFront) loadSuspensions(ctx context.Context, attemptCount int) error {
+func (d *DedicatedFront) loadSuspensions(ctx context.Context, attemptCount int, offeredList *hushpb.Signed) error {
 	topology := d.env.Topology()
 	firstIndex := slices.Index(topology.Shards, topology.AssignShard([]byte(d.env.NodeName)))
-	response, list, err := fetchHeldSuspensions(ctx, d.env, topology.Shards[(firstIndex+attemptCount)%len(topology.Shards)].Replicas)
+	response, list, err := fetchHeldSuspensions(ctx, d.env, topology.Shards[(firstIndex+attemptCount)%len(topology.Shards)].Replicas, offeredList)
 	if err != nil {
 		return err
 	}
@@ -88,7 +94,9 @@ func (d *DedicatedFront) loadSuspensions(ctx context.Context, attemptCount int) 
 }
 
 func (d *DedicatedFront) storeSuspensions(signed *hushpb.Signed, list *hushpb.SuspensionList) error {
-	d.suspensions.Store(entrystate.NewSuspensionList(signed, list))
+	if held := d.suspensions.Load(); held == nil || held.Version < list.Version {
+		d.suspensions.Store(entrystate.NewSuspensionList(signed, list))
+	}
 	return nil
 }
 

@@ -92,21 +92,29 @@ func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
 
 // adoptSuspensions takes a superseding list, and a confirmation, from any of replicas.
 func (l *shardLog) adoptSuspensions(ctx context.Context, replicas []string) {
-	response, list, err := fetchHeldSuspensions(ctx, l.env, replicas)
-	if err == nil && l.state.GetSuspensions().IsSupersededBy(list) {
-		err = l.proposeSuspensions(ctx, response.List)
+	response, list, err := fetchHeldSuspensions(ctx, l.env, replicas, nil)
+	if err == nil {
+		err = l.proposeSupersedingList(ctx, response.List, list)
 	}
 	if err == nil && !response.IsUnconfirmed {
 		l.confirmSuspensions()
 	}
 }
 
-// fetchHeldSuspensions returns the verified list of the shard with replicas, or an error if it has none.
-func fetchHeldSuspensions(ctx context.Context, env *role.Environment, replicas []string) (*hushpb.GetHeldSuspensionsResponse, *hushpb.SuspensionList, error) {
+// proposeSupersedingList has no effect unless the verified list supersedes the held one.
+func (l *shardLog) proposeSupersedingList(ctx context.Context, signed *hushpb.Signed, list *hushpb.SuspensionList) error {
+	if !l.state.GetSuspensions().IsSupersededBy(list) {
+		return nil
+	}
+	return l.proposeSuspensions(ctx, signed)
+}
+
+// fetchHeldSuspensions returns the verified list of the shard with replicas, or an error if it has none. offeredList may be nil.
+func fetchHeldSuspensions(ctx context.Context, env *role.Environment, replicas []string, offeredList *hushpb.Signed) (*hushpb.GetHeldSuspensionsResponse, *hushpb.SuspensionList, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response, err := transport.Call(ctx, env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
-		return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, new(hushpb.GetHeldSuspensionsRequest))
+		return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{OfferedList: offeredList})
 	})
 	if err != nil {
 		return nil, nil, err
@@ -148,9 +156,17 @@ type suspensionService struct {
 }
 
 // GetHeldSuspensions implements hushpb.EntrySuspensionsServer.
-func (s suspensionService) GetHeldSuspensions(ctx context.Context, _ *hushpb.GetHeldSuspensionsRequest) (*hushpb.GetHeldSuspensionsResponse, error) {
+func (s suspensionService) GetHeldSuspensions(ctx context.Context, request *hushpb.GetHeldSuspensionsRequest) (*hushpb.GetHeldSuspensionsResponse, error) {
 	if err := s.log.group.ReadBarrier(ctx); err != nil {
 		return nil, err
+	}
+	if list := new(hushpb.SuspensionList); request.OfferedList != nil {
+		if err := s.log.env.Network.Verify(directory.Moderation, request.OfferedList, list); err != nil {
+			return nil, err
+		}
+		if err := s.log.proposeSupersedingList(ctx, request.OfferedList, list); err != nil {
+			return nil, err
+		}
 	}
 	isUnconfirmed := !s.log.hasSuspensions() // A confirmation follows the list that it confirms.
 	return &hushpb.GetHeldSuspensionsResponse{List: s.log.state.GetSuspensions().Signed, StartUnixMs: s.log.startUnixMs.Load(), IsUnconfirmed: isUnconfirmed}, nil

@@ -374,18 +374,25 @@ func TestInvalidSessionsAreRefused(t *testing.T) {
 type fakeModeration struct {
 	hushpb.UnimplementedModerationMembersServer
 	list atomic.Pointer[hushpb.Signed]
+	// soleSubscriber, if set, names the only node that gets the list.
+	soleSubscriber atomic.Pointer[string]
 }
 
 func (m *fakeModeration) WatchSuspensions(_ *hushpb.WatchSuspensionsRequest, stream grpc.ServerStreamingServer[hushpb.WatchSuspensionsResponse]) error {
+	_, nodeName := transport.GetCaller(stream.Context())
+	if subscriber := m.soleSubscriber.Load(); subscriber != nil && *subscriber != nodeName {
+		return nil
+	}
 	return stream.Send(&hushpb.WatchSuspensionsResponse{List: m.list.Load()})
 }
 
 func TestSessionGetsHeartbeatsWithoutRoundsUntilItIsSuspended(t *testing.T) {
-	t.Run("shard replica", func(t *testing.T) { checkSuspension(t, nodetest.Options{}) })
-	t.Run("dedicated front", func(t *testing.T) { checkSuspension(t, nodetest.Options{FrontCount: 1}) })
+	t.Run("shard replica", func(t *testing.T) { checkSuspension(t, nodetest.Options{}, false) })
+	t.Run("dedicated front", func(t *testing.T) { checkSuspension(t, nodetest.Options{FrontCount: 1}, false) })
+	t.Run("dedicated front before the shard", func(t *testing.T) { checkSuspension(t, nodetest.Options{FrontCount: 1}, true) })
 }
 
-func checkSuspension(t *testing.T, options nodetest.Options) {
+func checkSuspension(t *testing.T, options nodetest.Options, isFrontSoleSubscriber bool) {
 	n := startNetworkWithOptions(t, options, nil)
 	frontName := n.Store.Topology(directory.Entry).ListLiveNodes()[0]
 	member := n.newMember()
@@ -411,6 +418,9 @@ func checkSuspension(t *testing.T, options nodetest.Options) {
 		}
 	}
 
+	if isFrontSoleSubscriber {
+		n.moderation.soleSubscriber.Store(&frontName)
+	}
 	standings := []*hushpb.MemberStanding{{MemberKey: member.key[ed25519.SeedSize:], Suspended: true}}
 	n.moderation.list.Store(n.Network.Sign(n.IdentityKeys[directory.Moderation], &hushpb.SuspensionList{Version: 1 << 62, Standings: standings}))
 	n.StartNode(n.ListNodes(directory.Moderation)[0])
