@@ -42,10 +42,13 @@ func (c *Client) SetPinned(conversationID string, isPinned bool) error {
 
 // DeleteConversation erases a conversation's names, messages, evidence and unsent messages. Nobody is
 // told. A group must be left first, and its departure is still sent. Reports that were already made continue. A contact's keys stay, so
-// that the contact's next message arrives as a request. Block the contact to prevent that.
+// that the contact's next message arrives as a request. Block the contact to prevent that. So do those of
+// a pending group's requests: the member leaves the group if an admin accepts one.
 func (c *Client) DeleteConversation(conversationID string) error {
 	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
 		switch g := conversation.Group; {
+		case c.outbox.mayBeAccepted(conversation):
+			c.versions.withdrawRequests(conversation)
 		case g == nil || g.state == nil:
 			c.contacts.eraseConversation(conversation)
 		case g.isReadingBacklog():

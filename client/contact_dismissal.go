@@ -87,7 +87,7 @@ func (s *contactSync) sweepDismissed() {
 		return message.Round+s.network.CountRounds(directory.ReportWindow) >= s.clock.IndexRound
 	}
 	for _, conversation := range scanByID(s.conversations.byID) {
-		if conversation.isDeletedGroup() && conversation.Group.state == nil && len(s.outbox.listSentEnvelopes(conversation)) == 0 { // A loss may need its departure.
+		if conversation.isDeletedGroup() && !hasMembership(conversation) && len(s.outbox.listSentEnvelopes(conversation)) == 0 { // A loss may need its departure.
 			s.eraser.deleteConversation(conversation)
 		}
 		if conversation.State != conversationDismissed {

@@ -111,7 +111,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 	}
 	g := conversation.Group
 	switch {
-	case conversation.State == ConversationLeft && g.state != nil:
+	case (conversation.State == ConversationLeft || conversation.isDeletedGroup()) && g.state != nil:
 		return nil, fmt.Errorf("%w: you are still leaving this group; stay online until that is sent and its earlier posts are read", ErrNotAllowed)
 	case conversation.State == ConversationActive && !g.isPossiblyStale() && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
 		return nil, fmt.Errorf("your membership of this group %w", ErrExists)
@@ -126,7 +126,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 		j.outbox.sendFinalStatements(conversation)
 	}
 	if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
-		conversation.State = ConversationPending
+		conversation.State, g.IsDeleted = ConversationPending, false
 	}
 	j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	j.readers.addConversation(conversation)
@@ -235,7 +235,9 @@ func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joi
 		j.versions.setOpenRequests(conversation, g.listJoinings())
 		return
 	}
-	j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
+	if !g.IsDeleted {
+		j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
+	}
 	if g.Joining == nil {
 		j.versions.closeGroup(conversation, ConversationReturned)
 	}
@@ -261,7 +263,9 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		return false
 	}
 	if conversation.State == ConversationPending {
-		conversation.State = ConversationActive
+		if conversation.State = ConversationActive; g.IsDeleted {
+			conversation.State = ConversationLeft
+		}
 		j.notices.removeNotice(NoticeRemoved, conversation.ID)
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
@@ -283,6 +287,10 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	j.announcer.invalidateAnnouncement(conversation)
 	if previous != nil {
 		j.finishResynchronization(conversation, joining, replacedVersion{previous, previousRound, abandoned}, envelope.completionRound)
+		return true
+	}
+	if g.IsDeleted { // enforceRole queues the departure: see group_withdrawal.go.
+		j.changes.enforceRole(conversation, postDeadline{Key: state.Key})
 		return true
 	}
 	j.timeline.insertEvent(conversation, joining.Round, historyEventRecord{

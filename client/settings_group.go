@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/store"
@@ -87,6 +88,8 @@ func (s *settingImporter) applyGroupSetting(stored *settingRecord) {
 	id, value, ok := parseGroupSetting(stored.Setting)
 	conversation, name := s.conversations.byID[id], s.settings.byKey[settingLocalName.buildKey(id[:])]
 	isCurrent, isEnded := hasMembership(conversation) && buildGroupSettingKey(conversation) == stored.Setting.Key, stored.Setting.IsDeleted
+	isWithdrawn := (conversation == nil || conversation.isDeletedGroup()) && name != nil && name.Setting.IsDeleted && // See group_withdrawal.go.
+		value.Joining != nil && value.Joining.RequestRound <= s.network.RoundAt(time.UnixMilli(name.Setting.ChangedMs))
 	switch {
 	case !ok || isEnded && (name == nil || name.Setting.IsDeleted): // The member has deleted the conversation too.
 		return
@@ -111,7 +114,9 @@ func (s *settingImporter) applyGroupSetting(stored *settingRecord) {
 				conversation.Group.SettingKeySuffix = []byte(suffix)
 			}
 		}
+		conversation.Group.IsDeleted = isWithdrawn
 		s.addLoggedJoinings(conversation, value)
+		s.conversations.saveConversation(conversation)
 	} else if state, err := group.ParseSnapshot(value.Snapshot); err == nil {
 		conversation.State, conversation.Group = ConversationActive, &groupRecord{AuthorSeed: value.AuthorSeed, state: state}
 		s.readers.addConversation(conversation)
