@@ -11,6 +11,9 @@ import (
 
 // recordBranchMember notes that the member with memberKey has the version that versionRound created.
 func (t *authorTable) recordBranchMember(conversation *conversationRecord, memberKey [32]byte, versionRound uint64) {
+	if conversation.Group.deleteDeferredStatement(memberKey, versionRound) {
+		t.db.SaveRecord(conversation)
+	}
 	hasSuccessor := func(w *forkWatch) bool { return !w.SuccessorID.isZero() }
 	if slices.ContainsFunc(conversation.Group.ForkWatches, hasSuccessor) && t.loadAuthor(conversation.ID, memberKey).BranchRound < versionRound {
 		t.updateAuthor(conversation, memberKey, func(author *authorRecord) { author.BranchRound = versionRound })

@@ -93,7 +93,8 @@ func (o *groupOrder) awaitsEarlierWelcome(r *reader) bool {
 // hasRemainingAdmin reports whether another admin remains whatever departures the overtaken posts hold.
 func (o *groupOrder) hasRemainingAdmin(conversation *conversationRecord) bool {
 	return slices.ContainsFunc(conversation.Group.listMembers(), func(member group.Member) bool {
-		return member.IsAdmin && member.MemberKey != o.profile.MemberKey && !slices.ContainsFunc(conversation.Group.Retired, func(retired retiredChannel) bool {
+		isOtherAdmin := member.IsAdmin && member.MemberKey != o.profile.MemberKey && !conversation.Group.hasDeferredStatement(member)
+		return isOtherAdmin && !slices.ContainsFunc(conversation.Group.Retired, func(retired retiredChannel) bool {
 			return retired.state != nil && retired.state.IsGuarded() && retired.state.FindRole(member) != group.RoleAdmin &&
 				!o.hasReadChannel(conversation, retired.Key, o.clock.getChangeRound(&retired))
 		})

@@ -60,8 +60,8 @@ func isAdminChecked(removal *hushpb.GroupRemoval, memberKey [32]byte) bool {
 	return slices.ContainsFunc(removal.GetCheckedKeys(), func(key []byte) bool { return string(key) == string(memberKey[:]) })
 }
 
-// expectsReadmission reports whether this member ignores post, a statement that a membership has ended. An admin who gets
-// no check applies it, and so removes the author.
+// expectsReadmission reports whether this member ignores post, a statement that a membership has ended.
+// For an admin's statement, and for an admin who gets no check, see deferStatement.
 func (c *groupChanges) expectsReadmission(conversation *conversationRecord, post receivedPost) bool {
 	removal := post.payload.Removal
 	return c.timeline.isAddedAfter(conversation, post.author, removal) ||
@@ -183,8 +183,7 @@ func (f *groupForks) listLostSuccessions(conversation *conversationRecord) []*su
 func (a *groupAdmissions) receiveRemovalCheck(conversation *conversationRecord, request *groupRequest, round uint64) bool {
 	g := conversation.Group
 	if removal := request.payload.Removal; g.state.FindRole(request.member) == group.RoleNone || slices.Contains(g.Departed, request.member.MemberKey) ||
-		!a.forks.isRemovalDiscarded(conversation, removal) ||
-		a.forks.timeline.isAdminSince(conversation, request.member.MemberKey, removal.Round) { // An admin who then erased its key could be the last one.
+		!a.forks.isRemovalDiscarded(conversation, removal) {
 		return false
 	}
 	a.intents.addIntent(conversation, intent{

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"testing"
 	"time"
 
@@ -161,6 +162,10 @@ func TestRosterDropsAMemberWhoIsNotReadmitted(t *testing.T) {
 			testutil.PanicOnError(second.RemoveGroupMember(id, target.GetProfile().Member))
 			s.runOnly(second, target)
 			switch variant {
+			case "admin":
+				s.runOnly(first, follower)
+				expectEqual(t, "the last admin with the keys must stay", errors.Is(first.LeaveGroup(id), errOnlyAdmin), true)
+				testutil.PanicOnError(target.DeleteConversation(id))
 			case "deleted":
 				testutil.PanicOnError(target.DeleteConversation(id))
 			case "new request":

@@ -8,20 +8,6 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-func TestMemberWhoReadADiscardedRemovalStaysWithAnUncheckedAdmin(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower", "Target")
-	first, second, follower, target, backupRound := s.members[0], s.members[1], s.members[2], s.members[3], s.round
-	testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
-	testutil.PanicOnError(first.SetGroupAdmin(id, follower.GetProfile().Member, true))
-	s.runOnly(first, follower)
-	s.restoreServers(backupRound)
-	testutil.PanicOnError(second.RemoveGroupMember(id, target.GetProfile().Member))
-	s.runOnly(second, target) // On this branch, follower is not an admin and gets no version check.
-	expectEqual(t, "state before the merge", target.findConversation(id).State, ConversationRemoved)
-	s.runOnly(s.members...)
-	expectGroupIssue(t, "a member who read a discarded removal stays out if an admin got no version check", target.findConversation(id).State, ConversationActive)
-}
-
 func TestReturningMemberReadsManyExpiredChangesWithoutDelay(t *testing.T) {
 	const catchUpCredit, maxChangeDuration = 4096, 5 * time.Second // catchUpCredit is maxCreditLimit of package session.
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // A statement that names a removal (group_readmission.go) counts only if its author is not readmitted.
@@ -14,6 +15,8 @@ type deferredStatement struct {
 	Repetition sentEnvelope
 	// StoredRound stored Repetition.
 	StoredRound uint64
+	// BranchRound is the result of findReadmissionRound. Author has been readmitted once it has a version of that round or later.
+	BranchRound uint64 `cbor:",omitzero"`
 }
 
 // hasDeferredStatement reports whether member may have erased the group's keys.
@@ -24,15 +27,44 @@ func (g *groupRecord) hasDeferredStatement(member group.Member) bool {
 // deferStatement reports whether it keeps post, a departure, for judgeDeferredStatements. It keeps one for each author.
 func (c *groupChanges) deferStatement(conversation *conversationRecord, post receivedPost) bool {
 	g := conversation.Group
-	if post.payload.Removal == nil || c.forks.findLoggedSuccessor(g, post.completionRound) == nil {
+	branchRound := c.forks.findReadmissionRound(conversation, post.payload.Removal)
+	if post.payload.Removal == nil || branchRound == 0 && c.forks.findLoggedSuccessor(g, post.completionRound) == nil {
 		return false
 	}
-	if !g.hasDeferredStatement(post.author) {
+	isReadmitted := branchRound != 0 && c.authors.loadAuthor(conversation.ID, post.author.MemberKey).BranchRound >= branchRound
+	if !isReadmitted && !g.hasDeferredStatement(post.author) {
 		repetition := c.forks.newRepetition(conversation, post.forkKey, post.getOriginalRound(), post.data)
-		g.DeferredStatements = append(g.DeferredStatements, deferredStatement{post.author, repetition, post.completionRound})
+		g.DeferredStatements = append(g.DeferredStatements, deferredStatement{post.author, repetition, post.completionRound, branchRound})
 		c.db.SaveRecord(conversation)
 	}
 	return true
+}
+
+// findReadmissionRound returns the round of the newest lost change before removal, which may be nil.
+// It returns 0 unless removal is discarded, and an admin who got the removed member's check remains.
+func (f *groupForks) findReadmissionRound(conversation *conversationRecord, removal *hushpb.GroupRemoval) (round uint64) {
+	g := conversation.Group
+	canAnswer := func(member group.Member) bool {
+		return member.IsAdmin && isAdminChecked(removal, member.MemberKey) && !g.hasDeferredStatement(member)
+	}
+	if !f.isRemovalDiscarded(conversation, removal) || !slices.ContainsFunc(g.listMembers(), canAnswer) {
+		return 0
+	}
+	for _, applied := range f.listLostSuccessions(conversation) {
+		if applied.Round < removal.Round {
+			round = applied.Round
+		}
+	}
+	return round
+}
+
+// deleteDeferredStatement takes a member who has the version that versionRound created, and reports whether that ends a statement.
+func (g *groupRecord) deleteDeferredStatement(memberKey [32]byte, versionRound uint64) bool {
+	previousCount := len(g.DeferredStatements)
+	g.DeferredStatements = slices.DeleteFunc(g.DeferredStatements, func(deferred deferredStatement) bool {
+		return deferred.Author.MemberKey == memberKey && deferred.BranchRound != 0 && deferred.BranchRound <= versionRound
+	})
+	return len(g.DeferredStatements) < previousCount
 }
 
 // judgeDeferredStatements follows a new version.

@@ -12,7 +12,7 @@ A tester showed that this also readmits a validly removed member, if the remover
 **Fix.** The check names the removal's admin and round. It is answered only if the remover's last change of role before that round is a lost demotion or removal by another author, and the remover is no admin again.
 The check names no key, so an earlier release ignores it. The welcome makes the member `pending`, which logs a new membership. Under the first membership's log key, a restore lost the earlier posts.
 
-A [regression](bug-readmission-keeps-absent-member.md) limited this to members who are no admins.
+A [regression](bug-readmission-keeps-absent-member.md) limited this to members who are no admins, until [a later fix](bug-admin-not-readmitted.md).
 
 **Cost.** A member who is removed within 30 days of an interruption sends up to three checks, and keeps its author key for 30 days. `Payload` has a new field.
 An earlier release still takes the member for departed, and as an admin removes it.

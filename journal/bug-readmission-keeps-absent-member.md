@@ -8,6 +8,6 @@
 
 **Fix.** The statement names the admins who get the check, and any other admin applies it. Deleting the chat or making a new request writes an unconditional statement. An admin's statement always counts, because it could erase its key after the other admin has left.
 
-**Cost.** An admin is not readmitted, nor is a member if an admin whom it did not ask reads its statement. They must ask to join again: `TestAdminWhoReadADiscardedRemovalStays` is an expected failure.
+**Cost.** An admin was not readmitted, nor was a member if an admin whom it did not ask read its statement, until [those statements were deferred](bug-admin-not-readmitted.md).
 
 **Test.** `client.TestRosterDropsAMemberWhoIsNotReadmitted`, whose four variants fail without the fix.
