@@ -16,4 +16,8 @@ A second attempt went through these designs, and built none:
 | Readers promote a member when they read the last admin's departure | They read departures at different times, and so choose different members. Earlier releases would not follow. Either splits a group whose posts still reach everyone |
 | The leaver keeps its author key, and a member welcomes it back | Nobody with authority can sign that, so any member could return a leaver to a group with a forged roster |
 
+No fix is compatible with released members. Both leavers may stay offline permanently, so only the remaining members can act. None of them is an admin on either branch, and a released reader refuses any change by a non-admin.
+
+**Cost.** None, as nothing changed.
+
 **Test.** `client.TestGroupKeepsAnAdminWhenBothLeaveAroundALoss` is an expected failure.

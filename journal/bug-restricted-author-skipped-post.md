@@ -13,5 +13,8 @@
 | Accept a requested copy from a restricted author | Any restricted member could then post new texts to that reader |
 | Add the original's trailer, which proves its round | It proves no channel and no role, so a member who was restricted all along could still post. Authors do not keep trailers |
 | An admin relays the post | It would know the seed, and could forge the sender binding |
+| The welcome lists the rounds in which each member could post, and a copy has the original's trailer | Not tried. It needs two new wire fields, and authors must keep trailers |
+
+**Cost.** None, as nothing changed.
 
 **Test.** `client.TestSkippedPostOfARestrictedAuthorIsShown` is an expected failure.
