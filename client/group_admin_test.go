@@ -150,7 +150,7 @@ func TestApprovalOfAnOlderRequestKeepsTheNewerOne(t *testing.T) {
 		link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id}))
 		s.requestToJoin(id, admin, requester)
 		testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
-		testutil.PanicOnError(requester.DeleteConversation(id))
+		requester.erasePendingGroup(id)
 		s.runRounds(offset)
 		testutil.RequireValue(requester.JoinGroup(link.Code, "", ""))
 		s.acceptRequests(admin)

@@ -103,7 +103,7 @@ func TestEarlierRequestCannotExpelItsMember(t *testing.T) {
 			if first.isOffline = true; variant == "queued approval" {
 				testutil.RequireValue(first.AcceptRequest(s.getOnlyRequest(first).ID, ""))
 			}
-			testutil.PanicOnError(requester.DeleteConversation(id))
+			requester.erasePendingGroup(id)
 			s.joinGroup(id, second, requester)
 			first.isOffline = false
 			s.acceptRequests(first)
@@ -118,7 +118,7 @@ func TestApprovalOfAnErasedKeyReturnsTheLaterRequest(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "First", "Second")
 	first, second, requester := s.members[0], s.members[1], s.addMember("Requester")
 	s.requestToJoin(id, first, requester)
-	testutil.PanicOnError(requester.DeleteConversation(id))
+	requester.erasePendingGroup(id)
 	s.requestToJoin(id, second, requester)
 	s.acceptRequests(first)
 	expectEqual(t, "state", requester.findConversation(id).State, ConversationReturned)

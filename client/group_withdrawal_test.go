@@ -6,6 +6,14 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
+// erasePendingGroup is DeleteConversation of the earlier releases, which erases the author key of open requests.
+func (m *member) erasePendingGroup(groupID string) {
+	testutil.PanicOnError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
+		m.contacts.eraseConversation(conversation)
+		return nil
+	}))
+}
+
 func TestMemberWhoDeletedAPendingGroupLeavesIt(t *testing.T) {
 	for _, variant := range []string{"deleted first", "accepted first", "promoted", "restored"} {
 		t.Run(variant, func(t *testing.T) {

@@ -11,3 +11,4 @@
 **Cost.** The profile keeps the group's ID and the request's keys, and logs them daily, until the request is accepted or refused. A declined request gets no answer, so they then stay.
 
 **Test.** `TestMemberWhoDeletedAPendingGroupLeavesIt` and `TestNewRequestRevertsTheDeletionOfAPendingGroup` in `client` fail without the fix.
+Three tests of requests with an erased key now erase it as earlier releases do, and keep their assertions.

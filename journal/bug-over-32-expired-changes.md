@@ -17,4 +17,6 @@
 **Cost.** An admin's writes and stored changes grow with the group's age: one copy of each change in 15 days, in slots that would carry cover. A one-shot command waits for the due copies, up to its timeout.
 A returning member makes about 90 probes for each version. On real processes, 41 changes took 27 s. In one run with 71, each change after the 65th took 18 s, and no post had arrived after 210 s. A former member can see for longer when an admin was online, and an old copy of a current member's profile can follow any number of changes.
 
+Two attempts at fewer probes were undone. Starting each version's fork probes at the previous renewal still took 13.5 s for a change, in the simulation. Starting its change probes there too took under 5 s, but `TestReturningMemberAppliesExpiredChangesAlone` then failed. `TestReturningMemberReadsManyExpiredChangesWithoutDelay` is an expected failure.
+
 **Test.** `client.TestReturningMemberAppliesAnyNumberOfExpiredChanges`, which fails without the fix.
