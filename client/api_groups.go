@@ -45,16 +45,16 @@ func (c *Client) ListGroupChanges(groupID string) ([]GroupChange, error) {
 }
 
 // RemoveGroupMember removes the member with the given fingerprint, and changes the group's key.
-// This admin's later posts wait for the new key, and fail if the removal does.
+// This admin's later posts wait for the new key, and fail if the removal does. It also cancels this admin's pending addition of that member.
 func (c *Client) RemoveGroupMember(groupID, member string) error {
-	return c.updateGroupMember(groupID, member, func(conversation *conversationRecord, entry group.Member) error {
+	return c.updateGroupMember(groupID, member, (*groupRecord).listRemovableMembers, func(conversation *conversationRecord, entry group.Member) error {
 		return c.intents.removeGroupMember(conversation, entry)
 	})
 }
 
 // SetGroupAdmin grants or withdraws the admin role of the member with the given fingerprint.
 func (c *Client) SetGroupAdmin(groupID, member string, isAdmin bool) error {
-	return c.updateGroupMember(groupID, member, func(conversation *conversationRecord, entry group.Member) error {
+	return c.updateGroupMember(groupID, member, (*groupRecord).getRoster, func(conversation *conversationRecord, entry group.Member) error {
 		return c.intents.setGroupAdmin(conversation, entry, isAdmin)
 	})
 }
@@ -75,14 +75,14 @@ func (c *Client) RenameGroup(groupID, name string) error {
 	return c.db.Run(func() error { return c.intents.renameGroup(groupID, name) })
 }
 
-func (c *Client) updateGroupMember(groupID, member string, change func(*conversationRecord, group.Member) error) error {
+func (c *Client) updateGroupMember(groupID, member string, listTargets func(*groupRecord) []group.Member, change func(*conversationRecord, group.Member) error) error {
 	member = normalizeFingerprint(member)
 	return c.db.Run(func() error {
 		conversation, err := c.conversations.getAdministeredGroup(groupID)
 		if err != nil {
 			return err
 		}
-		for _, entry := range conversation.Group.state.Roster {
+		for _, entry := range listTargets(conversation.Group) {
 			if franking.FormatFingerprint(entry.MemberKey) == member {
 				return change(conversation, entry)
 			}

@@ -6,13 +6,33 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
+
+func (g *groupRecord) getRoster() []group.Member { return g.state.Roster }
+
+// listRemovableMembers returns the roster, followed by the entries of this admin's pending additions.
+func (g *groupRecord) listRemovableMembers() []group.Member {
+	members := slices.Clone(g.state.Roster)
+	for _, i := range g.Intents {
+		if i.Kind == intentAdd {
+			members = append(members, i.Member)
+		}
+	}
+	return members
+}
 
 // Each of these functions checks an admin's or a member's action, and records it as an intent.
 
 func (gi *groupIntents) removeGroupMember(conversation *conversationRecord, entry group.Member) error {
 	if entry.MemberKey == gi.profile.MemberKey {
 		return fmt.Errorf("%w: leave the group instead of removing yourself", ErrNotAllowed)
+	}
+	g := conversation.Group
+	if index := slices.IndexFunc(g.Intents, func(i intent) bool { return i.Kind == intentAdd && i.Member.MemberKey == entry.MemberKey }); index >= 0 {
+		// The addition may be stored, and the requester then needs a new author key: see retireAuthorKey.
+		gi.welcomer.sendRefusal(conversation, entry.MemberKey, g.Intents[index].WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+		g.Intents = slices.Delete(g.Intents, index, index+1)
 	}
 	gi.addIntent(conversation, intent{Kind: intentRemove, Member: entry})
 	return nil

@@ -172,3 +172,21 @@ func TestSuspensionFailsTheUnwrittenChanges(t *testing.T) {
 	s.expectRoster(id, "Admin* Member", admin, other)
 	expectEqual(t, "name", other.findConversation(id).DisplayName, "Tenants")
 }
+
+func TestRemovalCancelsAQueuedAddition(t *testing.T) {
+	for delayRoundCount := range 12 {
+		s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")
+		admin, reader, requester := s.members[0], s.members[1], s.addMember("Requester")
+		s.requestToJoin(id, admin, requester)
+		testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+		s.runRounds(delayRoundCount)
+		testutil.RequireNoError(t, admin.RemoveGroupMember(id, requester.GetProfile().Member))
+		admin.sendText(id, "after the removal")
+		s.runOnly(s.members...)
+		s.expectRoster(id, "Admin* Reader", admin, reader)
+		s.expectTexts(reader, id, "after the removal")
+		s.joinGroup(id, admin, requester)
+		expectEqual(t, "state after another request", requester.findConversation(id).State, ConversationActive)
+		s.expectTexts(requester, id)
+	}
+}
