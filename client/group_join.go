@@ -44,6 +44,8 @@ type joiningRecord struct {
 	MissedRound, AdditionRound, WelcomeRound uint64 `cbor:",omitzero"`
 	// IsConfirmed means that the admin has posted on this member's version since this version check.
 	IsConfirmed bool `cbor:",omitzero"`
+	// IsWithdrawn means that the member has deleted the chat since this request.
+	IsWithdrawn bool `cbor:",omitzero"`
 }
 
 func (j *joiningRecord) isCheck() bool { return j.ApprovalKey == channel.Key{} }
@@ -238,7 +240,8 @@ func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joi
 	if !g.IsDeleted {
 		j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
 	}
-	if g.Joining == nil {
+	// The refusal may be of a retired author key, which a withdrawn request must not keep in use.
+	if !slices.ContainsFunc(g.listJoinings(), func(other *joiningRecord) bool { return g.IsDeleted || !other.IsWithdrawn }) {
 		j.versions.closeGroup(conversation, ConversationReturned)
 	}
 }

@@ -23,6 +23,9 @@ func (o *outbox) mayBeAccepted(conversation *conversationRecord) bool {
 func (v *groupVersions) withdrawRequests(conversation *conversationRecord) {
 	envelopes := v.outbox.listSentEnvelopes(conversation)
 	v.outbox.removeEntries(v.outbox.listEntries(conversation, routeRequest, routeReminder)...)
+	for _, joining := range conversation.Group.listJoinings() {
+		joining.IsWithdrawn = true
+	}
 	v.hideGroup(conversation)
 	for _, sent := range envelopes {
 		if v.profile.isOwnDeparture(&sent.Value) {

@@ -74,3 +74,17 @@ func TestDeletedPendingGroupWithoutAnOpenRequestIsErased(t *testing.T) {
 		expectEqual(t, "stored conversation count", len(requester.conversations.byID), 0)
 	}
 }
+
+func TestWithdrawnRequestKeepsNoRetiredAuthorKey(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second")
+	first, second, requester := s.members[0], s.members[1], s.addMember("Requester")
+	s.requestToJoin(id, first, requester)
+	s.acceptWithoutSnapshot(id, first)
+	testutil.PanicOnError(second.RemoveGroupMember(id, requester.GetProfile().Member))
+	s.runUntilIdle()
+	testutil.PanicOnError(requester.DeleteConversation(id))
+	s.joinGroup(id, second, requester)
+	expectEqual(t, "state", requester.findConversation(id).State, ConversationReturned)
+	s.joinGroup(id, second, requester)
+	expectEqual(t, "state after another request", requester.findConversation(id).State, ConversationActive)
+}

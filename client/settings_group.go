@@ -3,7 +3,6 @@ package client
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/store"
@@ -88,8 +87,7 @@ func (s *settingImporter) applyGroupSetting(stored *settingRecord) {
 	id, value, ok := parseGroupSetting(stored.Setting)
 	conversation, name := s.conversations.byID[id], s.settings.byKey[settingLocalName.buildKey(id[:])]
 	isCurrent, isEnded := hasMembership(conversation) && buildGroupSettingKey(conversation) == stored.Setting.Key, stored.Setting.IsDeleted
-	isWithdrawn := (conversation == nil || conversation.isDeletedGroup()) && name != nil && name.Setting.IsDeleted && // See group_withdrawal.go.
-		value.Joining != nil && value.Joining.RequestRound <= s.network.RoundAt(time.UnixMilli(name.Setting.ChangedMs))
+	isWithdrawn := (conversation == nil || conversation.isDeletedGroup()) && value.Joining != nil && value.Joining.IsWithdrawn
 	switch {
 	case !ok || isEnded && (name == nil || name.Setting.IsDeleted): // The member has deleted the conversation too.
 		return
