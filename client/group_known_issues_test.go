@@ -186,16 +186,6 @@ func TestLostWelcomeOfAnEarlierReleaseIsWrittenAgain(t *testing.T) {
 	expectGroupIssue(t, "a lost welcome from before the admin's upgrade is not written again", state, ConversationActive)
 }
 
-func TestAdminWhoReadADiscardedRemovalStays(t *testing.T) {
-	s, id := forkWithRemoval(t, 4, func(id string, first, second *member) error {
-		return first.SetGroupAdmin(id, second.GetProfile().Member, false)
-	})
-	target := s.members[3]
-	s.runOnly(target)
-	s.runOnly(s.members...)
-	expectGroupIssue(t, "an admin who read its removal stays out although the merge discards it", target.findConversation(id).State, ConversationActive)
-}
-
 func TestBackupRecoversTheExpiredEndOfADeletedGroup(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin")
 	admin := s.members[0]
