@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"hushmarket.example/hush/client/internal/store"
@@ -80,4 +81,37 @@ func TestOfferedLinkAdmitsOnlyItsRecipient(t *testing.T) {
 	expectEqual(t, "the blocker's request count", len(testutil.RequireValue(carol.ListRequests())), 0)
 	expectEqual(t, "Bob's conversation count", len(bob.conversations.byID), 1)
 	expectEqual(t, "Bob's link count", len(testutil.RequireValue(bob.ListLinks())), 1)
+}
+
+func TestReplayedOfferLeavesAnActiveContactActive(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	groupID := s.createGroup(alice, bob)
+	backup := bob.takeBackup()
+	testutil.PanicOnError(alice.DeleteConversation(id))
+	testutil.RequireValue(alice.RequestGroupContact(groupID, bob.GetProfile().Member, ""))
+	s.runUntilIdle()
+	alice.isOffline = true
+	bob = s.replaceProfile(bob, backup)
+	var err error
+	if state := bob.findConversation(id).State; state != ConversationActive {
+		err = fmt.Errorf("the state is %s, expected %s", state, ConversationActive)
+	}
+	texts := s.exchangeTexts(id, "text ", 1, bob)
+	alice.isOffline = false
+	s.runUntilIdle()
+	s.expectTexts(alice, id, texts...)
+	expectEqual(t, "state after the contact's answer", bob.findConversation(id).State, ConversationActive)
+	testutil.ExpectFailure(t, "a restore can make a chat pending until its contact is online", err)
+}
+
+func TestRestoredProfileAnswersAnOfferThatItsLostCopyMissed(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	groupID := s.createGroup(alice, bob)
+	backup := bob.takeBackup()
+	s.runUntilIdle()
+	bob.isOffline = true
+	testutil.PanicOnError(alice.DeleteConversation(id))
+	testutil.RequireValue(alice.RequestGroupContact(groupID, bob.GetProfile().Member, ""))
+	s.replaceProfile(bob, backup)
+	expectEqual(t, "state", alice.findConversation(id).State, ConversationActive)
 }
