@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice.
 Its figures are those of its time. [docs/](../docs) describes the current system.
-Each `bug-*.md` file records one bug: its finder, cause, fix and test.
+Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and test.
 
 ## Protocol and privacy
 

@@ -70,5 +70,5 @@ After a rollback, admins who missed an erased departure list that member until t
 
 ## Corrections of the oracle
 
-Seeds from 3100000 on failed in 16 schedules. Eight passed after other fixes of the same day, and four were bugs of [requests](bug-request-with-erased-key.md) and [departed authors](bug-post-of-departed-author.md).
-The rest, and four later ones, asked for more than a client can know. The first exemptions for them [were too wide](bug-model-excuses-too-much.md).
+Seeds from 3100000 on failed in 16 schedules. Eight passed after other fixes of the same day, and four were bugs of [requests](bugs/request-with-erased-key.md) and [departed authors](bugs/post-of-departed-author.md).
+The rest, and four later ones, asked for more than a client can know. The first exemptions for them [were too wide](bugs/model-excuses-too-much.md).

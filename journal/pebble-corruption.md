@@ -35,4 +35,4 @@ From reading Pebble's source: a file truncated while open yields `io.EOF`, which
 ## Limits
 
 Damage is found when it is read; nothing scrubs cold files. An error from the operating system, `EIO` included, never
-discards the directory, because it may be transient. [A later fix](bug-unreadable-file.md) makes an exception for a persistent `EIO`.
+discards the directory, because it may be transient. [A later fix](bugs/unreadable-file.md) makes an exception for a persistent `EIO`.

@@ -44,6 +44,6 @@ The worst cost 1.48 s and 1.13 s. No run failed, so the earlier 2.1 to 3.5 s wer
 ## Left
 
 - An overdue task that finishes before its copy starts still suspends copies of slow tasks for 30 s on that consumer, as if a copy had lost.
-- A starting dedicated front asked one shard for the suspensions. This was [fixed later](bug-front-waits-for-one-shard.md).
+- A starting dedicated front asked one shard for the suspensions. This was [fixed later](bugs/front-waits-for-one-shard.md).
 - Any entry node with a `public_address` and no shard now listens on it, even if `fronts` does not list it.
 - The entry can open any number of roster streams, each of which polls a hop's workers.

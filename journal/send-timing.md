@@ -47,7 +47,7 @@ its lateness shows when the handler's work ended. Scheduling the send before tha
 | Open rows only after the query has left | On paper: the front sends its answer a little earlier |
 | **A `timerfd`, at a random instant of the tick** | Chosen. It costs a descriptor for up to 4 ms in each batch, and about 0.5 ms of mean delay on paper |
 
-With one core, the handler's work still delays the read of the offer and the timer. [A later fix](bug-query-time-on-one-core.md) makes the query wait. macOS and Windows were not measured.
+With one core, the handler's work still delays the read of the offer and the timer. [A later fix](bugs/query-time-on-one-core.md) makes the query wait. macOS and Windows were not measured.
 
 ## Wrong guesses
 

@@ -40,8 +40,8 @@ Each failed once under the race detector. To repeat that, three copies shared on
 | Test | Cause | Change | Afterwards |
 | --- | --- | --- | --- |
 | `TestPeersAreAuthenticatedAndAuthorized` | While 21 nodes started, a handshake exceeded its 3 s. The test took that for an answer, so it would also have passed for a refusal | It waits for an answer or a rejected certificate | 12 of 12 passed |
-| `TestRoundExpiresAtEveryStageTogether` | Those handshakes used up the round's 3 s, and [extended its deadline](bug-handshake-extends-deadline.md). With replicas, the two deadlines could also belong to different copies of a task | One node for each hop, and an earlier round opens the connections. Its limits are unchanged | 23 of 24 passed. One had no answer in 10 s, at a load average near 200 |
-| `TestEveryBucketReadsItsRowsAndTheBroadcastRows` | A stalled front skips segments and readers reconnect, as designed. The test's reader had no mix reads to fill the gap | A gap still fails, unless the race detector is on, that reader [measured a stall](bug-weakened-tests.md), and it saw a skipped round, a reconnection, an empty answer or an offer without a query. It must then read 13 consecutive records, and each missing one through the mix | 5 of 5 passed. A second reader limited the exemption to the detector, because it had let a front drop every 16th round |
+| `TestRoundExpiresAtEveryStageTogether` | Those handshakes used up the round's 3 s, and [extended its deadline](bugs/handshake-extends-deadline.md). With replicas, the two deadlines could also belong to different copies of a task | One node for each hop, and an earlier round opens the connections. Its limits are unchanged | 23 of 24 passed. One had no answer in 10 s, at a load average near 200 |
+| `TestEveryBucketReadsItsRowsAndTheBroadcastRows` | A stalled front skips segments and readers reconnect, as designed. The test's reader had no mix reads to fill the gap | A gap still fails, unless the race detector is on, that reader [measured a stall](bugs/weakened-tests.md), and it saw a skipped round, a reconnection, an empty answer or an offer without a query. It must then read 13 consecutive records, and each missing one through the mix | 5 of 5 passed. A second reader limited the exemption to the detector, because it had let a front drop every 16th round |
 
 ## What the race tests omit
 
@@ -54,6 +54,6 @@ The longer deadlines and the single replicated operator stay, for the costs abov
 
 `TestRestartedChainDoesNotMixADecidedRoundAgain` got no receipt for 2 minutes, and then passed 36 runs. The tests' link set its clock once, from `Welcome`. An injected stall of 2 s at that point gives the same symptom, and one of 1 s does not. The link now takes a new sample after a refused round, and passes with the stall.
 
-The `sites` script of `hush-bench` had a gap of 10.9 s. Its generator, which also emulates the links, needed up to 1.5 s for steps within one client, so it was probably short of CPU time. Four runs at once had gaps of 1.1 to 1.5 s. With sixteen at once, eight of this code had 1.7 to 3.6 s, and eight from before the latest fixes of the entry had 1.4 to 2.2 s. By reading, [the refusal of decided rounds](bug-released-round-mixed-again.md) can cause that difference: a returning front's fetch is retried, and holds later segments for 0.7 s. The processes of `client.TestModel`, which start at the same time and use every core, now have the lowest priority.
+The `sites` script of `hush-bench` had a gap of 10.9 s. Its generator, which also emulates the links, needed up to 1.5 s for steps within one client, so it was probably short of CPU time. Four runs at once had gaps of 1.1 to 1.5 s. With sixteen at once, eight of this code had 1.7 to 3.6 s, and eight from before the latest fixes of the entry had 1.4 to 2.2 s. By reading, [the refusal of decided rounds](bugs/released-round-mixed-again.md) can cause that difference: a returning front's fetch is retried, and holds later segments for 0.7 s. The processes of `client.TestModel`, which start at the same time and use every core, now have the lowest priority.
 
-That was not enough: another run had a gap of 3.0 s. In both, the entry refused most submissions while rounds committed, and `go test ./...` has about five runnable threads for each core at that time. Waiting for idle cores changed only the conditions of the test, and was removed. The cause was [in the entry](bug-late-rounds-admit-nothing.md).
+That was not enough: another run had a gap of 3.0 s. In both, the entry refused most submissions while rounds committed, and `go test ./...` has about five runnable threads for each core at that time. Waiting for idle cores changed only the conditions of the test, and was removed. The cause was [in the entry](bugs/late-rounds-admit-nothing.md).

@@ -35,7 +35,7 @@ const (
 )
 
 // Slow links, and nodes that wait for a core, lengthen each step of an opening. The waits for those steps
-// are therefore multiples of the time that an opening takes to commit. See journal/bug-late-rounds-admit-nothing.md.
+// are therefore multiples of the time that an opening takes to commit. See journal/bugs/late-rounds-admit-nothing.md.
 const (
 	// A plan commits in the control group and then in the shard, in each possibly behind the previous plan.
 	planCommitCount = 4

@@ -1,0 +1,405 @@
+# Bugs by class
+
+Each entry is listed under its main cause, as a model judged it. After the third bug of one class, change the design instead of adding a fourth patch.
+
+## Profile restores, copied files, log replay and resend requests
+
+- [A backup from during a membership ignores its logged end](backup-ignores-logged-end.md)
+- [The replay of the log undid a choice, or a choice undid the log](choice-before-replay.md)
+- [Copied files blocked or removed a nickname's former holder (partly open)](copied-files-block-wrong-member.md)
+- [Copied files sent a display name that the member had replaced](copied-files-display-name.md)
+- [Copied files sent a text to a nickname's former holder](copied-files-nickname.md)
+- [Files that were copied during a run lacked the member’s own texts](copied-files-own-texts.md)
+- [Files that were copied during a replay did not say that they were outdated](files-copied-during-a-replay.md)
+- [Joining or leaving a group just after a restore used the backup's state](group-action-before-replay.md)
+- [A restore 17 days after the loss recovered no later contact, block or name](late-restore.md)
+- [A restored member had left a group that still listed it](logged-departure-not-sent.md)
+- [After a loss by the servers, old profile files did not notice a later run](lost-run-entry.md)
+- [A restore dropped or lengthened the interval of a timer](merged-timer-interval.md)
+- [A check of nicknames hid the expiry of unread texts](paused-run-hides-expiry.md)
+- [A queued post suppressed a restored member's departure](post-suppresses-departure.md)
+- [A restore marked a post `delivered` that the group had refused](refused-held-post.md)
+- [A restore makes an active chat pending until its contact is online (open)](replayed-offer-pending.md)
+- [Copied files repeated a declined or revoked request under a new name](resealed-request-repeats.md)
+- [A text after a resealed request waited for its author](resealed-request-strands-text.md)
+- [A restore lost the text of a former contact who had been unblocked](restore-after-ended-block.md)
+- [A restore lost a declined request](restore-declined-request.md)
+- [A restore drops an admin's queued renewals](restore-drops-renewals.md)
+- [A restore dropped a departure that waited for a post](restore-drops-waiting-departure.md)
+- [A restore lost the posts of a membership that had ended](restore-ended-membership.md)
+- [A restore forgot the reports that followed the backup](restore-forgets-reports.md)
+- [A restore returned the member's own disappeared text, without an expiry](restore-holds-disappeared-text.md)
+- [A restore lost a new contact’s interrupted long text](restore-interrupted-text.md)
+- [A restore discarded posts from before a block](restore-posts-before-block.md)
+- [A restored admin replays a discarded branch](restore-replays-discarded-branch.md)
+- [A restored profile's new text could not be decrypted](restore-reuses-session.md)
+- [A restore brought back texts that had disappeared or were deleted](restore-revives-texts.md)
+- [A restored admin revoked its own group link](restore-revokes-group-link.md)
+- [A group that was joined through a second link stayed pending after a restore](restore-second-group-link.md)
+- [A restore skipped some of the member’s own texts](restore-skips-own-texts.md)
+- [A restore lost the texts that preceded an acceptance](restore-texts-before-acceptance.md)
+- [A restore did not recover a direct threat from before a block](restore-texts-before-block.md)
+- [A restore lost a contact’s texts beyond 4,096](restore-unreadable-overflow.md)
+- [A restored admin never welcomed a member whom its lost copy had added](restored-admin-omits-welcome.md)
+- [After a restore, a nickname named the wrong member](restored-nickname.md)
+- [A restored profile erased the key of a group's only admin](restored-only-admin-leaves.md)
+- [Revoking a link just after a restore erased its requests](revocation-before-replay.md)
+- [A second restore lost a report that was made just after the first](second-restore-loses-report.md)
+- [A wrong clock put a restored profile’s messages before its earlier ones](sequence-wrong-clock.md)
+- [Short runs never refreshed the last settings of a large profile](short-runs-refresh.md)
+- [Copied files missed a text that was sent right after a restore of the servers](text-before-repeated-log-entry.md)
+- [A restore lost texts that arrived during the replay, and a former contact’s](texts-during-replay.md)
+
+## State that was updated in order of arrival
+
+- [A suspended member could accept a request](accept-while-suspended.md)
+- [A block did not stop a queued acceptance, name or offer](block-queued-name.md)
+- [A block did not stop a queued request](block-queued-request.md)
+- [A text from during a block appears after the unblocking](block-slow-clock.md)
+- [A blocked member's long post stayed readable in the profile](blocked-post-plaintext.md)
+- [Reinstatement released a change that a suspended admin had queued](change-queued-before-suspension.md)
+- [A contact could make a reader drop another member's post](contact-hides-post.md)
+- [Declining a former contact’s disappearing text destroyed its evidence](declined-text-disappears.md)
+- [A deleted long post stays in the profile](deleted-post-fragments.md)
+- [Deleting a former contact's newest text hides the earlier ones](deleted-request-text.md)
+- [A post failed for a restriction that had ended](ended-restriction-fails-post.md)
+- [A sender's text disappeared after the contact had withdrawn from the timer](expiry-before-withdrawal.md)
+- [A member can see a false timer for 30 s after an unblocking](false-timer-after-unblocking.md)
+- [A block discarded its admin's rename of a group](group-name-during-block.md)
+- [The earlier of two renames could win, and a new member could keep the previous name](group-rename-order.md)
+- [A catch-up stores an author's texts out of order](history-order.md)
+- [After an unblocking, a group kept the member’s earlier name](name-during-block.md)
+- [Accepting a member who also asked through a group lost their texts](offer-after-request.md)
+- [`contact ask` bypasses the limit of 32 requests](offer-quota.md)
+- [Revoking a link while offline dropped its unfetched requests](offline-revocation.md)
+- [A sender saw a timer on a text that its recipient kept](overtaken-timer-withdrawal.md)
+- [A text from before an acceptance was delivered and not shown, or failed and shown](pending-text-state.md)
+- [A block discarded earlier posts that were not yet fetched](post-before-block.md)
+- [A rename during a suspension never reaches contacts](rename-while-suspended.md)
+- [A member who had joined again was still told of its removal, or to ask another admin](stale-group-notices.md)
+- [Read texts become failed, and an expired one stays delivered](states-after-acceptance.md)
+- [A suspended admin could queue changes, which reinstatement released](suspended-admin.md)
+- [A text that followed a dead request was dropped without a mark, or caused a false warning](text-before-deleted-request.md)
+- [The two copies of a text had different timers after a timer was chosen again](timer-chosen-again.md)
+- [A timer from before a block was taken for the current one](timer-from-before-a-block.md)
+- [Texts that were sent without a timer disappear](timer-without-agreement.md)
+- [A text for a revoked link raises a warning without any loss of data](warning-after-revoked-link.md)
+
+## Group joins, departures and removals
+
+- [`accept-all` added a removed member, if the admin had joined after the removal](accept-all-readmits.md)
+- [A member who had deleted a pending group was listed in it](deleted-pending-group-joins.md)
+- [Leaving a group discarded its unread posts](departure-discards-backlog.md)
+- [Leaving a group erased the posts that waited for an unblocking](departure-erases-deferred-posts.md)
+- [A dishonest member or admin could exclude a member, replay a post or end deniability (partly open)](dishonest-group-members.md)
+- [Accepting a member's earlier request expelled that member](earlier-request-expels.md)
+- [A departure that failed discarded every unread post](failed-departure.md)
+- [A held post that was retried after a new join was `delivered`, and nobody showed it](held-post-after-join.md)
+- [A newer admin accepted a request whose author had erased its key](later-admin-accepts-erased-key.md)
+- [A lost or refused copy of a skipped post was not written again](lost-copy-of-skipped-post.md)
+- [One malformed welcome made a client panic at every start](malformed-welcome.md)
+- [Accepting a withdrawn request refused the member's newer one](older-approval-refuses-request.md)
+- [A post after a join was delivered, and the new member never saw it](post-after-join.md)
+- [Refusals could fill an admin's outbox](refusals-fill-outbox.md)
+- [A removed member posted and read for 72 s, if another change preceded the removal](removal-after-change.md)
+- [`accept-all` readmitted a member who had left just before its removal](removal-after-departure.md)
+- [A removal could not undo a queued acceptance](removal-misses-queued-addition.md)
+- [An admin accepted a request whose author had erased its key](request-with-erased-key.md)
+- [A skipped post is missing while its author may not post (open)](restricted-author-skipped-post.md)
+- [A requester whom two admins accepted lost the posts between the approvals](second-approval.md)
+- [During a flood, a member kept a post under another tag](second-tag-in-a-flood.md)
+- [A member who adopted a snapshot lacked the posts of the versions before it](snapshot-skips-posts.md)
+
+## Forked, lost and expired group changes
+
+- [An admin who read a discarded removal stayed out](admin-not-readmitted.md)
+- [A change whose notice was lost let a refused post count as delivered](change-without-notice.md)
+- [With Data saver, posts are slower once in six hours (open)](data-saver-repair-probes.md)
+- [A loss erased a departure whose author had deleted the chat](deleted-chat-loses-departure.md)
+- [A member who read a discarded removal stayed out](discarded-removal-stays.md)
+- [After an expired change, a member lacked posts and showed a removed member's](expired-group-change.md)
+- [A lost change caused `group_diverged` without a fork](false-diverged-notice.md)
+- [A fork claim remained after the last member of its branch had left](fork-claim-after-departure.md)
+- [A member who joined a forked group had no warning](joiner-of-forked-group.md)
+- [A group listed a departed member as its only admin (open)](last-admins-leave.md)
+- [One member's change of branch ended the warning of a fork](link-ends-fork-warning.md)
+- [A restore erased a removal or a departure, or forked a group for good](lost-group-change.md)
+- [A merge sent later posts to a removed member, repeated a removed admin's removals, or never ended](merge-after-lost-role.md)
+- [A second outage separated a change from its notice](notice-in-second-outage.md)
+- [A short outage separated a background admin's change from its notice](notice-of-background-admin.md)
+- [A member who had missed over 32 changes lacked posts](over-32-expired-changes.md)
+- [A returning reader showed a post that followed a lost removal](post-before-repeated-removal.md)
+- [A departed author's post had the wrong state, or vanished unmarked](post-of-departed-author.md)
+- [A later promotion ended a readmission](promotion-ends-readmission.md)
+- [The roster kept a member who was not readmitted](readmission-keeps-absent-member.md)
+- [A rival of a lost change kept a departed admin listed, or failed a post that was shown](rival-of-lost-change.md)
+
+## Retransmission after a loss by the servers
+
+- [After the loss of a shard, recent and new texts waited behind copies of old ones](backlog-of-copies.md)
+- [With Data saver, a shown text became `cancelled` after a loss](cancelled-before-index.md)
+- [A text that its recipient shows becomes cancelled](cancelled-but-shown.md)
+- [Copies after a loss show the wrong one of their sender's names](copies-invert-names.md)
+- [One post opened two cases](copies-open-two-cases.md)
+- [A post is shown twice when its author returns after a month](expired-attempt.md)
+- [A post that the servers had lost stayed `delivered`, and was not written again](lost-post-after-join.md)
+- [A lost post did not reach a reader who was removed later, and nobody was told](lost-post-before-a-removal.md)
+- [After a rollback, a leaving author's post was missing outside its gap](lost-post-of-leaving-author.md)
+- [A requester stayed `pending` for good if the servers lost its welcome](lost-welcome.md)
+- [A second restore from a newer backup left its texts unread](newer-backup-hides-texts.md)
+- [After an accepted loss, a delivered post was shown a minute late](post-stalls-after-loss.md)
+- [After an accepted loss, each request queued 192 reminders](reminders-after-loss.md)
+- [A report that spanned a loss was `submitted` and never assembled](report-spans-loss.md)
+- [A second loss erased the only hint of a delivered text](second-hint-lost.md)
+- [New texts waited behind over 1,500 copies, and behind copies of snapshots](texts-behind-copies.md)
+
+## Slots, clocks and Data saver in the client
+
+- [A slot budget stayed spent after a clock fault](budget-after-clock-fault.md)
+- [An entry clock before the genesis silenced its members](clock-before-genesis.md)
+- [With Data saver, a join took up to 20 minutes](data-saver-join.md)
+- [A text that was written while the entry's clocks were ahead outranked later messages](entry-clock-dates-messages.md)
+- [After the entry's clocks were briefly ahead, members sent nothing for minutes](entry-clock-silences-members.md)
+- [A starved client showed `retrying` late](late-deadline-check.md)
+- [`IsLive` stayed true while no relay ran](live-without-relays.md)
+- [With Data saver, one long text held back every read and report](long-text-starves-data-saver.md)
+- [An outage or a full shard leaves a message `retrying` (open, by design)](no-final-state-in-outage.md)
+- [A query's time showed whether the previous one was real (partly open)](query-time-on-one-core.md)
+- [A text stayed `queued` through an outage](queued-while-querying.md)
+- [The owner of a flooded link could miss all of a requester's reminders](reminders-missed.md)
+- [A client that resumed from sleep did not catch up](resume-without-catch-up.md)
+- [With Data saver, a check of reports blamed a working network](slow-refresh-blames-network.md)
+- [A member whose uplink slowed was no longer admitted](slow-uplink-never-admitted.md)
+- [A catch-up never ended on a slow uplink](slow-uplink.md)
+- [Withheld replies revealed a recipient's bucket](unlimited-retries.md)
+- [A client did not notice an outage](unnoticed-stall.md)
+
+## The reporting window, and the reporter's state
+
+- [A late admin shortened a new member's time to report other authors' posts](late-admin.md)
+- [A delivered text is discarded if its resend takes over a day](late-resend.md)
+- [A new member whose snapshot was over a day late discarded the posts in between](late-snapshot.md)
+- [A reporter missed a resolution, and kept `overdue`](missed-resolution.md)
+- [A member with many open reports never saw the last ones' resolutions](refresh-skips-reports.md)
+- [A report past its window kept taking the day's first token](renewal-after-window.md)
+- [An interrupted renewal reopened a dismissed case](renewal-reopens-case.md)
+- [A renewal takes the day's first priority token (partly open)](renewal-takes-first-token.md)
+- [A report that preceded the reading of a renewal stayed `expired`](report-before-renewal.md)
+- [A reporter can be identified in three ways (open)](reporter-identification.md)
+- [A sender can shorten the reporting window (open)](shortened-window.md)
+- [A twice interrupted text had another tag for its author](twice-interrupted-text.md)
+- [A reporter who was offline for 30 days never got the verdict](verdict-after-absence.md)
+- [`WaitVerdict` returned just before the verdict](verdict-after-expired-resend.md)
+- [A restart ended the wait for an earlier attempt's verdict](verdict-wait-after-restart.md)
+- [An admin could shorten the reporting window of its posts by withholding a welcome](withheld-welcome.md)
+
+## Earlier releases
+
+- [A case of an earlier release did not recognize moved reports and copies](earlier-cases-after-upgrade.md)
+- [A restore lost the reports of an earlier release](earlier-reports-not-copied.md)
+- [A lost welcome from before the upgrade is not written again (open)](lost-welcome-of-earlier-release.md)
+- [Clients of the first release and upgraded ones lost texts in new contacts](release-1-contacts.md)
+- [An ignored requester's texts stayed delivered after it upgraded and asked again](release-1-ignored-requester.md)
+- [A text of the first release was not written again after a loss (partly open)](release-1-lost-text.md)
+- [An upgraded client sent the first release's queued request, which was ignored (partly open)](release-1-queued-request.md)
+- [A first release's texts to a new contact stayed hidden after its upgrade](release-1-text-without-seed.md)
+- [A shard removed before the upgrade let resharding count reports again](removed-shard-cursor.md)
+- [A group request from before the upgrade, accepted after it, separated the member from the group](request-before-upgrade.md)
+- [A resend without a verdict reopened a case of an earlier release (partly open)](resend-without-earlier-verdict.md)
+- [A resolution from before the upgrade could not be repeated](resolution-before-upgrade.md)
+- [A restore undid settings that were changed before the profile log existed](restore-undoes-release-1-settings.md)
+- [The upgrade procedure stopped a group that had a dead replica](upgrade-with-dead-replica.md)
+
+## One-shot and forwarded commands
+
+- [A `hush read` whose output fails starts the timer](failed-read-starts-timer.md)
+- [A command that goes through `hush run` ignores `--timeout`](forwarded-timeout.md)
+- [A one-shot command ended before it had repeated a lost removal](one-shot-omits-repetition.md)
+- [One-shot commands did not recover texts](one-shot-omits-resend.md)
+- [One-shot group commands refused for an outdated roster](one-shot-uses-old-roster.md)
+- [`hush reports` timed out while moderation was down](reports-during-outage.md)
+- [A one-shot command refused a reinstated member](stored-suspension.md)
+
+## Web pages
+
+- [A cancelled dialog opened its chat later](cancelled-dialog-opens-chat.md)
+- [A cancelled reload hid an unconfirmed text](cancelled-reload-closes-chat.md)
+- [A moderator closed a case that had changed unseen](case-changed-unseen.md)
+- [Back hid an unsent text in a disconnected page](closed-chat-hides-unsent-text.md)
+- [Closing a dialog hid the result of its call](closed-dialog.md)
+- [A double-click acted on two rows](double-click-second-row.md)
+- [An escalated case hid a threat](escalation-hides-threat.md)
+- [The page started the timers of unseen texts when the visible ones expired](expiry-skips-unread-texts.md)
+- [The page started the timers of late texts above the screen](late-text-marked-read.md)
+- [Drafts were lost](lost-drafts.md)
+- [The console's pane, row and search disagreed](pane-and-row.md)
+- [A paused program hid sent texts](paused-program.md)
+- [Senders were on no page of the queue](queue-page-gap.md)
+- [A chat that became read-only hid its draft](read-only-chat.md)
+- [A refused action's effect or error was not shown](refused-action-error.md)
+- [A reply started the timers of unseen messages](reply-starts-timers.md)
+- [The page repeated a send to a restarted program](resend-to-restarted-program.md)
+- [Searches missed phrases, or never ended](search-spacing.md)
+- [Six tabs hung the page](six-tabs.md)
+- [A second tab kept an outdated name, and a deleted chat's draft](stale-input-in-second-tab.md)
+- [Verify showed an earlier file's verdict](stale-verdict.md)
+- [A stale page undid another moderator's suspension or reinstatement](standing-changed-unseen.md)
+- [The page told a suspended member that a report was on its way](suspended-reporter-page.md)
+- [The announcements switch briefly showed its old value](switch-shows-old-value.md)
+- [A stored text returned to the text box](unconfirmed-send.md)
+- [A chat other than the clicked one got the focus](wrong-chat-opened.md)
+
+## Command input, output and local files
+
+- [A backup replaced any file](backup-replaces-any-file.md)
+- [`contact block NAME` blocks nobody](block-by-name.md)
+- [A second concurrent Close returned early](concurrent-close.md)
+- [Two concurrent changes of the passphrase both succeeded](concurrent-passphrase-changes.md)
+- [A damaged profile.key prevented a restore into its directory](damaged-key-file.md)
+- [`--exact` did not mark U+2800](exact-omits-blank-braille.md)
+- [`report --export` and `--proof` replaced any file](export-replaces-any-file.md)
+- [`report --export` replaced a saved proof](export-replaces-proof.md)
+- [A `send` that failed on a full disk was delivered](failed-send-is-queued.md)
+- [A disk that filled during a join used up the invite](join-disk-failure.md)
+- [`profile backup ../FILE` wrote another file than `restore ../FILE` read](output-path-through-symlink.md)
+- [`check-proof --json` altered a text that is not UTF-8](proof-json-omits-bytes.md)
+- [A repeated report ignored an unknown category](repeated-report-category.md)
+- [A report's JSON lacked the exact bytes of invalid UTF-8](report-json-alters-text.md)
+- [The command could not raise the category of a deleted message's report](report-of-deleted-message.md)
+- [Killed commands left secrets in temporary files](temporary-secret-files.md)
+
+## Operator commands and topology edits
+
+- [`cluster apply` left the keys and records of removed nodes on disk](apply-keeps-removed-replicas.md)
+- [Two concurrent edits were both published as one version](concurrent-publish.md)
+- [Credentials stopped working once moderation's replicas had moved](credential-addresses.md)
+- [A node that had left the topology kept its keys and records](departed-node-keeps-keys.md)
+- [A mistaken `partition_count` stalled the network after its reversal](excessive-partition-count.md)
+- [A failed proposal could revert a later topology](failed-proposal-wins.md)
+- [A forced or bundled topology forked the network's](forced-topology-fork.md)
+- [An interrupted `operator bundle` could not be repeated](interrupted-bundle.md)
+- [An interrupted first `cluster up` could not be repeated](interrupted-cluster-creation.md)
+- [A repeated `publish` reported success for an edit that it had discarded](interrupted-edit-replacement.md)
+- [An interrupted first `node bootstrap` could not be repeated](interrupted-first-bootstrap.md)
+- [An interrupted `operator init` could not be repeated](interrupted-init.md)
+- [An interrupted `cluster apply` or `node bootstrap --keep-state` could not be repeated](interrupted-operator-commands.md)
+- [An identity file with a byte order mark was refused](key-file-encoding.md)
+- [A killed `cluster restart` or `cluster start --bootstrap` failed when it was repeated](killed-cluster-command.md)
+- [A node that stayed in the topology erased the only copy of a state](listed-node-erases-only-copy.md)
+- [Nodes never found control replicas that had all moved](moved-control-replicas.md)
+- [`node check` accepted a configuration under which the node failed](node-check-old-topology.md)
+- [`operator publish` reverted a newer topology, and `operator sign` skipped its quorum check](outdated-topology-edit.md)
+- [Edits on both sides of a partition forked the topology](partition-forks-topology.md)
+- [`cluster apply` made a worker a replica without its key](promoted-worker.md)
+- [Nodes ignored a new `public_address`](public-address.md)
+- [`operator sync` kept a received topology that the network had ignored](received-topology-version.md)
+- [Removing an entry shard excluded offline members and earlier invites](removed-entry-shard.md)
+- [A replica that the topology removed was never erased](removed-replica-not-erased.md)
+- [An interrupted `operator restore` could not be repeated](repeated-operator-restore.md)
+- [`operator publish` accepted the number of a removed shard](reused-shard-number.md)
+- [Reverting a failed `cluster apply` left the wrong nodes running](reverted-apply.md)
+- [A stale address cache made a new credential unusable](stale-address-cache.md)
+- [`operator sync` discarded an edit without saying so](sync-discards-edit.md)
+- [`operator sync` discarded a signed edit without saying so](sync-discards-signed-edit.md)
+- [`sync` through a worker forked the topology](sync-through-worker.md)
+- [`cluster up` did not return after an interrupted `cluster apply`](up-after-interrupted-apply.md)
+- [A worker's bundle could hold the identity key](worker-bundle-identity-key.md)
+
+## Servers after a rollback or a loss of disks, and key backups
+
+- [An accepted loss of the mailbox nodes announced one round](accepted-loss-announces-one-round.md)
+- [A key backup rebuilt at most 3,000 cases](backup-case-limit.md)
+- [After the loss of mailbox control, stored texts were never read](control-loss-hides-messages.md)
+- [A restore after a fast clock gave two directories one serial](directory-serial-reused.md)
+- [An empty entry shard admitted suspended members](empty-shard-admits-suspended.md)
+- [A restart of a dedicated front could lift a suspension](front-restart-lifts-suspension.md)
+- [`import-keys` refused a valid backup after the loss of every server](import-after-total-loss.md)
+- [`export-keys` succeeded without the keys that moderation had lost](incomplete-key-export.md)
+- [After an accepted loss that ended with an abort, a shard reused record indexes](index-reused-after-abort.md)
+- [One recovery of moderation invalidated its key backup](key-backup-after-recovery.md)
+- [Recovered moderation erased keys before their import](keys-erased-before-import.md)
+- [A loss under an earlier acceptance was announced in a round that members had passed](loss-under-earlier-acceptance.md)
+- [A lost shard did not announce the records that it had imported](lost-imports-not-announced.md)
+- [A new mailbox control group let an undrained shard be erased](new-control-releases-shard.md)
+- [A shard replaced the only record of a suspension](peer-list-erases-suspension.md)
+- [A rollback during an outage lost a resolution without notice](queued-resolution-lost.md)
+- [After the loss of a draining shard, new messages were never shown](reassigned-partitions-reuse-indexes.md)
+- [The restore procedure omitted a replica that had been replaced](restore-before-replacement.md)
+- [A restore from before a shard's removal stopped the network for good](restore-before-shard-removal.md)
+- [After a restore, members used a directory that the network had lost](restore-loses-directory.md)
+- [`node resume` discarded a survivor's state](resume-before-survivor.md)
+- [`node resume` failed if a learner was dead](resume-dead-learner.md)
+- [A rolled-back entry admitted suspended members while moderation was down](rolled-back-shard-admits-suspended.md)
+- [A new key backup could not rebuild an unresolved case of an old message](rotated-backup-loses-case.md)
+- [One round got both a signed commit and a signed abort](round-commits-and-aborts.md)
+- [After a loss of mailbox control, a shard's later loss announced too little](second-loss-announces-too-little.md)
+- [After the entry's rollback, six rounds were undecided](six-undecided-rounds.md)
+- [No status showed that moderation had lost its keys](status-hides-lost-keys.md)
+- [A stop of moderation revoked unused invites](stop-revokes-invites.md)
+- [Members could not be suspended by ID after a loss of moderation's state](suspend-after-moderation-loss.md)
+- [After the loss of every server, no status showed the lost opening keys](total-loss-hides-lost-keys.md)
+- [`hush mod status` counted unreadable reports as answered](unreadable-reports-count-as-answered.md)
+- [A backup did not derive the keys from after the loss of every server](unsealed-ratchet-after-total-loss.md)
+
+## Partial failures, overload and resource limits of servers
+
+- [Members never read again if the first round with fewer buckets aborted](aborted-round-bucket.md)
+- [A backlog of moderation's answers went into one round](answer-backlog.md)
+- [An overloaded entry admitted nothing](entry-collapse.md)
+- [An entry replica that could not reach the mailbox tier stalled its members](entry-replica-without-mailbox.md)
+- [One silent worker can cost over 0.8 s (open)](failover-limit.md)
+- [An entry follower that could not connect to its leader stopped every round](follower-cannot-connect-to-leader.md)
+- [A starting front refused members while one entry shard was down](front-waits-for-one-shard.md)
+- [A full disk panicked a mailbox node](full-disk-panic.md)
+- [A slow handshake extended a round's deadline](handshake-extends-deadline.md)
+- [A hop's leader that could not reach moderation stopped the network](hop-leader-cannot-publish.md)
+- [One entry replica's hung disk stopped all delivery](hung-entry-disk.md)
+- [A restarted mailbox leader that could not reach the entry stopped the network](isolated-mailbox-leader.md)
+- [Moderation's leader answered no report during its own partition](isolated-moderation-leader.md)
+- [One worker that could not dial its control replicas stopped delivery](isolated-worker.md)
+- [Refused joins could exclude other sources for days](join-limiter-debt.md)
+- [A listed node could exhaust another's memory with large requests](large-requests.md)
+- [A link that dropped only large responses was not detected](large-responses-dropped.md)
+- [Slow links or starved nodes made rounds commit without submissions](late-rounds-admit-nothing.md)
+- [A rounds leader excluded a shard that only it could not reach](leader-cut-from-shard.md)
+- [The governor took a loss of throughput for a fixed delay](lost-throughput-as-fixed-delay.md)
+- [Mailbox control had a data race at its start](mailbox-control-context-race.md)
+- [No metric showed that members were throttled during a slow start](metric-hides-slow-start.md)
+- [No round committed while most of a hop's workers were down](most-workers-down.md)
+- [One link that dropped large packets stopped every round](mtu-black-hole.md)
+- [An index of busy rounds exceeded the frame limit](oversized-index.md)
+- [A chain without a record of a round mixed it again](released-round-mixed-again.md)
+- [A clean restart with a dead peer stopped the network](roles-started-twice.md)
+- [Full rounds refused the same members every time](same-members-refused.md)
+- [Stopping a replica during an erasure could crash its node](stop-during-erasure.md)
+- [The entry could open any number of roster streams](unbounded-roster-streams.md)
+- [Three stalls had no isolated cause (no fault found)](unexplained-stalls.md)
+- [An unreadable file restarted a node's roles without end](unreadable-file.md)
+
+## Moderation's rules and server clocks
+
+- [A moderator with an accented name could not be revoked](accented-moderator.md)
+- [An altered export or proof was `verified`](altered-export.md)
+- [A closure under a clock that was ahead answered later reports](closure-under-fast-clock.md)
+- [One fast mailbox clock confirmed a future round](future-round.md)
+- [An invite from clocks that were ahead lived that much longer](invite-under-fast-clock.md)
+- [An invite from fast clocks lived longer if most hops were unreachable](invite-with-unconfirmed-clock.md)
+- [The intake's round was too weak a reference for an invite's expiry](invite-without-reference-time.md)
+- [A join could precede the correction of its invite's expiry](join-before-fallback-expiry.md)
+- [A report after a warning was not counted](late-report-not-counted.md)
+- [A clock that had been ahead suppressed warnings and revocations](list-version-as-time.md)
+- [A moderator could be tied to nobody](moderator-tied-to-nobody.md)
+- [Unread reports were erased after a long outage of moderation](reports-erased-after-outage.md)
+- [Resharding counted each moved report twice](resharding-counts-reports-twice.md)
+- [Resharding restarted a report's retention](resharding-extends-report-retention.md)
+- [Five checks of senior rulings were wrong](senior-ruling-checks.md)
+- [A proof verified with the answer to another report](spliced-proof.md)
+- [A mailbox shard that was not started stopped "Reports answered until"](unstarted-shard-stops-intake-time.md)
+- [A member who was away for 31 days never saw a warning](warning-expires-unseen.md)
+
+## Tests and checkers
+
+- [The benchmark's checker excused a message that a rollback had lost](checker-excused-loss.md)
+- [The model's oracle excused faults that a client could avoid](model-excuses-too-much.md)
+- [The privacy analysis passed small leaks](privacy-threshold.md)
+- [Five tests no longer failed for the faults that they were written for](weakened-tests.md)
