@@ -2,7 +2,6 @@ package client
 
 import (
 	"hushmarket.example/hush/client/internal/database"
-	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 

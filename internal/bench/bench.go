@@ -27,7 +27,7 @@ import (
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/protocol/directory"
-	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 const (
@@ -45,7 +45,7 @@ type Options struct {
 	// Cluster, if not nil, is sampled and gets the faults. Only one slice of a run should set it.
 	Cluster *localcluster.Cluster
 	// Console, if not nil, lists the cases after the drain.
-	Console hushpb.ModerationConsoleClient
+	Console hushrpc.ModerationConsoleClient
 	// WaitForSlices, if not nil, is a barrier that follows the set-up.
 	WaitForSlices func(context.Context) error
 	// WarmupStart, if not zero, aligns slices by their wall clocks. A slice that is late for it starts at once.

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 // MaxMessageSize is the size of gRPC message that a Host's server must accept.
@@ -80,7 +80,7 @@ func NewHost(config HostConfig) *Host {
 
 // Register registers the hush.v1.Replica service. The server must admit only the operator's own nodes to it.
 func (h *Host) Register(registrar grpc.ServiceRegistrar) {
-	hushpb.RegisterReplicaServer(registrar, &server{host: h})
+	hushrpc.RegisterReplicaServer(registrar, &server{host: h})
 }
 
 // StartGroup opens the local replica of a group. It does not block on peers. With an empty Directory, the replica

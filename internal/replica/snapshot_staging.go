@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 // A StagingStateMachine receives a snapshot directly into its own files, beside its state, and keeps what an interrupted
@@ -42,7 +43,7 @@ const comparisonSpeedup = 4
 var errStagingUnsupported = errors.New("the peer does not implement StageSnapshot")
 
 func (g *Group) sendDifference(ctx context.Context, connection grpc.ClientConnInterface, writer *chunkWriter, header *hushpb.ReplicaSnapshotChunk, snapshot DifferentialSnapshot) error {
-	stream, err := hushpb.NewReplicaClient(connection).StageSnapshot(ctx)
+	stream, err := hushrpc.NewReplicaClient(connection).StageSnapshot(ctx)
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (g *Group) sendDifference(ctx context.Context, connection grpc.ClientConnIn
 	})
 }
 
-func (s *server) StageSnapshot(stream hushpb.Replica_StageSnapshotServer) error {
+func (s *server) StageSnapshot(stream hushrpc.Replica_StageSnapshotServer) error {
 	return s.serveSnapshot(stream, func(g *Group, header *hushpb.ReplicaSnapshotChunk) (content io.WriterTo, err error) {
 		machine := g.storage.stagingMachine
 		if machine == nil {

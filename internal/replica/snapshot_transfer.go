@@ -13,6 +13,7 @@ import (
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/consensus"
 )
 
@@ -81,7 +82,7 @@ func (g *Group) sendSnapshot(request consensus.SnapshotRequest, snapshot Snapsho
 }
 
 func sendWholeSnapshot(ctx context.Context, connection grpc.ClientConnInterface, writer *chunkWriter, header *hushpb.ReplicaSnapshotChunk, snapshot Snapshot) error {
-	stream, err := hushpb.NewReplicaClient(connection).InstallSnapshot(ctx)
+	stream, err := hushrpc.NewReplicaClient(connection).InstallSnapshot(ctx)
 	if err != nil {
 		return err
 	}
@@ -144,7 +145,7 @@ type chunkStream interface {
 	Recv() (*hushpb.ReplicaSnapshotChunk, error)
 }
 
-func (s *server) InstallSnapshot(stream hushpb.Replica_InstallSnapshotServer) error {
+func (s *server) InstallSnapshot(stream hushrpc.Replica_InstallSnapshotServer) error {
 	err := s.serveSnapshot(stream, func(*Group, *hushpb.ReplicaSnapshotChunk) (io.WriterTo, error) {
 		return bufio.NewReaderSize(&chunkReader{stream: stream}, snapshotChunkSize), nil
 	})

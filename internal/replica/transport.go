@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 const (
@@ -81,7 +82,7 @@ func (g *Group) streamMessages(peer *sender, first *hushpb.ReplicaMessage) (unse
 	if err != nil {
 		return nil, err
 	}
-	stream, err := hushpb.NewReplicaClient(connection).Send(ctx)
+	stream, err := hushrpc.NewReplicaClient(connection).Send(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -113,11 +114,11 @@ func (g *Group) loadSpilledEntries(ctx context.Context, message *hushpb.ReplicaM
 
 // server implements hush.v1.Replica.
 type server struct {
-	hushpb.UnimplementedReplicaServer
+	hushrpc.UnimplementedReplicaServer
 	host *Host
 }
 
-func (s *server) Send(stream hushpb.Replica_SendServer) error {
+func (s *server) Send(stream hushrpc.Replica_SendServer) error {
 	message, err := stream.Recv()
 	if err != nil {
 		return err
@@ -144,7 +145,7 @@ func (g *Group) runHandler(ctx context.Context, handle func() error) error {
 
 // receiveMessages supersedes the peer's earlier sessions. So a vote or acknowledgement from a process that has since
 // restarted, perhaps with an old disk, cannot arrive after its successor's recovery probe.
-func (g *Group) receiveMessages(stream hushpb.Replica_SendServer, message *hushpb.ReplicaMessage) (err error) {
+func (g *Group) receiveMessages(stream hushrpc.Replica_SendServer, message *hushpb.ReplicaMessage) (err error) {
 	g.updateNode(func() { g.latestSessions[message.FromName] = message.SessionId })
 	for ; err == nil; message, err = stream.Recv() {
 		isLatest := false

@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 // DecisionSubscription describes a stream of the mailbox tier's decisions.
@@ -26,7 +27,7 @@ func (e *Environment) FollowDecisions(ctx context.Context, subscription Decision
 	FollowStream(ctx, e, "decisions", subscription.RetryDelay, transport.Subscription[hushpb.WatchDecisionsResponse]{
 		ListNodes: func() []string { return e.Store.Topology(directory.Mailbox).Control },
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchDecisionsResponse], error) {
-			return hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, subscription.BuildRequest())
+			return hushrpc.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, subscription.BuildRequest())
 		},
 		Handle: func(response *hushpb.WatchDecisionsResponse) error {
 			decision, err := e.verifyDecision(response.Decision)
@@ -42,7 +43,7 @@ func (e *Environment) FollowDecisions(ctx context.Context, subscription Decision
 // FetchDecision returns the first decision after afterRound that satisfies condition, verified and in
 // signed form. connection leads to a mailbox control replica. An afterRound of 0 starts at the newest decision.
 func (e *Environment) FetchDecision(ctx context.Context, connection grpc.ClientConnInterface, afterRound uint64, condition func(*hushpb.Decision) bool) (*hushpb.Decision, *hushpb.Signed, error) {
-	stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: afterRound})
+	stream, err := hushrpc.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: afterRound})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -26,8 +26,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
-	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 const (
@@ -43,7 +44,7 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
-	hushpb.ModerationConsoleClient
+	hushrpc.ModerationConsoleClient
 	replicas *replicaSet
 }
 
@@ -59,7 +60,7 @@ func NewWithCache(credential Credential, cacheDirectory string, options ...grpc.
 	}
 	addresses, err := newAddressBook(credential, cacheDirectory, func(address string) (*grpc.ClientConn, error) {
 		return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
-			grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))),
+			grpc.WithTransportCredentials(credentials.NewTLS(identitytls.NewClientTLSConfig(credential.IdentityKey, ""))),
 			grpc.WithNoProxy(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
 			grpc.WithConnectParams(grpc.ConnectParams{
@@ -72,7 +73,7 @@ func NewWithCache(credential Credential, cacheDirectory string, options ...grpc.
 		return nil, err
 	}
 	replicas := &replicaSet{token: credential.Token, addresses: addresses}
-	return &Client{hushpb.NewModerationConsoleClient(replicas), replicas}, nil
+	return &Client{hushrpc.NewModerationConsoleClient(replicas), replicas}, nil
 }
 
 // Close closes the connections.

@@ -13,14 +13,14 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 // startReplica answers every call with the error of handle, and returns its address.
 func startReplica(t *testing.T, identityKey ed25519.PrivateKey, handle func(context.Context) error) string {
-	certificate, err := transport.IssueCertificate(identityKey, "moderation-1")
+	certificate, err := identitytls.IssueCertificate(identityKey, "moderation-1")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +28,7 @@ func startReplica(t *testing.T, identityKey ed25519.PrivateKey, handle func(cont
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(transport.NewPublicTLSConfig(certificate))),
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(identitytls.NewPublicTLSConfig(certificate))),
 		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return handle(stream.Context()) }))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)

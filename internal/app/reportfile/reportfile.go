@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/base/textfile"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 )
 
@@ -63,7 +64,7 @@ func HaveSameReport(a, b io.Reader) bool {
 
 // Verify returns moderation's verdict on the report in file, or rejected if file is an invalid proof. An
 // unreadable file gives InvalidArgument.
-func Verify(ctx context.Context, console hushpb.ModerationConsoleClient, file io.Reader, options ...grpc.CallOption) (*hushpb.VerifyReportResponse, error) {
+func Verify(ctx context.Context, console hushrpc.ModerationConsoleClient, file io.Reader, options ...grpc.CallOption) (*hushpb.VerifyReportResponse, error) {
 	report, proof, err := readReport(file)
 	if err != nil {
 		return nil, modclient.NewError(codes.InvalidArgument, err.Error())

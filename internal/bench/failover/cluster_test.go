@@ -16,6 +16,7 @@ import (
 
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -88,7 +89,7 @@ func (c *cluster) newNode(t *testing.T, operator directory.Operator, name string
 	}
 	testutil.RequireNoError(t, store.Merge(c.store.Export(nil)))
 	return testutil.RequireValue(node.New(node.Config{
-		Name: name, Store: store, IdentityKey: identityKey, Certificate: testutil.RequireValue(transport.IssueCertificate(identityKey, name)),
+		Name: name, Store: store, IdentityKey: identityKey, Certificate: testutil.RequireValue(identitytls.IssueCertificate(identityKey, name)),
 		DataDirectory: dataDirectory, BuildRoles: server.BuildRoles,
 		Listen: func(_, address string) (net.Listener, error) { return c.network.listen(name, address), nil },
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),

@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/onion"
 )
 
@@ -83,7 +84,7 @@ func (o *observer) followRounds(ctx context.Context, pending chan<- chan *observ
 	return transport.Follow(ctx, o.pools[directory.Entry], transport.Subscription[hushpb.WatchPlansResponse]{
 		ListNodes: func() []string { return o.cluster.Store.Topology(directory.Entry).Control },
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchPlansResponse], error) {
-			return hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound})
+			return hushrpc.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound})
 		},
 		Handle: func(response *hushpb.WatchPlansResponse) error {
 			if response.Plan == nil {
@@ -157,7 +158,7 @@ func (o *observer) fetchInput(ctx context.Context, plan *hushpb.RoundPlan, opera
 func (o *observer) fetchHintCounts(ctx context.Context, round uint64) ([]int, error) {
 	response, err := transport.Call(ctx, o.pools[directory.Entry], o.cluster.Store.Topology(directory.Mailbox).Control,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WatchDecisionsResponse, error) {
-			stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: round - 1, WithIndexes: true})
+			stream, err := hushrpc.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: round - 1, WithIndexes: true})
 			if err != nil {
 				return nil, err
 			}

@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
@@ -105,7 +105,7 @@ func (e *fakeEntry) signDocument(signer directory.Operator, message proto.Messag
 func (e *fakeEntry) readClock() time.Time { return time.Now().Add(time.Duration(e.clockOffset.Load())) }
 
 func (e *fakeEntry) startReplica(name string) (address string) {
-	certificate, err := transport.IssueCertificate(e.identityKeys[directory.Entry], name)
+	certificate, err := identitytls.IssueCertificate(e.identityKeys[directory.Entry], name)
 	testutil.RequireNoError(e.t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(e.t, err)

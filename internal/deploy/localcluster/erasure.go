@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/base/notify"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/node/removal"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -65,7 +65,7 @@ func (c *Cluster) eraseNodeIfUnlisted(ctx context.Context, operator directory.Op
 	if err != nil {
 		return err
 	}
-	certificate, err := transport.IssueCertificate(key, nodeName)
+	certificate, err := identitytls.IssueCertificate(key, nodeName)
 	if err != nil {
 		return err
 	}

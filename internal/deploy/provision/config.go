@@ -14,7 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -147,7 +147,7 @@ func (c *NodeConfig) LoadFiles() (files NodeFiles, err error) {
 		if err != nil {
 			return certificate, err
 		}
-		peer := transport.NewClientTLSConfig(network.IdentityKey(operator), c.Name)
+		peer := identitytls.NewClientTLSConfig(network.IdentityKey(operator), c.Name)
 		return certificate, peer.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}})
 	})
 	if err != nil {

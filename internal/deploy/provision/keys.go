@@ -11,7 +11,7 @@ import (
 	"os"
 	"strings"
 
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -122,7 +122,7 @@ func decodeKey[K any](data []byte, blockType string, parse func([]byte) (any, er
 
 // issueCertificate returns a node's new TLS certificate and private key, in PEM.
 func issueCertificate(identityKey ed25519.PrivateKey, nodeName string) ([]byte, error) {
-	certificate, err := transport.IssueCertificate(identityKey, nodeName)
+	certificate, err := identitytls.IssueCertificate(identityKey, nodeName)
 	if err != nil {
 		return nil, err
 	}

@@ -15,10 +15,11 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -44,9 +45,9 @@ func TestRemovedNodeIsRefusedBeforeItsRequest(t *testing.T) {
 func TestRemovedNodeCannotAllocateBulkRequests(t *testing.T) {
 	const connectionCount = 16
 	cluster := startEchoNetwork(t)
-	config := transport.NewClientTLSConfig(cluster.Network.IdentityKey(directory.Entry), "")
+	config := identitytls.NewClientTLSConfig(cluster.Network.IdentityKey(directory.Entry), "")
 	config.NextProtos = []string{"hush-bulk/1"}
-	config.Certificates = []tls.Certificate{testutil.RequireValue(transport.IssueCertificate(cluster.IdentityKeys[directory.Entry], "hop1-removed"))}
+	config.Certificates = []tls.Certificate{testutil.RequireValue(identitytls.IssueCertificate(cluster.IdentityKeys[directory.Entry], "hop1-removed"))}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range connectionCount {
@@ -63,8 +64,8 @@ func TestRemovedNodeCannotAllocateBulkRequests(t *testing.T) {
 
 func TestRemovedNodeMakesOnlySmallAndRareRemovalCalls(t *testing.T) {
 	cluster := startEchoNetwork(t)
-	dialRemoval := func() hushpb.RemovalClient {
-		return hushpb.NewRemovalClient(testutil.RequireValue(newPool(t, cluster, directory.Entry, "hop1-removed").Dial("hop1-1")))
+	dialRemoval := func() hushrpc.RemovalClient {
+		return hushrpc.NewRemovalClient(testutil.RequireValue(newPool(t, cluster, directory.Entry, "hop1-removed").Dial("hop1-1")))
 	}
 	if _, err := dialRemoval().ConfirmRemoval(t.Context(), &hushpb.ConfirmRemovalRequest{Group: strings.Repeat("x", 1<<20)}); status.Code(err) != codes.Unavailable {
 		t.Errorf("a request of 1 MiB returned code %v, expected Unavailable from a closed connection", status.Code(err))

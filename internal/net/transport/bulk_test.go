@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -42,7 +43,7 @@ func startEchoNetwork(t *testing.T, otherNames ...string) *nodetest.Cluster {
 }
 
 func newPool(t *testing.T, cluster *nodetest.Cluster, issuer directory.Operator, nodeName string) *transport.Pool {
-	certificate, err := transport.IssueCertificate(cluster.IdentityKeys[issuer], nodeName)
+	certificate, err := identitytls.IssueCertificate(cluster.IdentityKeys[issuer], nodeName)
 	testutil.RequireNoError(t, err)
 	pool := transport.NewPool(cluster.Store, certificate)
 	t.Cleanup(pool.Close)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -27,7 +28,7 @@ func (c slowConnection) Read(buffer []byte) (int, error) {
 
 func TestFollowDeliversOverASlowPath(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(*role.Environment) ([]role.Role, error) { return nil, nil }})
-	certificate, err := transport.IssueCertificate(cluster.IdentityKeys[directory.Entry], "hop1-1")
+	certificate, err := identitytls.IssueCertificate(cluster.IdentityKeys[directory.Entry], "hop1-1")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -22,7 +23,7 @@ func TestHedgeDoesNotCopyARunningAttemptOnAnAvoidedNode(t *testing.T) {
 		return nil, nil
 	}})
 	server := testutil.ReceiveValue(t, servers)
-	pool := transport.NewPool(cluster.Store, testutil.RequireValue(transport.IssueCertificate(cluster.IdentityKeys[directory.Entry], nodeNames[0])))
+	pool := transport.NewPool(cluster.Store, testutil.RequireValue(identitytls.IssueCertificate(cluster.IdentityKeys[directory.Entry], nodeNames[0])))
 	defer pool.Close()
 	pool.NodeName = nodeNames[0] // A pool never suspects its own node, so load on the machine causes no copy.
 

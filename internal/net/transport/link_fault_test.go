@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/test/bufconn"
 
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
@@ -48,7 +49,7 @@ func simulateLink(t *testing.T, handler transport.BulkHandler, test func(*testin
 	cluster := startEchoNetwork(t)
 	cluster.StopNode("hop1-1") // Only the topology and the identity keys are used.
 	synctest.Test(t, func(t *testing.T) {
-		certificate, err := transport.IssueCertificate(cluster.IdentityKeys[directory.Entry], "hop1-1")
+		certificate, err := identitytls.IssueCertificate(cluster.IdentityKeys[directory.Entry], "hop1-1")
 		testutil.RequireNoError(t, err)
 		server, listener := transport.NewServer(cluster.Store, certificate), &mtuListener{Listener: bufconn.Listen(32 << 10)}
 		server.RegisterBulkHandler(handler, directory.Entry)

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/base/health"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -80,7 +81,7 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 		}
 		existing.close()
 	}
-	config := NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
+	config := identitytls.NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
 	config.Certificates = []tls.Certificate{p.certificate}
 	added := &link{nodeName: nodeName, address: node.Address, detector: health.Detector{Site: node.Site}, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
 	added.dial, added.bulkConfig.NextProtos = added.monitorReads(p.Dialer), []string{bulkProtocol}

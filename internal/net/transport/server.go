@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"hushmarket.example/hush/internal/net/connlimit"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -45,7 +46,7 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	s.unlistedLimiters = map[string]map[directory.Operator]*rate.Limiter{}
 	s.bulkBudgets, s.isClientStream = newMemoryBudgets(), map[string]bool{}
 	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
-	gated := gatedCredentials{newCredentials(newMutualTLSConfig(store.Network, certificate)), connlimit.NewGate(unauthenticatedLimits), s}
+	gated := gatedCredentials{newCredentials(identitytls.NewMutualTLSConfig(store.Network, certificate, bulkProtocol)), connlimit.NewGate(unauthenticatedLimits), s}
 	s.server = grpc.NewServer(
 		grpc.Creds(meteredCredentials{dispatchingCredentials{gated, serveBulk}, newMemoryBudgets()}),
 		grpc.MaxHeaderListSize(maxHeaderListSize),

@@ -11,22 +11,24 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestPeersAreAuthenticatedAndAuthorized(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
-		hushpb.RegisterHopControlServer(env.Server.AllowCallers(env.Operator), hushpb.UnimplementedHopControlServer{})
+		hushrpc.RegisterHopControlServer(env.Server.AllowCallers(env.Operator), hushrpc.UnimplementedHopControlServer{})
 		return nil, nil
 	}})
 	nodetest.WaitUntil(t, "hop1-1 serves", cluster.GetNode("hop1-1").Clock.IsAgreed)
 	issueCertificate := func(issuer directory.Operator, nodeName string) tls.Certificate {
-		certificate, err := transport.IssueCertificate(cluster.IdentityKeys[issuer], nodeName)
+		certificate, err := identitytls.IssueCertificate(cluster.IdentityKeys[issuer], nodeName)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -47,7 +49,7 @@ func TestPeersAreAuthenticatedAndAuthorized(t *testing.T) {
 		nodetest.WaitUntil(t, "hop1-1 answers the call or rejects the certificate", func() bool {
 			pool := transport.NewPool(cluster.Store, issueCertificate(caller.issuer, caller.nodeName))
 			defer pool.Close()
-			_, err = hushpb.NewHopControlClient(testutil.RequireValue(pool.Dial("hop1-1"))).GetRoundKeys(t.Context(), &hushpb.GetRoundKeysRequest{})
+			_, err = hushrpc.NewHopControlClient(testutil.RequireValue(pool.Dial("hop1-1"))).GetRoundKeys(t.Context(), &hushpb.GetRoundKeysRequest{})
 			return status.Code(err) != codes.Unavailable || strings.Contains(err.Error(), "remote error: tls: bad certificate")
 		})
 		if status.Code(err) != caller.expected {
@@ -59,7 +61,7 @@ func TestPeersAreAuthenticatedAndAuthorized(t *testing.T) {
 		nodeName   string
 		isAccepted bool
 	}{{directory.Entry, "hop1-1", true}, {directory.Entry, "hop1-2", false}, {directory.Exit, "", false}} {
-		config := transport.NewClientTLSConfig(cluster.Network.IdentityKey(pinned.operator), pinned.nodeName)
+		config := identitytls.NewClientTLSConfig(cluster.Network.IdentityKey(pinned.operator), pinned.nodeName)
 		var verificationErr error
 		verifyConnection := config.VerifyConnection
 		config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -90,7 +92,7 @@ func TestRemovingANodeRevokesItsOpenStreams(t *testing.T) {
 		env.Server.AllowCallers(env.Operator).RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Streams: []grpc.StreamDesc{description}}, nil)
 		return nil, nil
 	}})
-	pool := transport.NewPool(cluster.Store, testutil.RequireValue(transport.IssueCertificate(cluster.IdentityKeys[directory.Moderation], "moderation-3")))
+	pool := transport.NewPool(cluster.Store, testutil.RequireValue(identitytls.IssueCertificate(cluster.IdentityKeys[directory.Moderation], "moderation-3")))
 	defer pool.Close()
 	clientStream := testutil.RequireValue(testutil.RequireValue(pool.Dial("moderation-1")).NewStream(t.Context(), &description, "/Test/Open", grpc.WaitForReady(true)))
 	serverStream := testutil.ReceiveValue(t, serverStreams)

@@ -25,6 +25,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -44,7 +45,7 @@ const (
 
 // Gossip is the role that every node runs.
 type Gossip struct {
-	hushpb.UnimplementedGossipServer
+	hushrpc.UnimplementedGossipServer
 	env *role.Environment
 	// inFlight holds the names of the nodes that have an outstanding call.
 	inFlight sync.Map
@@ -61,11 +62,11 @@ type Gossip struct {
 // New registers the gossip service.
 func New(env *role.Environment) *Gossip {
 	g := &Gossip{env: env, startTime: time.Now(), conflicts: make(chan []*hushpb.Signed)}
-	hushpb.RegisterGossipServer(env.Server.AllowCallers(directory.Operators...), g)
+	hushrpc.RegisterGossipServer(env.Server.AllowCallers(directory.Operators...), g)
 	return g
 }
 
-// Sync implements hushpb.GossipServer.
+// Sync implements hushrpc.GossipServer.
 func (g *Gossip) Sync(ctx context.Context, request *hushpb.SyncRequest) (*hushpb.SyncResponse, error) {
 	response := &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}
 	response.ConflictingTopologies = listConflictingTopologies(g.env.Store, request)
@@ -142,7 +143,7 @@ func (g *Gossip) pullFrom(ctx context.Context, nodeName string) error {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	requested := time.Now()
-	response, err := hushpb.NewGossipClient(connection).Sync(ctx, summarizeWithSignatures(g.env.Store))
+	response, err := hushrpc.NewGossipClient(connection).Sync(ctx, summarizeWithSignatures(g.env.Store))
 	if err != nil {
 		return err
 	}

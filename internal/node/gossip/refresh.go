@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 // isolationTimeout exceeds the longest interval between two pulls, plus syncTimeout.
@@ -45,7 +46,7 @@ func fetchAndMerge(ctx context.Context, pool *transport.Pool, nodeName string, r
 	if err != nil {
 		return nil, err
 	}
-	response, err := hushpb.NewGossipClient(connection).Sync(ctx, request)
+	response, err := hushrpc.NewGossipClient(connection).Sync(ctx, request)
 	_ = store.Merge(response.GetMissing()) // It skips invalid documents.
 	return response, err
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -176,7 +177,7 @@ func (c *Cluster) findRunning(nodeName string) *runningNode {
 func (c *Cluster) StartNode(nodeName string) {
 	operator, err := directory.ParseNodeOperator(nodeName)
 	testutil.RequireNoError(c.t, err)
-	certificate, err := transport.IssueCertificate(c.IdentityKeys[operator], nodeName)
+	certificate, err := identitytls.IssueCertificate(c.IdentityKeys[operator], nodeName)
 	testutil.RequireNoError(c.t, err)
 	store := directory.NewStore(c.Network)
 	testutil.RequireNoError(c.t, store.Merge(c.Store.Export(nil)))

@@ -28,6 +28,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
 )
 
@@ -61,7 +62,7 @@ type Config struct {
 
 // Detector keeps one node's Level.
 type Detector struct {
-	hushpb.UnimplementedOutlierServer
+	hushrpc.UnimplementedOutlierServer
 	config                         Config
 	level                          atomic.Int32
 	isBehind                       atomic.Bool
@@ -84,7 +85,7 @@ type peerReport struct {
 // NewDetector returns a detector, and registers its service with config.Server.
 func NewDetector(config Config) *Detector {
 	d := &Detector{config: config}
-	hushpb.RegisterOutlierServer(config.Server.AllowCallers(config.Operator), d)
+	hushrpc.RegisterOutlierServer(config.Server.AllowCallers(config.Operator), d)
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "hush_outlier_level",
 		Help: "1 if this node is avoided because it is much slower than its peers, and 2 if it also refuses members.",
@@ -98,7 +99,7 @@ func (d *Detector) GetLevel() health.Level { return health.Level(d.level.Load())
 // IsBehind reports whether the node was cut off from its peers, and has not caught up since.
 func (d *Detector) IsBehind() bool { return d.isBehind.Load() }
 
-// GetProgress implements hushpb.OutlierServer.
+// GetProgress implements hushrpc.OutlierServer.
 func (d *Detector) GetProgress(ctx context.Context, request *hushpb.GetProgressRequest) (*hushpb.NodeProgress, error) {
 	if request.IsLagging {
 		d.isPeerLagging.Store(true)
@@ -247,7 +248,7 @@ func (d *Detector) fetchReport(ctx context.Context, nodeName string, request *hu
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	start := time.Now()
-	progress, err := hushpb.NewOutlierClient(connection).GetProgress(ctx, request)
+	progress, err := hushrpc.NewOutlierClient(connection).GetProgress(ctx, request)
 	return &peerReport{progress, nodeName, time.Now(), time.Since(start)}, err
 }
 

@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -133,7 +134,7 @@ func TestDistantNodeIsAnOutlierOnlyOnceItsLinkDegrades(t *testing.T) {
 
 	connection, err := getEnvironment("hop3-1").Pool.Dial("hop2-2")
 	testutil.RequireNoError(t, err)
-	if _, err := hushpb.NewOutlierClient(connection).GetProgress(t.Context(), new(hushpb.GetProgressRequest)); status.Code(err) != codes.PermissionDenied {
+	if _, err := hushrpc.NewOutlierClient(connection).GetProgress(t.Context(), new(hushpb.GetProgressRequest)); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("GetProgress from another operator returned %v, expected PermissionDenied", err)
 	}
 

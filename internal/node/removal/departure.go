@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 )
@@ -79,7 +80,7 @@ func fetchOwnTopology(ctx context.Context, store *directory.Store, certificate t
 	for _, nodeName := range nodeNames {
 		if connection, err := pool.Dial(nodeName); err == nil {
 			calls.Go(func() {
-				documents, _ := hushpb.NewRemovalClient(connection).GetOwnTopology(ctx, new(hushpb.GetOwnTopologyRequest))
+				documents, _ := hushrpc.NewRemovalClient(connection).GetOwnTopology(ctx, new(hushpb.GetOwnTopologyRequest))
 				_ = store.Merge(documents) // It skips invalid documents.
 			})
 		}
@@ -87,7 +88,7 @@ func fetchOwnTopology(ctx context.Context, store *directory.Store, certificate t
 	calls.Wait()
 }
 
-// GetOwnTopology implements hushpb.RemovalServer.
+// GetOwnTopology implements hushrpc.RemovalServer.
 func (e *Eraser) GetOwnTopology(ctx context.Context, _ *hushpb.GetOwnTopologyRequest) (*hushpb.PublicState, error) {
 	operator, _ := transport.GetCaller(ctx)
 	return &hushpb.PublicState{Topologies: []*hushpb.Signed{e.env.Store.Topology(operator).Signed}}, nil

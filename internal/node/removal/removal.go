@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 )
@@ -27,7 +28,7 @@ const (
 
 // Eraser is the role that every node runs.
 type Eraser struct {
-	hushpb.UnimplementedRemovalServer
+	hushrpc.UnimplementedRemovalServer
 	env   *role.Environment
 	roles []role.Role
 	// incarnationIDs caches those of the removed replicas.
@@ -37,7 +38,7 @@ type Eraser struct {
 // NewEraser registers the removal service. roles are the node's other roles.
 func NewEraser(env *role.Environment, roles []role.Role) *Eraser {
 	e := &Eraser{env: env, roles: roles, incarnationIDs: map[role.Group]uint64{}}
-	hushpb.RegisterRemovalServer(env.Server.AllowUnlistedCallers(), e)
+	hushrpc.RegisterRemovalServer(env.Server.AllowUnlistedCallers(), e)
 	return e
 }
 
@@ -118,11 +119,11 @@ func requestConfirmation(ctx context.Context, pool *transport.Pool, nodeName str
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err = hushpb.NewRemovalClient(connection).ConfirmRemoval(ctx, request)
+	_, err = hushrpc.NewRemovalClient(connection).ConfirmRemoval(ctx, request)
 	return err
 }
 
-// ConfirmRemoval implements hushpb.RemovalServer.
+// ConfirmRemoval implements hushrpc.RemovalServer.
 func (e *Eraser) ConfirmRemoval(ctx context.Context, request *hushpb.ConfirmRemovalRequest) (*hushpb.ConfirmRemovalResponse, error) {
 	callerOperator, callerName := transport.GetCaller(ctx)
 	if callerOperator != e.env.Operator {

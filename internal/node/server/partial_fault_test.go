@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -34,7 +35,7 @@ func TestRoundsIncludeAShardThatOnlyTheLeaderCannotReach(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	connection := testutil.RequireValue(n.getEnvironment("hop1-2").Pool.Dial("hop1-2"))
-	plans := testutil.RequireValue(hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound}))
+	plans := testutil.RequireValue(hushrpc.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound}))
 	for hasShard := map[uint64]bool{}; !hasShard[n.committedRound.Load()]; {
 		response, err := plans.Recv()
 		if err != nil {
@@ -91,7 +92,7 @@ func TestHopErasesKeysWhileItsLeaderCannotReachTheMailbox(t *testing.T) {
 	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Entry + 2}, Parameters: parameters})
 	n.electLeader("hop3-1", role.ControlGroup)
 	n.partitionNode("hop3-1", "mailbox-1")
-	client := hushpb.NewHopControlClient(testutil.RequireValue(n.getEnvironment("hop3-1").Pool.Dial("hop3-1")))
+	client := hushrpc.NewHopControlClient(testutil.RequireValue(n.getEnvironment("hop3-1").Pool.Dial("hop3-1")))
 	request := &hushpb.GetRoundKeysRequest{Round: n.committedRound.Load()}
 	nodetest.WaitUntil(t, "the leader has erased the onion key of a committed round", func() bool {
 		_, err := client.GetRoundKeys(t.Context(), request)

@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -119,7 +120,7 @@ func TestFailedProposalDoesNotSupersedeALaterVersion(t *testing.T) {
 	failed, request := proto.CloneOf(n.Store.Topology(hop).Topology), n.Store.Summarize()
 	failed.Version += 2
 	request.Proposed = &hushpb.PublicState{Topologies: []*hushpb.Signed{n.Network.Sign(n.IdentityKeys[hop], failed)}}
-	testutil.RequireValue(hushpb.NewGossipClient(testutil.RequireValue(n.getEnvironment("hop2-1").Pool.Dial("hop2-1"))).Sync(t.Context(), request))
+	testutil.RequireValue(hushrpc.NewGossipClient(testutil.RequireValue(n.getEnvironment("hop2-1").Pool.Dial("hop2-1"))).Sync(t.Context(), request))
 	n.ChangeTopology(hop, func(topology *hushpb.Topology) { topology.ActiveMemberCount = 100 })
 	proposed, store := n.signMemberCount(hop, 200), n.GetNodeStore("hop2-1")
 	testutil.RequireNoError(t, gossip.ProposeTopology(t.Context(), store, n.getEnvironment("hop2-1").Certificate, proposed, proposed.Control))
@@ -133,7 +134,7 @@ func TestReplicaReturnsItsFirstProposalWithoutAdoptingIt(t *testing.T) {
 	t.Parallel()
 	const hop = directory.Entry + 1
 	n := startNetwork(t, nodetest.Options{IsUnreplicated: true})
-	client, request := hushpb.NewGossipClient(testutil.RequireValue(n.getEnvironment("hop2-1").Pool.Dial("hop2-1"))), n.Store.Summarize()
+	client, request := hushrpc.NewGossipClient(testutil.RequireValue(n.getEnvironment("hop2-1").Pool.Dial("hop2-1"))), n.Store.Summarize()
 	for count := range uint64(2) {
 		request.Proposed = &hushpb.PublicState{Topologies: []*hushpb.Signed{n.signMemberCount(hop, 100+count).Signed}}
 		held := directory.NewStore(n.Network)

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/internal/deploy/provision"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/node"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/node/server"
@@ -36,7 +36,7 @@ func (n *testNetwork) startWithBundle(nodeName string, bundle *hushpb.PublicStat
 	store, versions := directory.NewStore(n.Network), make(chan uint64, 1024)
 	testutil.RequireNoError(n.t, store.Merge(bundle))
 	started = testutil.RequireValue(node.New(node.Config{
-		Name: nodeName, Store: store, IdentityKey: key, Certificate: testutil.RequireValue(transport.IssueCertificate(key, nodeName)),
+		Name: nodeName, Store: store, IdentityKey: key, Certificate: testutil.RequireValue(identitytls.IssueCertificate(key, nodeName)),
 		DataDirectory: n.GetDataDirectory(nodeName), Logger: slog.New(slog.DiscardHandler),
 		BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 			versions <- env.Topology().Version

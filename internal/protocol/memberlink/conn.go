@@ -21,7 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/base/bytepool"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
@@ -82,12 +82,12 @@ func NewLiveClient(ctx context.Context, raw net.Conn, entryKey ed25519.PublicKey
 }
 
 func newClient(ctx context.Context, raw net.Conn, entryKey ed25519.PublicKey, protocol string, readLimit int) (*Conn, error) {
-	return runHandshake(ctx, tls.Client, raw, transport.NewClientTLSConfig(entryKey, ""), readLimit, protocol)
+	return runHandshake(ctx, tls.Client, raw, identitytls.NewClientTLSConfig(entryKey, ""), readLimit, protocol)
 }
 
 // NewServer runs the entry's side of the handshake, for either kind of connection. It closes raw on failure.
 func NewServer(ctx context.Context, raw net.Conn, certificate tls.Certificate) (*Conn, error) {
-	return runHandshake(ctx, tls.Server, raw, transport.NewPublicTLSConfig(certificate), MaxClientFrameSize, Protocol, live.Protocol)
+	return runHandshake(ctx, tls.Server, raw, identitytls.NewPublicTLSConfig(certificate), MaxClientFrameSize, Protocol, live.Protocol)
 }
 
 // IsLive reports whether the handshake chose live.Protocol.

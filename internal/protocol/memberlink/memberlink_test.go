@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/netpoll"
-	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -50,7 +50,7 @@ func (c *countingConn) Write(data []byte) (int, error) {
 
 // serveOnce runs connect against a listener whose certificate issuer signed, and returns the server's end.
 func serveOnce(t *testing.T, issuer directory.Operator, connect func(address string) error) (server *Conn, err error) {
-	certificate, err := transport.IssueCertificate(deriveKey(issuer), "hop1-a")
+	certificate, err := identitytls.IssueCertificate(deriveKey(issuer), "hop1-a")
 	testutil.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
@@ -109,7 +109,7 @@ func TestHandshakeRequiresEntryKeyAndProtocol(t *testing.T) {
 		t.Error("the client accepted another operator's certificate")
 	}
 	if _, err := serveOnce(t, directory.Entry, func(address string) error {
-		_, err := tls.Dial("tcp", address, transport.NewClientTLSConfig(entryKey, ""))
+		_, err := tls.Dial("tcp", address, identitytls.NewClientTLSConfig(entryKey, ""))
 		return err
 	}); err == nil {
 		t.Error("the server accepted a client without the protocol name")

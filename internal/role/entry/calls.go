@@ -7,6 +7,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 )
@@ -29,7 +30,7 @@ func callControl[T any](ctx context.Context, env *role.Environment, operator dir
 // requestAbort asks the mailbox tier once to abort round. Callers repeat it until the round is decided.
 func requestAbort(ctx context.Context, env *role.Environment, round uint64) {
 	_, err := callControl(ctx, env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.AbortRoundResponse, error) {
-		return hushpb.NewMailboxRoundsClient(connection).AbortRound(ctx, &hushpb.AbortRoundRequest{Round: round})
+		return hushrpc.NewMailboxRoundsClient(connection).AbortRound(ctx, &hushpb.AbortRoundRequest{Round: round})
 	})
 	env.Logger.Info("requested the abort of a round that a shard cannot seal", "round", round, "error", err)
 }

@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/invite"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
@@ -343,7 +344,7 @@ func TestMembersLeaveADrainingShard(t *testing.T) {
 
 // fakeModeration sends its list and ends the stream, so the entry polls it.
 type fakeModeration struct {
-	hushpb.UnimplementedModerationMembersServer
+	hushrpc.UnimplementedModerationMembersServer
 	list atomic.Pointer[hushpb.Signed]
 }
 
@@ -358,7 +359,7 @@ func TestSuspensionEndsConnectionsAndSurvivesRestart(t *testing.T) {
 		if env.Operator == directory.Entry {
 			return server.BuildRoles(env)
 		}
-		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
+		hushrpc.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
 		return nil, nil
 	}})
 	member := newMember(t, cluster, 1)

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
@@ -22,8 +23,8 @@ const roundsVersion = 1
 
 // Control is one replica of the group that opens rounds.
 type Control struct {
-	hushpb.UnimplementedEntryRoundsServer
-	hushpb.UnimplementedEntryControlServer
+	hushrpc.UnimplementedEntryRoundsServer
+	hushrpc.UnimplementedEntryControlServer
 
 	env       *role.Environment
 	group     *replica.Group
@@ -59,8 +60,8 @@ func NewControl(env *role.Environment) (*Control, error) {
 	if err != nil {
 		return nil, err
 	}
-	hushpb.RegisterEntryRoundsServer(env.Server.AllowCallers(directory.Entry, directory.Mailbox), c)
-	hushpb.RegisterEntryControlServer(env.Server.AllowCallers(directory.Entry), c)
+	hushrpc.RegisterEntryRoundsServer(env.Server.AllowCallers(directory.Entry, directory.Mailbox), c)
+	hushrpc.RegisterEntryControlServer(env.Server.AllowCallers(directory.Entry), c)
 	return c, nil
 }
 
@@ -118,14 +119,14 @@ func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, 
 	return quota, slotAllowance, c.governor.needsAllSites()
 }
 
-// ReportShard implements hushpb.EntryControlServer.
+// ReportShard implements hushrpc.EntryControlServer.
 func (c *Control) ReportShard(ctx context.Context, report *hushpb.ShardReport) (*hushpb.ReportShardResponse, error) {
 	_, nodeName := transport.GetCaller(ctx)
 	c.reports.addReport(nodeName, report)
 	return &hushpb.ReportShardResponse{}, nil
 }
 
-// WatchPlans implements hushpb.EntryRoundsServer.
+// WatchPlans implements hushrpc.EntryRoundsServer.
 func (c *Control) WatchPlans(request *hushpb.WatchPlansRequest, stream grpc.ServerStreamingServer[hushpb.WatchPlansResponse]) error {
 	ctx := stream.Context()
 	// The mailbox tier detects its own rollback from the first response, so that must be current.

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
@@ -24,7 +25,7 @@ func TestEmptyShardAdmitsNoSuspendedMember(t *testing.T) {
 		if env.Operator == directory.Entry {
 			return server.BuildRoles(env)
 		}
-		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
+		hushrpc.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
 		return nil, nil
 	}})
 	members := []*testMember{newMember(t, cluster, 1), newMember(t, cluster, 2)}
@@ -67,7 +68,7 @@ func testRolledBackEntry(t *testing.T, shardCount int) {
 		if env.Operator != directory.Moderation || moderation.list.Load() == nil {
 			return server.BuildRoles(env)
 		}
-		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
+		hushrpc.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
 		return nil, nil
 	}}
 	if shardCount > 1 {
@@ -123,7 +124,7 @@ func TestNewerListOfAPeerErasesNoSuspension(t *testing.T) {
 		if env.Operator == directory.Entry {
 			return server.BuildRoles(env)
 		}
-		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
+		hushrpc.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
 		return nil, nil
 	}})
 	members, identityKey := []*testMember{newMember(t, cluster, 1), newMember(t, cluster, 2)}, cluster.IdentityKeys[directory.Moderation]

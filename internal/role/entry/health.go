@@ -7,6 +7,7 @@ import (
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 // monitorHealth sends members to other replicas while this one reaches no leader, lacks a decision on
@@ -58,6 +59,6 @@ func (r *roundRunner) sendReport(ctx context.Context, nodeName string, report *h
 	ctx, cancel := context.WithTimeout(ctx, exclusionTimeout)
 	defer cancel()
 	if connection, err := r.env.Pool.Dial(nodeName); err == nil {
-		_, _ = hushpb.NewEntryControlClient(connection).ReportShard(ctx, report) // The next report is the retry.
+		_, _ = hushrpc.NewEntryControlClient(connection).ReportShard(ctx, report) // The next report is the retry.
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -131,7 +132,7 @@ func (c *indexCache) fetchIndexes(ctx context.Context, missing indexRange) (*hus
 	defer c.lookupSlots.Release(1)
 	request := &hushpb.GetIndexesRequest{BucketPrefix: missing.bucketPrefix, FirstRound: missing.firstRound, LastRound: missing.lastRound}
 	return callControl(ctx, c.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetIndexesResponse, error) {
-		response, err := hushpb.NewMailboxRoundsClient(connection).GetIndexes(ctx, request)
+		response, err := hushrpc.NewMailboxRoundsClient(connection).GetIndexes(ctx, request)
 		if err == nil && response.LastRound < missing.firstRound {
 			err = fmt.Errorf("the replica has no index for round %d yet", missing.firstRound)
 		}

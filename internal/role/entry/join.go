@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/invite"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
@@ -152,7 +153,7 @@ func (f *joinForwarder) certifyBatch(ctx context.Context, batch []pendingJoins) 
 		sealedRequests = append(sealedRequests, pending.sealedRequests...)
 	}
 	response, err := callControl(ctx, f.env, directory.Moderation, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
-		return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: sealedRequests})
+		return hushrpc.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: sealedRequests})
 	})
 	offset := 0
 	for _, pending := range batch {

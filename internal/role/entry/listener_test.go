@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/testutil"
@@ -20,7 +20,7 @@ func TestAnonymousConnectionCannotHoldLargeBuffers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
 		listener := startPipeListener(t, s)
-		config := transport.NewClientTLSConfig(s.env.Network.IdentityKey(directory.Entry), "")
+		config := identitytls.NewClientTLSConfig(s.env.Network.IdentityKey(directory.Entry), "")
 		config.NextProtos = []string{memberlink.Protocol}
 
 		start, conn := time.Now(), tls.Client(listener.dialFrom("192.0.2.1:1"), config)

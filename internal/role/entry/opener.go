@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
@@ -161,7 +162,7 @@ func (o *opener) confirmClock(ctx context.Context, round uint64) (err error) {
 // compareClock uses the agreed time of nodeName if it has one, and else its wall clock.
 func (o *opener) compareClock(ctx context.Context, nodeName string, round uint64) (isAgreed bool, err error) {
 	response, err := transport.Call(ctx, o.env.Pool, []string{nodeName}, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
-		return hushpb.NewGossipClient(connection).Sync(ctx, o.env.Store.Summarize())
+		return hushrpc.NewGossipClient(connection).Sync(ctx, o.env.Store.Summarize())
 	})
 	if err == nil && o.env.Network.OpenTime(round).Sub(time.Unix(0, cmp.Or(response.AgreedUnixNs, response.WallUnixNs))) > o.env.Network.RoundTimeout {
 		err = fmt.Errorf("the entry's clock is more than %v ahead of that of %s", o.env.Network.RoundTimeout, nodeName)

@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -61,7 +62,7 @@ func TestRestartedChainDoesNotMixADecidedRoundAgain(t *testing.T) {
 
 // collectPlans stores each plan under its round, until ctx ends or hop1-1 stops.
 func collectPlans(ctx context.Context, env *role.Environment, plans *sync.Map) {
-	stream, err := hushpb.NewEntryRoundsClient(testutil.RequireValue(env.Pool.Dial("hop1-1"))).WatchPlans(ctx, new(hushpb.WatchPlansRequest), grpc.WaitForReady(true))
+	stream, err := hushrpc.NewEntryRoundsClient(testutil.RequireValue(env.Pool.Dial("hop1-1"))).WatchPlans(ctx, new(hushpb.WatchPlansRequest), grpc.WaitForReady(true))
 	for err == nil {
 		var response *hushpb.WatchPlansResponse
 		if response, err = stream.Recv(); response.GetPlan() != nil {

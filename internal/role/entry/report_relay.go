@@ -8,9 +8,10 @@ import (
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
-// ListShardReports implements hushpb.EntryControlServer.
+// ListShardReports implements hushrpc.EntryControlServer.
 func (c *Control) ListShardReports(context.Context, *hushpb.ListShardReportsRequest) (*hushpb.ListShardReportsResponse, error) {
 	return c.reports.exportReports(exclusionTimeout), nil
 }
@@ -31,7 +32,7 @@ func (c *Control) relayReports(ctx context.Context) {
 					ctx, cancel := context.WithTimeout(ctx, exclusionTimeout)
 					defer cancel()
 					requested := time.Now()
-					response, _ := hushpb.NewEntryControlClient(connection).ListShardReports(ctx, new(hushpb.ListShardReportsRequest)) // The next call is the retry.
+					response, _ := hushrpc.NewEntryControlClient(connection).ListShardReports(ctx, new(hushpb.ListShardReportsRequest)) // The next call is the retry.
 					c.reports.mergeReports(response, requested)
 				})
 			}

@@ -9,13 +9,14 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 // fetchOpenedRound sets roundOpenedBeforeStart. A rollback of all of the entry's disks restarts every replica, and
 // only the mailbox tier then knows the rounds that the entry has lost.
 func (c *Control) fetchOpenedRound(ctx context.Context) error {
 	round, err := callControl(ctx, c.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (uint64, error) {
-		response, err := hushpb.NewMailboxRoundsClient(connection).GetLastOpenedRound(ctx, new(hushpb.GetLastOpenedRoundRequest))
+		response, err := hushrpc.NewMailboxRoundsClient(connection).GetLastOpenedRound(ctx, new(hushpb.GetLastOpenedRoundRequest))
 		if status.Code(err) == codes.Unimplemented { // The mailbox tier runs an earlier release.
 			err = nil
 		}

@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -27,7 +28,7 @@ func (t *rosterTable) followRoster(ctx context.Context, env *role.Environment, h
 		// Another replica would have to measure the workers again, so only a failure should end the stream.
 		IdleTimeout: env.Network.RoundInterval + health.ProbeTimeout,
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.Roster], error) {
-			return hushpb.NewHopRosterClient(connection).WatchRoster(ctx, new(hushpb.WatchRosterRequest))
+			return hushrpc.NewHopRosterClient(connection).WatchRoster(ctx, new(hushpb.WatchRosterRequest))
 		},
 		Handle: func(roster *hushpb.Roster) error {
 			t.mutex.Lock()

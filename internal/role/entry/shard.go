@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
@@ -53,7 +54,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	}
 	s := assembleShard(env, log)
 	s.port.front = front.New(env, s.registry.checkLiveMember)
-	hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation, directory.Entry), suspensionService{log: log})
+	hushrpc.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation, directory.Entry), suspensionService{log: log})
 	env.Dataflow.RegisterStage(dataflow.Sealed, s.runner.serveSealed)
 	return s, nil
 }
@@ -148,7 +149,7 @@ func followPlans(ctx context.Context, env *role.Environment, decisions *decision
 		ListNodes:   func() []string { return env.Topology().Control },
 		IdleTimeout: env.Network.RoundInterval + streamIdleMargin,
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchPlansResponse], error) {
-			return hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound})
+			return hushrpc.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound})
 		},
 		Handle: func(response *hushpb.WatchPlansResponse) error {
 			decisions.observeRelayedDecision(response.LastDecision)

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/node/clock"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -30,7 +30,7 @@ func newUnstartedShard(t *testing.T) *Shard {
 	if err != nil {
 		t.Fatal(err)
 	}
-	certificate, err := transport.IssueCertificate(identityKey, "hop1-1")
+	certificate, err := identitytls.IssueCertificate(identityKey, "hop1-1")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
@@ -114,7 +115,7 @@ func fetchHeldSuspensions(ctx context.Context, env *role.Environment, replicas [
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	response, err := transport.Call(ctx, env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
-		return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{OfferedList: offeredList})
+		return hushrpc.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{OfferedList: offeredList})
 	})
 	if err != nil {
 		return nil, nil, err
@@ -133,7 +134,7 @@ func followSuspensions(ctx context.Context, env *role.Environment, getHeld func(
 		ListNodes:   func() []string { return env.Store.Topology(directory.Moderation).Control },
 		IdleTimeout: suspensionIdleTimeout,
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchSuspensionsResponse], error) {
-			return hushpb.NewModerationMembersClient(connection).WatchSuspensions(ctx, &hushpb.WatchSuspensionsRequest{HeldList: getHeld().Signed})
+			return hushrpc.NewModerationMembersClient(connection).WatchSuspensions(ctx, &hushpb.WatchSuspensionsRequest{HeldList: getHeld().Signed})
 		},
 		Handle: func(response *hushpb.WatchSuspensionsResponse) error {
 			var err error
@@ -151,11 +152,11 @@ func followSuspensions(ctx context.Context, env *role.Environment, getHeld func(
 }
 
 type suspensionService struct {
-	hushpb.UnimplementedEntrySuspensionsServer
+	hushrpc.UnimplementedEntrySuspensionsServer
 	log *shardLog
 }
 
-// GetHeldSuspensions implements hushpb.EntrySuspensionsServer.
+// GetHeldSuspensions implements hushrpc.EntrySuspensionsServer.
 func (s suspensionService) GetHeldSuspensions(ctx context.Context, request *hushpb.GetHeldSuspensionsRequest) (*hushpb.GetHeldSuspensionsResponse, error) {
 	if err := s.log.group.ReadBarrier(ctx); err != nil {
 		return nil, err

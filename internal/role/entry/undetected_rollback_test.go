@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -33,7 +34,7 @@ func TestRollbackWithoutALaterCommitAdmitsNoSuspendedMember(t *testing.T) {
 		if env.Operator != directory.Moderation || moderation.list.Load() == nil {
 			return server.BuildRoles(env)
 		}
-		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
+		hushrpc.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
 		return nil, nil
 	}})
 	member, dataRoot, oldDisks := newMember(t, cluster, 1), filepath.Dir(cluster.GetDataDirectory(firstShard[0])), t.TempDir()

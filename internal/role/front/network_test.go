@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
@@ -69,7 +70,7 @@ func startNetworkWithOptions(t *testing.T, options nodetest.Options, wrapDialer 
 	}
 	options.BuildRoles = func(env *role.Environment) ([]role.Role, error) {
 		if env.Operator == directory.Moderation && n.moderation.list.Load() != nil {
-			hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &n.moderation)
+			hushrpc.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &n.moderation)
 			return nil, nil
 		}
 		if env.Operator != directory.Operator(n.oldHop.Load()) {
@@ -372,7 +373,7 @@ func TestInvalidSessionsAreRefused(t *testing.T) {
 
 // fakeModeration sends its list and ends the stream, so the entry polls it.
 type fakeModeration struct {
-	hushpb.UnimplementedModerationMembersServer
+	hushrpc.UnimplementedModerationMembersServer
 	list atomic.Pointer[hushpb.Signed]
 	// soleSubscriber, if set, names the only node that gets the list.
 	soleSubscriber atomic.Pointer[string]

@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
@@ -41,7 +42,7 @@ func TestAnswerBacklogIsSpreadOverRounds(t *testing.T) {
 	}
 	for batch := range slices.Chunk(answers, 1024) {
 		callMailbox(h, directory.Moderation, role.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-			return hushpb.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: batch})
+			return hushrpc.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: batch})
 		})
 	}
 	var probes []mailboxtest.Operation
@@ -108,7 +109,7 @@ func TestNearlyFullAnswerQueueRefusesAWholeRequest(t *testing.T) {
 	t.Parallel()
 	const batchSize, threshold = 1024, controlstate.MaxQueuedAnswerBytes * 3 / 4
 	h := startHarness(t, 1)
-	client := hushpb.NewMailboxAnswersClient(testutil.RequireValue(h.chain.getEnvironment(directory.Moderation).Pool.Dial(h.listMembers(role.ControlGroup)[0])))
+	client := hushrpc.NewMailboxAnswersClient(testutil.RequireValue(h.chain.getEnvironment(directory.Moderation).Pool.Dial(h.listMembers(role.ControlGroup)[0])))
 	batchBytes := batchSize * (kv.NumberKeySize + onion.AddressSize + onion.WriteIDSize + h.Layout.RecordBodySize)
 	for batchIndex, expected := 0, codes.OK; expected == codes.OK; batchIndex++ {
 		request := new(hushpb.WriteAnswersRequest)

@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/testutil"
@@ -202,7 +203,7 @@ func BenchmarkBurst(b *testing.B) {
 		generator.generateRound(round)
 		answers, parts := generator.generateAnswers(round), generator.parts
 		callMailbox(h, directory.Moderation, role.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-			return hushpb.NewMailboxAnswersClient(connection).WriteAnswers(ctx, answers)
+			return hushrpc.NewMailboxAnswersClient(connection).WriteAnswers(ctx, answers)
 		})
 		startStageSeconds, getStartTime := sumStageSeconds(), sync.OnceValue(time.Now)
 		<-ticks

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox"
 	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
@@ -22,7 +23,7 @@ import (
 
 // fakeChain stands in for the entry's plans and the exit's output.
 type fakeChain struct {
-	hushpb.UnimplementedEntryRoundsServer
+	hushrpc.UnimplementedEntryRoundsServer
 	changed notify.Signal
 
 	mutex               sync.Mutex
@@ -61,7 +62,7 @@ func (c *fakeChain) buildRoles(env *role.Environment) ([]role.Role, error) {
 	c.updateState(func() { c.environments[env.Operator] = env })
 	switch env.Operator {
 	case directory.Entry:
-		hushpb.RegisterEntryRoundsServer(env.Server.AllowCallers(directory.Mailbox), c)
+		hushrpc.RegisterEntryRoundsServer(env.Server.AllowCallers(directory.Mailbox), c)
 	case directory.Exit:
 		env.Dataflow.RegisterStage(dataflow.Peel, func(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
 			c.mutex.Lock()

@@ -16,6 +16,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
@@ -49,10 +50,10 @@ func NewControl(env *role.Environment) (*Control, error) {
 		Help: "Refusals of a plan whose round is in the future by this operator's clock.",
 	})}
 	service := controlService{Control: c}
-	hushpb.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Operators...), service)
-	hushpb.RegisterMailboxRoundsServer(env.Server.AllowCallers(directory.Entry), service)
-	hushpb.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), service)
-	hushpb.RegisterMailboxControlServer(env.Server.AllowCallers(directory.Mailbox), service)
+	hushrpc.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Operators...), service)
+	hushrpc.RegisterMailboxRoundsServer(env.Server.AllowCallers(directory.Entry), service)
+	hushrpc.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), service)
+	hushrpc.RegisterMailboxControlServer(env.Server.AllowCallers(directory.Mailbox), service)
 
 	group.registerGauge(env, "hush_mailbox_decided_round", "The last decided round.",
 		func(head *controlstate.Head) uint64 { return head.LastDecision.GetRound() })
@@ -100,7 +101,7 @@ func (c *Control) followPlans(ctx context.Context) error {
 	}
 	return followControlStream(ctx, c.env, directory.Entry,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchPlansResponse], error) {
-			return hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: controlstate.GetLastOpenedRound(c.group.head.Load())})
+			return hushrpc.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: controlstate.GetLastOpenedRound(c.group.head.Load())})
 		},
 		func(response *hushpb.WatchPlansResponse) error {
 			if err := c.checkSignedEvidence(ctx, response.LastDecision); err != nil || response.Plan == nil {

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
@@ -27,7 +28,7 @@ func (c *Control) checkPeers(ctx context.Context) error {
 	}
 	response, err := role.CallControl(ctx, c.env, directory.Entry,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WatchPlansResponse, error) {
-			stream, err := hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{})
+			stream, err := hushrpc.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{})
 			if err != nil {
 				return nil, err
 			}
@@ -89,7 +90,7 @@ func (c *Control) fetchShardHeads(ctx context.Context, shards []uint32) (map[uin
 		workers.Go(func() {
 			responses[index], problems[index] = transport.Call(ctx, c.env.Pool, c.env.Topology().FindShard(shard).GetReplicas(),
 				func(ctx context.Context, connection grpc.ClientConnInterface) (*shardstate.Head, error) {
-					return hushpb.NewMailboxShardClient(connection).GetShardHead(ctx, &hushpb.GetShardHeadRequest{Shard: shard})
+					return hushrpc.NewMailboxShardClient(connection).GetShardHead(ctx, &hushpb.GetShardHeadRequest{Shard: shard})
 				})
 		})
 	}

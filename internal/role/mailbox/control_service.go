@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
 	"hushmarket.example/hush/onion"
@@ -22,10 +23,10 @@ var (
 
 // controlService implements the gRPC services of a control replica.
 type controlService struct {
-	hushpb.UnimplementedMailboxDecisionsServer
-	hushpb.UnimplementedMailboxRoundsServer
-	hushpb.UnimplementedMailboxAnswersServer
-	hushpb.UnimplementedMailboxControlServer
+	hushrpc.UnimplementedMailboxDecisionsServer
+	hushrpc.UnimplementedMailboxRoundsServer
+	hushrpc.UnimplementedMailboxAnswersServer
+	hushrpc.UnimplementedMailboxControlServer
 	*Control
 }
 

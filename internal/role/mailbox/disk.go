@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 // A shard replica whose disk is nearly full tells every control replica. The leader puts the shard's write
@@ -76,7 +77,7 @@ func (s *Shard) sendDiskReport(ctx context.Context, report *hushpb.DiskReport) {
 	for _, name := range s.env.Topology().Control {
 		calls.Go(func() {
 			_, _ = transport.Call(ctx, s.env.Pool, []string{name}, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-				return hushpb.NewMailboxControlClient(connection).ReportDisk(ctx, report)
+				return hushrpc.NewMailboxControlClient(connection).ReportDisk(ctx, report)
 			})
 		})
 	}

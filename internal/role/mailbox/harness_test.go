@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/testutil"
@@ -110,7 +111,7 @@ func (h *harness) publishPlan(peel dataflow.Handler) *hushpb.RoundPlan {
 func (h *harness) waitForDecision(plan *hushpb.RoundPlan, isCommitted bool) (*hushpb.Decision, []*hushpb.Signed) {
 	h.tb.Helper()
 	response := callMailbox(h, directory.Entry, role.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WatchDecisionsResponse, error) {
-		stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: plan.Round - 1, WithIndexes: true})
+		stream, err := hushrpc.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: plan.Round - 1, WithIndexes: true})
 		if err != nil {
 			return nil, err
 		}
@@ -201,7 +202,7 @@ func (h *harness) runRounds(count int) (last *hushpb.Decision) {
 func (h *harness) checkIntake(shards ...uint32) {
 	for _, shard := range shards {
 		h.ReceiveReports(callMailbox(h, directory.Moderation, role.ShardGroup(shard), func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WatchReportsResponse, error) {
-			stream, err := hushpb.NewMailboxIntakeClient(connection).WatchReports(ctx, &hushpb.WatchReportsRequest{Shard: shard})
+			stream, err := hushrpc.NewMailboxIntakeClient(connection).WatchReports(ctx, &hushpb.WatchReportsRequest{Shard: shard})
 			merged := new(hushpb.WatchReportsResponse)
 			for err == nil && merged.CompleteRound < h.round {
 				var response *hushpb.WatchReportsResponse

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/testutil"
@@ -66,7 +67,7 @@ func (h *harness) drainFirstShard() {
 // isLossAnnounced reports whether the indexes after indexedRound announce the loss of lostRound.
 func (h *harness) isLossAnnounced(lostRound, indexedRound uint64) bool {
 	response := callMailbox(h, directory.Entry, role.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetIndexesResponse, error) {
-		return hushpb.NewMailboxRoundsClient(connection).GetIndexes(ctx, &hushpb.GetIndexesRequest{FirstRound: indexedRound + 1, LastRound: h.round})
+		return hushrpc.NewMailboxRoundsClient(connection).GetIndexes(ctx, &hushpb.GetIndexesRequest{FirstRound: indexedRound + 1, LastRound: h.round})
 	})
 	return slices.ContainsFunc(response.Indexes, func(signed *hushpb.Signed) bool {
 		index := new(hushpb.Index)

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/testutil"
@@ -43,7 +44,7 @@ func TestAbortedRoundsLeaveNoRecords(t *testing.T) {
 	write := h.GenerateWrite(h.random, [32]byte{31: 1}, 0)
 	answer := &hushpb.AnswerRecord{Address: write.Address[:], WriteId: mailboxtest.GenerateBytes(h.random, 16), Body: mailboxtest.GenerateBytes(h.random, h.Layout.RecordBodySize)}
 	callMailbox(h, directory.Moderation, role.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-		return hushpb.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: []*hushpb.AnswerRecord{answer, answer}})
+		return hushrpc.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: []*hushpb.AnswerRecord{answer, answer}})
 	})
 	h.restartGroup(role.ShardGroup(2), func() {
 		requested := h.openRound(h.newPeelHandler([]mailboxtest.Operation{write}))
@@ -66,7 +67,7 @@ func TestAbortedRoundsLeaveNoRecords(t *testing.T) {
 	h.requireCommit(h.openRound(h.newPeelHandler(probes)), probes, answer)
 
 	response := callMailbox(h, directory.Entry, role.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetIndexesResponse, error) {
-		return hushpb.NewMailboxRoundsClient(connection).GetIndexes(ctx, &hushpb.GetIndexesRequest{BucketPrefix: 1 << 30, FirstRound: 1, LastRound: h.round + 100})
+		return hushrpc.NewMailboxRoundsClient(connection).GetIndexes(ctx, &hushpb.GetIndexesRequest{BucketPrefix: 1 << 30, FirstRound: 1, LastRound: h.round + 100})
 	})
 	h.checkSignedIndexes(response.Indexes, 1, h.round)
 	if len(response.Indexes) > len(h.committedRounds)+3 || response.LastRound != h.round {
@@ -76,7 +77,7 @@ func TestAbortedRoundsLeaveNoRecords(t *testing.T) {
 
 func (h *harness) abortRound(plan *hushpb.RoundPlan) {
 	callMailbox(h, directory.Entry, role.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-		return hushpb.NewMailboxRoundsClient(connection).AbortRound(ctx, &hushpb.AbortRoundRequest{Round: plan.Round})
+		return hushrpc.NewMailboxRoundsClient(connection).AbortRound(ctx, &hushpb.AbortRoundRequest{Round: plan.Round})
 	})
 	h.waitForDecision(plan, false)
 }

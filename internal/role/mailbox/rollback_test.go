@@ -10,11 +10,13 @@ import (
 
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/testutil"
@@ -70,13 +72,13 @@ func (h *harness) waitForMetric(group role.Group, metricName string) {
 }
 
 func (h *harness) waitForShardHead(shard uint32, description string, condition func(*hushpb.MailboxShardHead) bool) {
-	certificate, err := transport.IssueCertificate(h.IdentityKeys[directory.Mailbox], h.ListNodes(directory.Mailbox)[0])
+	certificate, err := identitytls.IssueCertificate(h.IdentityKeys[directory.Mailbox], h.ListNodes(directory.Mailbox)[0])
 	testutil.RequireNoError(h.tb, err)
 	pool := transport.NewPool(h.Store, certificate)
 	defer pool.Close()
 	nodetest.WaitUntil(h.tb, description, func() bool {
 		head, err := transport.Call(h.ctx, pool, h.listMembers(role.ShardGroup(shard)), func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.MailboxShardHead, error) {
-			return hushpb.NewMailboxShardClient(connection).GetShardHead(ctx, &hushpb.GetShardHeadRequest{Shard: shard})
+			return hushrpc.NewMailboxShardClient(connection).GetShardHead(ctx, &hushpb.GetShardHeadRequest{Shard: shard})
 		})
 		testutil.RequireNoError(h.tb, err)
 		return condition(head)

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -29,7 +30,7 @@ func (h *harness) requestAbort(round uint64, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	_, err := transport.Call(ctx, h.chain.getEnvironment(directory.Entry).Pool, h.listMembers(role.ControlGroup), func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-		return hushpb.NewMailboxRoundsClient(connection).AbortRound(ctx, &hushpb.AbortRoundRequest{Round: round})
+		return hushrpc.NewMailboxRoundsClient(connection).AbortRound(ctx, &hushpb.AbortRoundRequest{Round: round})
 	})
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
@@ -50,8 +51,8 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	env.Dataflow.RegisterStage(dataflow.Results, s.computeResults)
 	env.Dataflow.RegisterStage(dataflow.Rows, s.computeRows)
 	env.Dataflow.RegisterStage(dataflow.Segments, s.computeSegments)
-	hushpb.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), shardService{Shard: s})
-	hushpb.RegisterMailboxShardServer(env.Server.AllowCallers(directory.Mailbox), shardService{Shard: s})
+	hushrpc.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), shardService{Shard: s})
+	hushrpc.RegisterMailboxShardServer(env.Server.AllowCallers(directory.Mailbox), shardService{Shard: s})
 
 	group.registerGauge(env, "hush_mailbox_applied_round", "The last round whose decision the shard has applied.",
 		func(head *shardstate.Head) uint64 { return head.LastDecision.GetRound() })
@@ -93,7 +94,7 @@ func (s *Shard) followControl(ctx context.Context) error {
 	return followControlStream(ctx, s.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchShardRoundsResponse], error) {
 			request := &hushpb.WatchShardRoundsRequest{Shard: s.config.Shard, LastDecision: s.group.head.Load().LastDecision}
-			return hushpb.NewMailboxControlClient(connection).WatchShardRounds(ctx, request)
+			return hushrpc.NewMailboxControlClient(connection).WatchShardRounds(ctx, request)
 		},
 		func(response *hushpb.WatchShardRoundsResponse) error {
 			if len(response.Decisions) > 0 {

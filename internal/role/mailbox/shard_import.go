@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/partitionmap"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
@@ -54,7 +55,7 @@ func (s *Shard) importBatch(ctx context.Context, migrationID uint64, source uint
 	defer cancel()
 	batch.Response, err = transport.Call(ctx, s.env.Pool, s.env.Topology().FindShard(source).GetReplicas(),
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.ExportRecordsResponse, error) {
-			return hushpb.NewMailboxShardClient(connection).ExportRecords(ctx, batch.Request)
+			return hushrpc.NewMailboxShardClient(connection).ExportRecords(ctx, batch.Request)
 		})
 	if err != nil {
 		return err
@@ -67,7 +68,7 @@ func (s *Shard) requestHandover(ctx context.Context, migrationID uint64) error {
 		return err
 	}
 	_, err := role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-		return hushpb.NewMailboxControlClient(connection).ReportImported(ctx, &hushpb.ImportedReport{Shard: s.config.Shard, MigrationId: migrationID})
+		return hushrpc.NewMailboxControlClient(connection).ReportImported(ctx, &hushpb.ImportedReport{Shard: s.config.Shard, MigrationId: migrationID})
 	})
 	return err
 }

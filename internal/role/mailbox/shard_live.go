@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role"
@@ -85,7 +86,7 @@ func (s *Shard) buildRows(ctx context.Context, opened *hushpb.OpenedRound, input
 func (s *Shard) fetchOpenedRound(ctx context.Context, plan *hushpb.RoundPlan, shard *uint32) (publishing.Round, error) {
 	defer dataflow.StartInputWait(ctx)()
 	opened, err := role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.OpenedRound, error) {
-		return hushpb.NewMailboxControlClient(connection).GetOpenedRound(ctx, &hushpb.GetOpenedRoundRequest{Round: plan.Round, Shard: shard})
+		return hushrpc.NewMailboxControlClient(connection).GetOpenedRound(ctx, &hushpb.GetOpenedRoundRequest{Round: plan.Round, Shard: shard})
 	})
 	if err == nil && dataflow.HashPlan(opened.Open.Plan) != dataflow.HashPlan(plan) {
 		err = status.Errorf(codes.InvalidArgument, "control opened another plan for round %d", plan.Round)

@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
@@ -35,7 +36,7 @@ func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignme
 			head := s.group.head.Load()
 			report.Loss, report.Losses = head.OwnLoss, head.Losses
 			_, err = role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-				return hushpb.NewMailboxControlClient(connection).ReportStaged(ctx, report)
+				return hushrpc.NewMailboxControlClient(connection).ReportStaged(ctx, report)
 			})
 			return err
 		})

@@ -10,14 +10,15 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 )
 
 // shardService implements the gRPC services of a shard replica.
 type shardService struct {
-	hushpb.UnimplementedMailboxIntakeServer
-	hushpb.UnimplementedMailboxShardServer
+	hushrpc.UnimplementedMailboxIntakeServer
+	hushrpc.UnimplementedMailboxShardServer
 	*Shard
 }
 

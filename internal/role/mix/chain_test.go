@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -55,10 +56,10 @@ func (c *testChain) buildRoles(env *role.Environment) ([]role.Role, error) {
 	fake := &fakeOperator{chain: c, env: env}
 	switch env.Operator {
 	case directory.Moderation:
-		hushpb.RegisterModerationDirectoryServer(env.Server.AllowCallers(directory.Hops...), fake)
+		hushrpc.RegisterModerationDirectoryServer(env.Server.AllowCallers(directory.Hops...), fake)
 		return nil, nil
 	case directory.Mailbox:
-		hushpb.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Hops...), fake)
+		hushrpc.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Hops...), fake)
 		env.Dataflow.RegisterStage(dataflow.Results, fake.acknowledgeWrites)
 		return nil, nil
 	case directory.Entry:
@@ -108,8 +109,8 @@ func (c *testChain) restartNodes(operators ...directory.Operator) {
 }
 
 type fakeOperator struct {
-	hushpb.UnimplementedModerationDirectoryServer
-	hushpb.UnimplementedMailboxDecisionsServer
+	hushrpc.UnimplementedModerationDirectoryServer
+	hushrpc.UnimplementedMailboxDecisionsServer
 	chain *testChain
 	env   *role.Environment
 }

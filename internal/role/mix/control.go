@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mix/hopstate"
@@ -27,7 +28,7 @@ const codeStartedAfterRound = codes.DataLoss
 
 // Control is one replica of a hop's control group.
 type Control struct {
-	hushpb.UnimplementedHopControlServer
+	hushrpc.UnimplementedHopControlServer
 	env       *role.Environment
 	state     *hopstate.State
 	group     *replica.Group
@@ -45,8 +46,8 @@ func NewControl(env *role.Environment) (*Control, error) {
 	if err != nil {
 		return nil, err
 	}
-	hushpb.RegisterHopControlServer(env.Server.AllowCallers(env.Operator), control)
-	hushpb.RegisterHopRosterServer(env.Server.AllowCallers(directory.Entry), &rosterService{env: env})
+	hushrpc.RegisterHopControlServer(env.Server.AllowCallers(env.Operator), control)
+	hushrpc.RegisterHopRosterServer(env.Server.AllowCallers(directory.Entry), &rosterService{env: env})
 	return control, nil
 }
 
@@ -64,7 +65,7 @@ func (c *Control) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// Bind implements hushpb.HopControlServer.
+// Bind implements hushrpc.HopControlServer.
 func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.BindResponse, error) {
 	if err := c.checkRound(binding.Round); err != nil {
 		return nil, err
@@ -94,7 +95,7 @@ func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.Bi
 	return &hushpb.BindResponse{Leader: c.group.Status().Leader}, nil
 }
 
-// GetRoundKeys implements hushpb.HopControlServer.
+// GetRoundKeys implements hushrpc.HopControlServer.
 func (c *Control) GetRoundKeys(_ context.Context, request *hushpb.GetRoundKeysRequest) (*hushpb.RoundKeys, error) {
 	if err := c.checkRound(request.Round); err != nil {
 		return nil, err

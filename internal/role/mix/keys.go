@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/onion"
 )
@@ -72,7 +73,7 @@ func (c *keyCache) getKeys(ctx context.Context, plan *hushpb.RoundPlan) (*hopKey
 		return nil, fmt.Errorf("wait for directory %d: %w", plan.DirectorySerial, err)
 	}
 	secrets, err := role.CallControl(ctx, c.env, c.env.Operator, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.RoundKeys, error) {
-		return hushpb.NewHopControlClient(connection).GetRoundKeys(ctx, &hushpb.GetRoundKeysRequest{Round: plan.Round})
+		return hushrpc.NewHopControlClient(connection).GetRoundKeys(ctx, &hushpb.GetRoundKeysRequest{Round: plan.Round})
 	})
 	if err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -35,11 +36,11 @@ const (
 
 // delayService reports a worker's speed.
 type delayService struct {
-	hushpb.UnimplementedWorkerDelaysServer
+	hushrpc.UnimplementedWorkerDelaysServer
 	env *role.Environment
 }
 
-// GetDelays implements hushpb.WorkerDelaysServer. It omits a round in which this node ran a second task of a stage.
+// GetDelays implements hushrpc.WorkerDelaysServer. It omits a round in which this node ran a second task of a stage.
 func (s delayService) GetDelays(context.Context, *hushpb.GetDelaysRequest) (*hushpb.GetDelaysResponse, error) {
 	delays, taskCounts, expectedCount := map[uint64]int64{}, map[uint64]int{}, 2
 	if s.env.Operator == directory.Entry || s.env.Operator == directory.Exit {
@@ -57,12 +58,12 @@ func (s delayService) GetDelays(context.Context, *hushpb.GetDelaysRequest) (*hus
 
 // rosterService measures the workers while the entry watches this replica. A new stream starts without measurements.
 type rosterService struct {
-	hushpb.UnimplementedHopRosterServer
+	hushrpc.UnimplementedHopRosterServer
 	env         *role.Environment
 	streamCount atomic.Int32
 }
 
-// WatchRoster implements hushpb.HopRosterServer.
+// WatchRoster implements hushrpc.HopRosterServer.
 func (s *rosterService) WatchRoster(_ *hushpb.WatchRosterRequest, stream grpc.ServerStreamingServer[hushpb.Roster]) error {
 	defer s.streamCount.Add(-1)
 	if s.streamCount.Add(1) > maxRosterStreamCount {
@@ -120,7 +121,7 @@ func (m *workerMonitor) startPolls(ctx context.Context) {
 			m.polls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, health.ProbeTimeout)
 				defer cancel()
-				response, err := hushpb.NewWorkerDelaysClient(connection).GetDelays(ctx, new(hushpb.GetDelaysRequest))
+				response, err := hushrpc.NewWorkerDelaysClient(connection).GetDelays(ctx, new(hushpb.GetDelaysRequest))
 				if err != nil {
 					m.env.Pool.ProbeNode(name)
 				}

@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -53,7 +54,7 @@ func TestRosterNamesSlowAndStoppedWorkers(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	stream, err := hushpb.NewHopRosterClient(connection).WatchRoster(ctx, new(hushpb.WatchRosterRequest))
+	stream, err := hushrpc.NewHopRosterClient(connection).WatchRoster(ctx, new(hushpb.WatchRosterRequest))
 	testutil.RequireNoError(t, err)
 	waitForRoster := func(expected ...string) {
 		t.Helper()
@@ -75,7 +76,7 @@ func TestRosterNamesSlowAndStoppedWorkers(t *testing.T) {
 
 func TestRosterStreamsAreBounded(t *testing.T) {
 	chain := startChain(t, directory.NewDefaultParameters())
-	client := hushpb.NewHopRosterClient(testutil.RequireValue(chain.getEnvironment("hop1-1").Pool.Dial("hop3-1")))
+	client := hushrpc.NewHopRosterClient(testutil.RequireValue(chain.getEnvironment("hop1-1").Pool.Dial("hop3-1")))
 	openStream := func(ctx context.Context) error {
 		stream, err := client.WatchRoster(ctx, new(hushpb.WatchRosterRequest))
 		if err == nil {

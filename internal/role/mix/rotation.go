@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/onion"
 )
@@ -88,7 +89,7 @@ func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
 	request := &hushpb.PublishKeysRequest{Keys: c.env.Network.Sign(c.env.IdentityKey, keys)}
 	response, err := role.CallControl(ctx, c.env, directory.Moderation,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.PublishKeysResponse, error) {
-			return hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, request)
+			return hushrpc.NewModerationDirectoryClient(connection).PublishKeys(ctx, request)
 		})
 	if err == nil && lacksEnvelopeKey {
 		command := &hushpb.HopCommand_SetEnvelopeKey{SetEnvelopeKey: &hushpb.EpochSecrets{Epoch: epoch, EnvelopeKey: response.EnvelopeKey}}

@@ -31,6 +31,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -56,7 +57,7 @@ func NewWorker(env *role.Environment) *Worker {
 			Name: "hush_mix_dropped_onions_total", Help: "Onions that this node has dropped.",
 		}, []string{"reason"}),
 	}
-	hushpb.RegisterWorkerDelaysServer(env.Server.AllowCallers(env.Operator), delayService{env: env})
+	hushrpc.RegisterWorkerDelaysServer(env.Server.AllowCallers(env.Operator), delayService{env: env})
 	env.Dataflow.RegisterStage(dataflow.Peel, w.runPeel)
 	if env.Operator == directory.Exit {
 		env.Dataflow.RegisterStage(dataflow.Wrap, w.runExitWrap)
@@ -82,7 +83,7 @@ func (w *Worker) requestBinding(ctx context.Context, binding *hushpb.Binding) er
 	lateReplicas := map[grpc.ClientConnInterface]bool{}
 	replicas := transport.PreferNode(w.env.Topology().Control, *cmp.Or(w.controlLeader.Load(), &w.env.NodeName))
 	response, err := transport.Call(ctx, w.env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
-		response, err := hushpb.NewHopControlClient(connection).Bind(ctx, binding)
+		response, err := hushrpc.NewHopControlClient(connection).Bind(ctx, binding)
 		if status.Code(err) == codeStartedAfterRound {
 			mutex.Lock()
 			defer mutex.Unlock()

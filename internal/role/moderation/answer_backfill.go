@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
@@ -28,7 +29,7 @@ func (m *Moderation) backfillAnswers(ctx context.Context, shard uint32) {
 	defer cancel()
 	subscription := m.buildReportSubscription(shard)
 	subscription.Open = func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchReportsResponse], error) {
-		return hushpb.NewMailboxIntakeClient(connection).WatchReports(ctx, &hushpb.WatchReportsRequest{Shard: shard, AfterRound: afterRound})
+		return hushrpc.NewMailboxIntakeClient(connection).WatchReports(ctx, &hushpb.WatchReportsRequest{Shard: shard, AfterRound: afterRound})
 	}
 	subscription.Handle = func(response *hushpb.WatchReportsResponse) error {
 		filed := slices.DeleteFunc(response.Records, func(record *hushpb.ReportRecord) bool { return record.Round > lastRound })

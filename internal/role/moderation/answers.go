@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/state"
@@ -119,7 +120,7 @@ func (m *Moderation) writeAnswers(ctx context.Context, answers []*hushpb.AnswerR
 	sortAnswers(answers)
 	_, err := role.CallControl(ctx, m.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WriteAnswersResponse, error) {
-			return hushpb.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: answers})
+			return hushrpc.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: answers})
 		})
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/internal/base/textfold"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
 
@@ -23,9 +24,9 @@ const (
 // administrator is the caller who holds the token derived from the identity key.
 var administrator = &hushpb.Moderator{Name: "admin", Senior: true}
 
-// console implements hushpb.ModerationConsoleServer. Its methods run only after authenticateCall.
+// console implements hushrpc.ModerationConsoleServer. Its methods run only after authenticateCall.
 type console struct {
-	hushpb.UnimplementedModerationConsoleServer
+	hushrpc.UnimplementedModerationConsoleServer
 	*Moderation
 }
 

@@ -12,8 +12,8 @@ import (
 
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/net/connlimit"
-	"hushmarket.example/hush/internal/net/transport"
-	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/net/identitytls"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 const (
@@ -31,16 +31,16 @@ var unauthenticatedLimits = connlimit.Limits{MaxCount: 256, MaxReadSize: connlim
 
 func (m *Moderation) serveConsole(ctx context.Context) error {
 	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(transport.NewPublicTLSConfig(m.env.Certificate))),
+		grpc.Creds(credentials.NewTLS(identitytls.NewPublicTLSConfig(m.env.Certificate))),
 		grpc.MaxRecvMsgSize(maxConsoleRequestSize),
 		grpc.MaxHeaderListSize(maxConsoleHeaderSize),
 		grpc.MaxConcurrentStreams(maxConsoleStreamCount),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: consoleIdleTimeout}),
 		grpc.WaitForHandlers(true),
 	)
-	service := hushpb.ModerationConsole_ServiceDesc
+	service := hushrpc.ModerationConsole_ServiceDesc
 	service.Methods, service.Streams = nil, nil
-	for _, method := range hushpb.ModerationConsole_ServiceDesc.Methods {
+	for _, method := range hushrpc.ModerationConsole_ServiceDesc.Methods {
 		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: m.newConsoleHandler(method.Handler)})
 	}
 	server.RegisterService(&service, &console{Moderation: m})

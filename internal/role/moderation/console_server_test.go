@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/app/modclient"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
-	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -41,13 +41,13 @@ func TestUnfinishedRequestsWithoutCredentialHoldNoMemory(t *testing.T) {
 	defer cancel()
 	initialSize := measureHeapSize()
 	for range connectionCount {
-		client := &http.Transport{TLSClientConfig: transport.NewClientTLSConfig(credential.IdentityKey, ""), ForceAttemptHTTP2: true}
+		client := &http.Transport{TLSClientConfig: identitytls.NewClientTLSConfig(credential.IdentityKey, ""), ForceAttemptHTTP2: true}
 		connection := testutil.RequireValue(client.NewClientConn(ctx, "https", credential.Addresses[0]))
 		defer connection.Close()
 		for range streamCount {
 			lastByte, writer := io.Pipe()
 			context.AfterFunc(ctx, func() { writer.Close() })
-			url := "https://" + credential.Addresses[0] + hushpb.ModerationConsole_ListCases_FullMethodName
+			url := "https://" + credential.Addresses[0] + hushrpc.ModerationConsole_ListCases_FullMethodName
 			request := testutil.RequireValue(http.NewRequestWithContext(ctx, http.MethodPost, url, io.MultiReader(bytes.NewReader(body), lastByte)))
 			request.Header.Set("Content-Type", "application/grpc")
 			request.Header.Set(modclient.TokenHeader, base64.StdEncoding.EncodeToString(make([]byte, modclient.TokenSize)))

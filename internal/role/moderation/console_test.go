@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"hushmarket.example/hush/internal/app/modclient"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -23,7 +23,7 @@ func TestConsoleClosesIdleConnection(t *testing.T) {
 	n := startFakeNetwork(t)
 	credential := modclient.NewCredential(n.Store, [modclient.TokenSize]byte{})
 	connection, err := grpc.NewClient("passthrough:///"+credential.Addresses[0], grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))))
+		grpc.WithTransportCredentials(credentials.NewTLS(identitytls.NewClientTLSConfig(credential.IdentityKey, ""))))
 	testutil.RequireNoError(n.t, err)
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -53,7 +53,7 @@ func TestOneSourceCannotExcludeModerators(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { idle.Close() })
 	}
-	moderator := tls.Dialer{Config: transport.NewClientTLSConfig(credential.IdentityKey, "")}
+	moderator := tls.Dialer{Config: identitytls.NewClientTLSConfig(credential.IdentityKey, "")}
 	connection, err := moderator.DialContext(ctx, "tcp", credential.Addresses[0])
 	if err != nil {
 		t.Fatalf("the handshake failed after another source opened %d connections: %v", connectionCount, err)

@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role/moderation/keyring"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
@@ -67,11 +68,11 @@ func (m *Moderation) followState(ctx context.Context) (err error) {
 }
 
 type directoryService struct {
-	hushpb.UnimplementedModerationDirectoryServer
+	hushrpc.UnimplementedModerationDirectoryServer
 	*Moderation
 }
 
-// PublishKeys implements hushpb.ModerationDirectoryServer.
+// PublishKeys implements hushrpc.ModerationDirectoryServer.
 func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.PublishKeysRequest) (*hushpb.PublishKeysResponse, error) {
 	hop, _ := transport.GetCaller(ctx)
 	hopKeys, err := s.env.Network.ParseHopKeys(hop, request.Keys)

@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/invite"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role"
@@ -64,11 +65,11 @@ func (n *fakeNetwork) buildRoles(env *role.Environment) ([]role.Role, error) {
 	_, isRestart := n.environments.Swap(env.NodeName, env)
 	switch env.Operator {
 	case directory.Entry:
-		hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation), &n.entry)
+		hushrpc.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation), &n.entry)
 	case directory.Mailbox:
-		hushpb.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
-		hushpb.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
-		hushpb.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Moderation), fakeDecisions{env: env, mailbox: &n.mailbox})
+		hushrpc.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
+		hushrpc.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
+		hushrpc.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Moderation), fakeDecisions{env: env, mailbox: &n.mailbox})
 	case directory.Moderation:
 		if !isRestart {
 			if err := errors.Join(moderation.Bootstrap(env.DataDirectory), os.CopyFS(filepath.Join(n.initialDisks, env.NodeName), os.DirFS(env.DataDirectory))); err != nil {
@@ -101,7 +102,7 @@ func (n *fakeNetwork) buildPublishRequest(hop directory.Operator, epoch uint64) 
 
 func (n *fakeNetwork) publishKeys(hop directory.Operator) (envelopeKey []byte) {
 	response, err := callModeration(n.ctx, n, hop, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.PublishKeysResponse, error) {
-		return hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, n.buildPublishRequest(hop, 0))
+		return hushrpc.NewModerationDirectoryClient(connection).PublishKeys(ctx, n.buildPublishRequest(hop, 0))
 	})
 	testutil.RequireNoError(n.t, err)
 	return response.EnvelopeKey
@@ -127,7 +128,7 @@ func (n *fakeNetwork) certifyMember(ctx context.Context, recipient *directory.Di
 		return nil, err
 	}
 	response, err := callModeration(ctx, n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
-		return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: [][]byte{sealed[1:], sealed}})
+		return hushrpc.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: [][]byte{sealed[1:], sealed}})
 	})
 	if err != nil {
 		return nil, err
@@ -173,7 +174,7 @@ func (n *fakeNetwork) waitForAnswer(report sealedReport, index int) reportwire.A
 
 // fakeEntry holds no suspension list.
 type fakeEntry struct {
-	hushpb.UnimplementedEntrySuspensionsServer
+	hushrpc.UnimplementedEntrySuspensionsServer
 	isDown atomic.Bool
 }
 
@@ -185,8 +186,8 @@ func (e *fakeEntry) GetHeldSuspensions(context.Context, *hushpb.GetHeldSuspensio
 }
 
 type fakeMailbox struct {
-	hushpb.UnimplementedMailboxIntakeServer
-	hushpb.UnimplementedMailboxAnswersServer
+	hushrpc.UnimplementedMailboxIntakeServer
+	hushrpc.UnimplementedMailboxAnswersServer
 	changed notify.Signal
 	// isStalled stops the decisions.
 	isStalled atomic.Bool
@@ -246,7 +247,7 @@ func (m *fakeMailbox) WriteAnswers(_ context.Context, request *hushpb.WriteAnswe
 
 // fakeDecisions aborts the next round whenever it is asked.
 type fakeDecisions struct {
-	hushpb.UnimplementedMailboxDecisionsServer
+	hushrpc.UnimplementedMailboxDecisionsServer
 	env     *role.Environment
 	mailbox *fakeMailbox
 }

@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/state"
@@ -106,7 +107,7 @@ func (f *shardFollower) openStream(ctx context.Context, connection grpc.ClientCo
 		return nil, err
 	}
 	f.counts = map[uint64]*hushpb.IntakeInterval{}
-	return hushpb.NewMailboxIntakeClient(connection).WatchReports(ctx, &hushpb.WatchReportsRequest{Shard: f.shard, AfterRound: f.cursor.Round})
+	return hushrpc.NewMailboxIntakeClient(connection).WatchReports(ctx, &hushpb.WatchReportsRequest{Shard: f.shard, AfterRound: f.cursor.Round})
 }
 
 func (f *shardFollower) handleResponse(ctx context.Context, response *hushpb.WatchReportsResponse) error {

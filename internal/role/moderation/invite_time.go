@@ -12,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
@@ -46,7 +47,7 @@ func (m *Moderation) fetchHopTimes(ctx context.Context) (unixMs []uint64) {
 	for _, hop := range directory.Hops {
 		calls.Go(func() {
 			response, err := role.CallControl(ctx, m.env, hop, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
-				return hushpb.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
+				return hushrpc.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
 			})
 			if err == nil {
 				answers <- max(response.WallUnixNs, response.AgreedUnixNs) // The earlier one could shorten an invite.

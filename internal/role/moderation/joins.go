@@ -19,7 +19,7 @@ var joinRefusals = map[state.JoinOutcome]string{
 	state.JoinExhaustedInvite: "this invite code has reached its use limit: ask a moderator for a new one",
 }
 
-// Certify implements hushpb.ModerationMembersServer. A call costs one read barrier and at most one command.
+// Certify implements hushrpc.ModerationMembersServer. A call costs one read barrier and at most one command.
 func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequest) (*hushpb.CertifyResponse, error) {
 	if err := checkLimit("the number of join requests", len(request.SealedRequests), invite.MaxRequestsPerCall); err != nil {
 		return nil, err

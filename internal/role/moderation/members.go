@@ -11,13 +11,14 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
 
 const suspensionHeartbeatInterval = time.Second
 
 type memberService struct {
-	hushpb.UnimplementedModerationMembersServer
+	hushrpc.UnimplementedModerationMembersServer
 	*Moderation
 
 	listMutex   sync.Mutex
@@ -25,7 +26,7 @@ type memberService struct {
 	signedList  *hushpb.Signed // The SuspensionList of listVersion, shared by all streams.
 }
 
-// WatchSuspensions implements hushpb.ModerationMembersServer. Each response follows a read barrier,
+// WatchSuspensions implements hushrpc.ModerationMembersServer. Each response follows a read barrier,
 // so a replica that is partitioned from its group falls silent and the caller moves to another.
 func (s *memberService) WatchSuspensions(request *hushpb.WatchSuspensionsRequest, stream grpc.ServerStreamingServer[hushpb.WatchSuspensionsResponse]) error {
 	ctx := stream.Context()

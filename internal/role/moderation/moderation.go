@@ -43,6 +43,7 @@ import (
 	"hushmarket.example/hush/internal/crypto/ratelimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
@@ -99,8 +100,8 @@ func New(env *role.Environment) (*Moderation, error) {
 		return nil, err
 	}
 	m.registerMetrics()
-	hushpb.RegisterModerationDirectoryServer(env.Server.AllowCallers(directory.Hops...), &directoryService{Moderation: m})
-	hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &memberService{Moderation: m})
+	hushrpc.RegisterModerationDirectoryServer(env.Server.AllowCallers(directory.Hops...), &directoryService{Moderation: m})
+	hushrpc.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &memberService{Moderation: m})
 	return m, nil
 }
 

@@ -19,10 +19,11 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
 	"hushmarket.example/hush/internal/app/modclient"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/invite"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role"
@@ -146,7 +147,7 @@ func testPublishKeysRestrictions(t *testing.T, n *fakeNetwork) {
 		n.buildPublishRequest(directory.Entry, 1<<60): codes.OutOfRange,
 	} {
 		code, _ := callModeration(n.ctx, n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (codes.Code, error) {
-			_, err := hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, request, grpc.WaitForReady(true))
+			_, err := hushrpc.NewModerationDirectoryClient(connection).PublishKeys(ctx, request, grpc.WaitForReady(true))
 			return status.Code(err), nil
 		})
 		if code != expected {
@@ -198,11 +199,11 @@ func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 	}
 	for _, address := range credential.Addresses {
 		connection, err := grpc.NewClient(address, grpc.WithNoProxy(),
-			grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))))
+			grpc.WithTransportCredentials(credentials.NewTLS(identitytls.NewClientTLSConfig(credential.IdentityKey, ""))))
 		testutil.RequireNoError(n.t, err)
 		defer connection.Close()
-		expectDenied(hushpb.NewModerationConsoleClient(connection).GetSummary(n.ctx, nil))
-		created, err := hushpb.NewModerationConsoleClient(connection).CreateInvite(retried, nil)
+		expectDenied(hushrpc.NewModerationConsoleClient(connection).GetSummary(n.ctx, nil))
+		created, err := hushrpc.NewModerationConsoleClient(connection).CreateInvite(retried, nil)
 		testutil.RequireNoError(n.t, err)
 		inviteCodes[created.Code] = true
 	}
@@ -234,13 +235,13 @@ func testRepeatedNonce(t *testing.T, n *fakeNetwork) {
 	credential, err := modclient.ParseCredential(added.Credential)
 	testutil.RequireNoError(n.t, err)
 	connection, err := grpc.NewClient(credential.Addresses[0], grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))))
+		grpc.WithTransportCredentials(credentials.NewTLS(identitytls.NewClientTLSConfig(credential.IdentityKey, ""))))
 	testutil.RequireNoError(n.t, err)
 	defer connection.Close()
 	repeated := metadata.AppendToOutgoingContext(n.ctx, modclient.TokenHeader, string(credential.Token[:]), modclient.NonceHeader, strings.Repeat("n", modclient.NonceSize))
 	for index := range 2 {
 		sender, memberKey := frankingtest.NewMember()
-		_, err := hushpb.NewModerationConsoleClient(connection).VerifyReport(repeated, &hushpb.VerifyReportRequest{Report: moderationtest.BuildReport(n.chain, sender, 1, "text")})
+		_, err := hushrpc.NewModerationConsoleClient(connection).VerifyReport(repeated, &hushpb.VerifyReportRequest{Report: moderationtest.BuildReport(n.chain, sender, 1, "text")})
 		testutil.RequireNoError(n.t, err)
 		audit, err := n.admin.ListAudit(n.ctx, nil)
 		if testutil.RequireNoError(n.t, err); audit.Entries[0].Member != franking.FormatFingerprint(memberKey) {

@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/invite"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role/moderation/moderationtest"
@@ -92,7 +93,7 @@ func (n *fakeNetwork) certifyHolders(holders ...ratelimit.Holder) (credentials [
 	for _, holder := range holders {
 		sealed := testutil.RequireValue(invite.SealPriorityRequest(n.Network, recipient, invite.Secret{}, memberKey, holder.EncodeKey()))
 		response, err := callModeration(n.ctx, n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
-			return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: [][]byte{sealed}})
+			return hushrpc.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: [][]byte{sealed}})
 		})
 		testutil.RequireNoError(n.t, err)
 		credentials = append(credentials, response.Results[0].PriorityCredential)

@@ -22,6 +22,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/keyring"
 	"hushmarket.example/hush/internal/role/moderation/state"
@@ -121,7 +122,7 @@ func (m *Moderation) fetchFromHop(ctx context.Context, hop directory.Operator) e
 
 // fetchFromNode merges the documents that the node at connection holds.
 func (m *Moderation) fetchFromNode(ctx context.Context, connection grpc.ClientConnInterface) error {
-	response, err := hushpb.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
+	response, err := hushrpc.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
 	if err != nil {
 		return err
 	}
@@ -173,7 +174,7 @@ func (m *Moderation) fetchHeldList(ctx context.Context) error {
 func (m *Moderation) mergeListFrom(ctx context.Context, replicas []string) (startUnixMs uint64, err error) {
 	response, err := transport.Call(ctx, m.env.Pool, replicas,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
-			return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{})
+			return hushrpc.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{})
 		})
 	if err == nil {
 		_, err = m.mergeHeldList(ctx, response.List)

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -43,7 +44,7 @@ func (m *Moderation) fetchUnusedShards(ctx context.Context, topology *directory.
 	defer cancel()
 	response, err := role.CallControl(ctx, m.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.ListUnusedShardsResponse, error) {
-			return hushpb.NewMailboxAnswersClient(connection).ListUnusedShards(ctx, new(hushpb.ListUnusedShardsRequest))
+			return hushrpc.NewMailboxAnswersClient(connection).ListUnusedShards(ctx, new(hushpb.ListUnusedShardsRequest))
 		})
 	if err == nil {
 		m.unusedShards.Store(&unusedShards{response, topology, expiryTime})

@@ -16,7 +16,7 @@ import (
 
 	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/net/connlimit"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/identitytls"
 )
 
 // The agent and its callers authenticate each other with mutual TLS. Each side proves that it has read a key file beside
@@ -85,11 +85,11 @@ func newAgentTLSConfig(seed []byte) (*tls.Config, error) {
 		return nil, fmt.Errorf("the agent's key has %d bytes, expected %d", len(seed), ed25519.SeedSize)
 	}
 	key := ed25519.NewKeyFromSeed(seed)
-	certificate, err := transport.IssueCertificate(key, "agent")
+	certificate, err := identitytls.IssueCertificate(key, "agent")
 	if err != nil {
 		return nil, err
 	}
-	config := transport.NewClientTLSConfig(key.Public().(ed25519.PublicKey), "")
+	config := identitytls.NewClientTLSConfig(key.Public().(ed25519.PublicKey), "")
 	config.Certificates, config.ClientAuth, config.SessionTicketsDisabled = []tls.Certificate{certificate}, tls.RequireAnyClientCert, true
 	return config, nil
 }

@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/app/webui/memberapi"
 	"hushmarket.example/hush/internal/app/webui/modapi"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -80,7 +81,7 @@ func TestRefusedBatchShowsItsError(t *testing.T) {
 
 // growingQueue is a console whose queue has the senders from firstSender to 59.
 type growingQueue struct {
-	hushpb.ModerationConsoleClient
+	hushrpc.ModerationConsoleClient
 	firstSender atomic.Int32
 }
 

@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/moderationtest"
@@ -43,7 +44,7 @@ func TestVerdictsOtherThanVerified(t *testing.T) {
 		environment, _ := environments.Load(hop)
 		keys := testutil.RequireValue(role.CallControl(t.Context(), environment.(*role.Environment), hop,
 			func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.RoundKeys, error) {
-				return hushpb.NewHopControlClient(connection).GetRoundKeys(ctx, &hushpb.GetRoundKeysRequest{Round: round + 1})
+				return hushrpc.NewHopControlClient(connection).GetRoundKeys(ctx, &hushpb.GetRoundKeysRequest{Round: round + 1})
 			}))
 		faulty.PrivateKeys[index] = [32]byte(keys.FrankingSeed)
 	}

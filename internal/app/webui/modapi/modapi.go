@@ -16,7 +16,7 @@ import (
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/app/reportfile"
 	"hushmarket.example/hush/internal/app/webui"
-	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 )
 
 // New returns the handler for webui.Listen.
-func New(console hushpb.ModerationConsoleClient) http.Handler {
+func New(console hushrpc.ModerationConsoleClient) http.Handler {
 	routes := http.NewServeMux()
 	for name, method := range map[string]webui.Method{
 		"getSummary":     forwardCall(console.GetSummary),

@@ -1,9 +1,9 @@
-// Package transport connects nodes with gRPC and bulk calls on mutual TLS 1.3, and fails over between replicas.
+// Package identitytls configures TLS 1.3 with the operators' identity keys in place of the Web PKI.
 //
 // Each operator's identity key, pinned in the genesis, signs its nodes' certificates. A certificate
 // names one node, and the name determines the operator. Certificates do not expire, so that no
 // clock affects them: an operator revokes a node by removing it from the signed topology.
-package transport
+package identitytls
 
 import (
 	"crypto/ed25519"
@@ -59,10 +59,11 @@ func NewPublicTLSConfig(certificate tls.Certificate) *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true}
 }
 
-func newMutualTLSConfig(network *directory.Network, certificate tls.Certificate) *tls.Config {
+// NewMutualTLSConfig returns the configuration of a listener whose clients are nodes of any operator.
+func NewMutualTLSConfig(network *directory.Network, certificate tls.Certificate, protocols ...string) *tls.Config {
 	config := NewPublicTLSConfig(certificate)
 	config.ClientAuth = tls.RequireAnyClientCert
-	config.NextProtos = []string{bulkProtocol} // gRPC adds its own.
+	config.NextProtos = protocols
 	config.DynamicRecordSizingDisabled = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		certificate := state.PeerCertificates[0]

@@ -6,13 +6,14 @@
 
 // Messages that stay inside the mailbox tier: calls between control and shards, and their replicated state.
 
-package hushpb
+package hushrpc
 
 import (
 	context "context"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
+	. "hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // This is a compile-time assertion to ensure that this generated file

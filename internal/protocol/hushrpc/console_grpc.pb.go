@@ -4,7 +4,7 @@
 // - protoc             v3.21.12
 // source: hush/v1/console.proto
 
-package hushpb
+package hushrpc
 
 import (
 	context "context"
@@ -12,6 +12,7 @@ import (
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
 	emptypb "google.golang.org/protobuf/types/known/emptypb"
+	. "hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // This is a compile-time assertion to ensure that this generated file

@@ -4,13 +4,14 @@
 // - protoc             v3.21.12
 // source: hush/v1/roster.proto
 
-package hushpb
+package hushrpc
 
 import (
 	context "context"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
+	. "hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // This is a compile-time assertion to ensure that this generated file
