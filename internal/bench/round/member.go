@@ -55,11 +55,11 @@ func connectMember(ctx context.Context, store *directory.Store, shared *session.
 	}
 	context.AfterFunc(ctx, func() { m.link.Close() })
 	certificate, certificateErr := hushpb.Unmarshal[hushpb.Signed](membership.Certificate)
-	signature, signatureErr := m.link.SignHello(m.network, key)
-	if err := errors.Join(certificateErr, signatureErr); err != nil {
+	hello, helloErr := m.link.BuildHello(m.network, key, certificate)
+	if err := errors.Join(certificateErr, helloErr); err != nil {
 		return nil, err
 	}
-	err = m.link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{Certificate: certificate, Signature: signature}}})
+	err = m.link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}})
 	if err != nil || !m.isObserver {
 		return m, err
 	}

@@ -203,17 +203,14 @@ func (c *connector) serveConnection(ctx context.Context, connection *connection)
 }
 
 func (c *connector) sendHello(connection *connection) error {
-	signature, err := connection.link.SignHello(c.member.network, c.member.privateKey)
+	hello, err := connection.link.BuildHello(c.member.network, c.member.privateKey, c.member.certificate)
 	if err != nil {
 		return err
 	}
-	connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{
-		Certificate:      c.member.certificate,
-		Signature:        signature,
-		Standby:          connection.isStandby,
-		TopologyVersion:  c.member.store.Topology(directory.Entry).Version,
-		DirectorySerials: c.member.store.Summarize().DirectorySerials,
-	}}})
+	hello.Standby = connection.isStandby
+	hello.TopologyVersion = c.member.store.Topology(directory.Entry).Version
+	hello.DirectorySerials = c.member.store.Summarize().DirectorySerials
+	connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}})
 	return nil
 }
 

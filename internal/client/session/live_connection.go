@@ -87,14 +87,14 @@ type pendingQuery struct {
 func (f *frontConnection) sendHello() {
 	m, round, now := f.live.member, f.live.estimateRound(), readMonotonic()
 	f.frameLimiter = rate.NewLimiter(rate.Every(m.network.RoundInterval/frontFramesPerRound), frontFrameBurst)
-	signature, err := f.link.SignHello(m.network, m.privateKey)
+	hello, err := f.link.BuildHello(m.network, m.privateKey, m.certificate)
 	if err != nil {
 		f.close(err)
 		return
 	}
 	f.seedLeadRounds = minSeedLeadRounds + rand.N(min(m.network.Parameters.OnionKeyRounds/4, m.network.CountRounds(maxSeedLead))+1)
 	f.sendFrames(&hushpb.LiveClientFrame{
-		Hello: &hushpb.Hello{Certificate: m.certificate, Signature: signature}, Seeds: f.renewSeeds(round),
+		Hello: hello, Seeds: f.renewSeeds(round),
 		BucketPrefix: directory.BucketOf(m.bucketValue, f.bucketBits) << (32 - f.bucketBits),
 	})
 	f.failbackAt = now + m.shared.drawStandbyDelay()

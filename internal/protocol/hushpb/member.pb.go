@@ -35,6 +35,8 @@ const (
 	Refusal_REASON_UNAVAILABLE Refusal_Reason = 5
 	Refusal_REASON_INVALID     Refusal_Reason = 6
 	Refusal_REASON_SUSPENDED   Refusal_Reason = 7
+	// Hello.protocol_version is less than the entry's.
+	Refusal_REASON_UPGRADE_REQUIRED Refusal_Reason = 8
 )
 
 // Enum value maps for Refusal_Reason.
@@ -48,16 +50,18 @@ var (
 		5: "REASON_UNAVAILABLE",
 		6: "REASON_INVALID",
 		7: "REASON_SUSPENDED",
+		8: "REASON_UPGRADE_REQUIRED",
 	}
 	Refusal_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":     0,
-		"REASON_ROUND_CLOSED":    1,
-		"REASON_OVERLOADED":      2,
-		"REASON_STALE_DIRECTORY": 3,
-		"REASON_WRONG_SHARD":     4,
-		"REASON_UNAVAILABLE":     5,
-		"REASON_INVALID":         6,
-		"REASON_SUSPENDED":       7,
+		"REASON_UNSPECIFIED":      0,
+		"REASON_ROUND_CLOSED":     1,
+		"REASON_OVERLOADED":       2,
+		"REASON_STALE_DIRECTORY":  3,
+		"REASON_WRONG_SHARD":      4,
+		"REASON_UNAVAILABLE":      5,
+		"REASON_INVALID":          6,
+		"REASON_SUSPENDED":        7,
+		"REASON_UPGRADE_REQUIRED": 8,
 	}
 )
 
@@ -480,9 +484,11 @@ type Hello struct {
 	TopologyVersion  uint64   `protobuf:"varint,3,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	DirectorySerials []uint64 `protobuf:"varint,4,rep,packed,name=directory_serials,json=directorySerials,proto3" json:"directory_serials,omitempty"`
 	// The member will use the connection only if another one fails. A nearly full replica refuses it.
-	Standby       bool `protobuf:"varint,5,opt,name=standby,proto3" json:"standby,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Standby bool `protobuf:"varint,5,opt,name=standby,proto3" json:"standby,omitempty"`
+	// memberlink.ProtocolVersion. It is 0 from a client of the first three releases.
+	ProtocolVersion uint32 `protobuf:"varint,6,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -548,6 +554,13 @@ func (x *Hello) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Hello) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type Welcome struct {
@@ -1214,13 +1227,14 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\awarning\x18\x1e \x01(\v2\x11.hush.v1.SanctionR\awarning\x121\n" +
 	"\x14priority_credentials\x18\x14 \x03(\fR\x13priorityCredentials\"6\n" +
 	"\vJoinRequest\x12'\n" +
-	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xca\x01\n" +
+	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xf5\x01\n" +
 	"\x05Hello\x121\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
 	"\x10topology_version\x18\x03 \x01(\x04R\x0ftopologyVersion\x12+\n" +
 	"\x11directory_serials\x18\x04 \x03(\x04R\x10directorySerials\x12\x18\n" +
-	"\astandby\x18\x05 \x01(\bR\astandby\"\xae\x01\n" +
+	"\astandby\x18\x05 \x01(\bR\astandby\x12)\n" +
+	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\"\xae\x01\n" +
 	"\aWelcome\x12\x17\n" +
 	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\x12\x18\n" +
 	"\agenesis\x18\x02 \x01(\fR\agenesis\x124\n" +
@@ -1247,7 +1261,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\"7\n" +
 	"\vReceiptRoot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xe4\x02\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x81\x03\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x17.hush.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
@@ -1255,7 +1269,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18\n" +
 	" \x01(\v2\x11.hush.v1.SanctionR\n" +
-	"suspension\"\xc6\x01\n" +
+	"suspension\"\xe3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13REASON_ROUND_CLOSED\x10\x01\x12\x15\n" +
@@ -1264,7 +1278,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x12REASON_WRONG_SHARD\x10\x04\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x05\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x06\x12\x14\n" +
-	"\x10REASON_SUSPENDED\x10\a\"M\n" +
+	"\x10REASON_SUSPENDED\x10\a\x12\x1b\n" +
+	"\x17REASON_UPGRADE_REQUIRED\x10\b\"M\n" +
 	"\bSanction\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12)\n" +
 	"\acontact\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\acontact\"3\n" +

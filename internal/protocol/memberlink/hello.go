@@ -2,7 +2,6 @@ package memberlink
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"slices"
 
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -16,27 +15,33 @@ const (
 	channelBindingSize  = 32
 )
 
-// SignHello returns Hello.signature, which is valid on this connection only.
-func (c *Conn) SignHello(network *directory.Network, memberKey ed25519.PrivateKey) ([]byte, error) {
+// ProtocolVersion changes whenever clients of the previous version cannot talk to this release's servers or clients.
+const ProtocolVersion = 1
+
+// BuildHello returns a Hello that is valid on this connection only.
+func (c *Conn) BuildHello(network *directory.Network, memberKey ed25519.PrivateKey, certificate *hushpb.Signed) (*hushpb.Hello, error) {
 	statement, err := c.encodeHelloStatement(network)
 	if err != nil {
 		return nil, err
 	}
-	return ed25519.Sign(memberKey, statement), nil
+	return &hushpb.Hello{ProtocolVersion: ProtocolVersion, Certificate: certificate, Signature: ed25519.Sign(memberKey, statement)}, nil
 }
 
-// VerifyHello returns the certified member key whose holder is the peer of this connection.
+// VerifyHello returns the certified member key whose holder is the peer of this connection. Every error is a *Refusal.
 func (c *Conn) VerifyHello(network *directory.Network, hello *hushpb.Hello) ([32]byte, error) {
+	switch version := hello.GetProtocolVersion(); {
+	case version < ProtocolVersion:
+		return [32]byte{}, errClientOutdated
+	case version > ProtocolVersion:
+		return [32]byte{}, errServerOutdated
+	}
 	var certificate hushpb.MemberCertificate
-	if err := network.Verify(directory.Moderation, hello.GetCertificate(), &certificate); err != nil {
-		return [32]byte{}, err
+	if network.Verify(directory.Moderation, hello.Certificate, &certificate) != nil || len(certificate.MemberKey) != ed25519.PublicKeySize {
+		return [32]byte{}, errInvalidHello
 	}
 	statement, err := c.encodeHelloStatement(network)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	if len(certificate.MemberKey) != ed25519.PublicKeySize || !ed25519.Verify(certificate.MemberKey, statement, hello.Signature) {
-		return [32]byte{}, errors.New("the channel binding has no valid signature of the certified member key")
+	if err != nil || !ed25519.Verify(certificate.MemberKey, statement, hello.Signature) {
+		return [32]byte{}, errInvalidHello
 	}
 	return [32]byte(certificate.MemberKey), nil
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -121,9 +122,8 @@ func TestHelloIsBoundToConnectionAndCertificate(t *testing.T) {
 	client, server := connectPair(t, network)
 	_, otherServer := connectPair(t, network)
 	buildHello := func(issuer directory.Operator, certifiedKey []byte, signingKey ed25519.PrivateKey) *hushpb.Hello {
-		signature, err := client.SignHello(network, signingKey)
-		testutil.RequireNoError(t, err)
-		return &hushpb.Hello{Certificate: network.Sign(deriveKey(issuer), &hushpb.MemberCertificate{MemberKey: certifiedKey}), Signature: signature}
+		certificate := network.Sign(deriveKey(issuer), &hushpb.MemberCertificate{MemberKey: certifiedKey})
+		return testutil.RequireValue(client.BuildHello(network, signingKey, certificate))
 	}
 	publicKey := memberKey[ed25519.SeedSize:]
 	valid := buildHello(directory.Moderation, publicKey, memberKey)
@@ -134,13 +134,20 @@ func TestHelloIsBoundToConnectionAndCertificate(t *testing.T) {
 		t.Error("Hello is valid on another connection")
 	}
 	for name, hello := range map[string]*hushpb.Hello{
-		"empty":        nil,
+		"absent":       nil,
+		"empty":        {ProtocolVersion: ProtocolVersion},
 		"wrong issuer": buildHello(directory.Entry, publicKey, memberKey),
 		"wrong signer": buildHello(directory.Moderation, publicKey, deriveKey(101)),
 		"short key":    buildHello(directory.Moderation, publicKey[1:], memberKey),
 	} {
 		if _, err := server.VerifyHello(network, hello); err == nil {
 			t.Errorf("%s: Hello is valid", name)
+		}
+	}
+	for version, expected := range map[uint32]string{0: "upgrade required", ProtocolVersion + 1: "earlier release"} {
+		valid.ProtocolVersion = version
+		if _, err := server.VerifyHello(network, valid); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("protocol version %d gives error %v, expected %q", version, err, expected)
 		}
 	}
 }

@@ -30,5 +30,9 @@ func (r *Refusal) BuildFrame(round uint64) *hushpb.ServerFrame {
 // The refusals that member connections and live connections have in common.
 var (
 	ErrInvalidFrame = NewRefusal(hushpb.Refusal_REASON_INVALID, "the frame is too large, malformed or out of sequence")
-	ErrInvalidHello = NewRefusal(hushpb.Refusal_REASON_INVALID, "the certificate or the signature in Hello is invalid")
+	errInvalidHello = NewRefusal(hushpb.Refusal_REASON_INVALID, "the certificate or the signature in Hello is invalid")
+
+	errClientOutdated = NewRefusal(hushpb.Refusal_REASON_UPGRADE_REQUIRED,
+		"upgrade required: install the current release of Hush, which keeps your profile and sends its queued messages")
+	errServerOutdated = NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this server runs an earlier release of Hush than the client")
 )

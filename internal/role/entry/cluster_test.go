@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/invite"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -138,7 +139,7 @@ func checkRefusals(t *testing.T, member *testMember) {
 			return answer.Refusal.Reason == refusal.expected
 		})
 	}
-	for _, frame := range []*hushpb.ClientFrame{{}, {Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{}}}} {
+	for _, frame := range []*hushpb.ClientFrame{{}, {Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{ProtocolVersion: memberlink.ProtocolVersion}}}} {
 		link := member.dialNode("hop1-2")
 		link.sendFrame(frame)
 		link.expectRefusal(0, hushpb.Refusal_REASON_INVALID)

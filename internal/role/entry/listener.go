@@ -83,7 +83,7 @@ func (s *memberServer) authenticateMember(ctx context.Context, link *memberlink.
 			return nil, err
 		case hello != nil:
 			if conn.member, err = link.VerifyHello(s.env.Network, hello); err != nil {
-				return nil, errInvalidHello
+				return nil, err
 			}
 			return hello, nil
 		case join == nil:

@@ -68,9 +68,9 @@ func (m *testMember) sendHelloOnce(nodeName string) (link *testLink, answer *hus
 	network := m.cluster.Network
 	certificate := network.Sign(m.cluster.IdentityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: m.key[ed25519.SeedSize:]})
 	link = m.dialNode(nodeName)
-	signature, err := link.conn.SignHello(network, m.key)
+	hello, err := link.conn.BuildHello(network, m.key, certificate)
 	testutil.RequireNoError(m.t, err)
-	link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{Certificate: certificate, Signature: signature}}})
+	link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}})
 	return link, link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Welcome != nil || frame.Refusal != nil })
 }
 

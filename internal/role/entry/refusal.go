@@ -20,7 +20,6 @@ var (
 	errNotServing   = memberlink.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this replica is recovering, partitioned or slow")
 	errNoModeration = memberlink.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "moderation is unreachable: try again later")
 	errInvalidFrame = memberlink.ErrInvalidFrame
-	errInvalidHello = memberlink.ErrInvalidHello
 	errInvalidSlots = memberlink.NewRefusal(hushpb.Refusal_REASON_INVALID, "a submission needs a positive round and 1 to 64 whole slots")
 	errInvalidTag   = memberlink.NewRefusal(hushpb.Refusal_REASON_INVALID, "a tag signature is invalid")
 )

@@ -199,9 +199,10 @@ func sendHello(t *testing.T, s *Shard, isStandby bool, onRegistered func()) (*me
 	s.workers.Add(1)
 	go s.port.startConnection(t.Context(), newMemberSocket(server), onRegistered, s.workers.Done)
 	link, answer := testutil.RequireValue(memberlink.NewClient(t.Context(), client, publicKey)), new(hushpb.ServerFrame)
-	signature, err := link.SignHello(network, s.env.IdentityKey)
-	hello := &hushpb.Hello{Certificate: network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey}), Signature: signature, Standby: isStandby}
-	testutil.RequireNoError(t, errors.Join(err, link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}), link.ReadFrame(answer)))
+	certificate := network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey})
+	hello := testutil.RequireValue(link.BuildHello(network, s.env.IdentityKey, certificate))
+	hello.Standby = isStandby
+	testutil.RequireNoError(t, errors.Join(link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}), link.ReadFrame(answer)))
 	return link, answer
 }
 

@@ -55,9 +55,9 @@ func (m *testMember) dialNode(ctx context.Context, nodeName string, isLive bool)
 	if err != nil {
 		return nil, nil, err
 	}
-	signature, err := link.SignHello(m.Network, m.key)
 	certificate := m.Network.Sign(m.IdentityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: m.key[ed25519.SeedSize:]})
-	return link, &hushpb.Hello{Certificate: certificate, Signature: signature}, err
+	hello, err := link.BuildHello(m.Network, m.key, certificate)
+	return link, hello, err
 }
 
 // A testMailbox is an address that gets one record in each round. The record's body is the round, repeated.

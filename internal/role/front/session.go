@@ -125,7 +125,7 @@ func (f *Front) openSession(opened *session, link *memberlink.Conn, admit func(e
 		return errWrongFront
 	}
 	if opened.member, err = link.VerifyHello(f.env.Network, frame.Hello); err != nil {
-		return memberlink.ErrInvalidHello
+		return err
 	}
 	if refusal := f.checkMember(opened.member); refusal != nil {
 		return refusal
