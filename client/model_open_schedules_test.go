@@ -8,6 +8,7 @@ import (
 )
 
 func TestLostPostOfALeavingAuthorIsShownOrMarked(t *testing.T) {
+	skipIfShort(t, "runs a schedule 100 times")
 	const a, b, c, d = 0, 1, 2, 3
 	runSix := modelAction{kind: "run", parameter: 4}
 	schedule := []modelAction{

@@ -82,6 +82,7 @@ func (s *simulation) hashMailboxes() []byte {
 }
 
 func TestSeedDeterminesEveryRecordOfAModelRun(t *testing.T) {
+	skipIfShort(t, "runs each mix twice")
 	t.Parallel()
 	for mix := range modelMixes {
 		t.Run(mix, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 // TestModelRegressions runs the schedules that have failed.
 func TestModelRegressions(t *testing.T) {
+	skipIfShort(t, "runs about 100 schedules")
 	t.Parallel()
 	for mix, seeds := range map[string][]uint64{
 		"members":              {3100030, 3100125, 3100750, 7001070, 7001274},

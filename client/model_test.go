@@ -19,7 +19,7 @@ import (
 //	model_oracle_test.go  decides what each member must and must not see, from the exported API alone
 
 var (
-	modelSeedCount = flag.Uint64("model-seeds", 10, "number of schedules for each mix of actions in TestModel")
+	modelSeedCount = flag.Uint64("model-seeds", 10, "number of schedules for each mix of actions in TestModel; 1 with -short")
 	modelFirstSeed = flag.Uint64("model-first-seed", 1, "seed of the first schedule in TestModel")
 	modelMinimize  = flag.Bool("model-minimize", true, "remove the actions that a violation in TestModel does not need")
 )
@@ -164,16 +164,23 @@ func minimizeModelSchedule(t *testing.T, setup modelSetup, schedule []modelActio
 
 func TestModel(t *testing.T) {
 	t.Parallel()
+	seedCount := *modelSeedCount
+	if testing.Short() {
+		seedCount = 1
+	}
 	for name := range modelMixes {
-		for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
+		for seed := *modelFirstSeed; seed < *modelFirstSeed+seedCount; seed++ {
 			runModelSeed(t, name, seed)
 		}
 	}
 }
 
-// runModelSeed starts a parallel subtest with live reads, and one without.
+// runModelSeed starts a parallel subtest with live reads, and one without. With -short it starts one of them.
 func runModelSeed(t *testing.T, mix string, seed uint64) {
 	for reads, hasLiveReads := range map[string]bool{"mix": false, "live": true} {
+		if testing.Short() && hasLiveReads != (len(mix)%2 == 0) {
+			continue
+		}
 		t.Run(fmt.Sprintf("%s/%d/%s", mix, seed, reads), func(t *testing.T) {
 			t.Parallel()
 			modelCase{mix, seed, hasLiveReads}.runInProcess(t)

@@ -25,6 +25,9 @@ var unreplicated = nodetest.Options{IsUnreplicated: true}
 
 // startNetwork runs the real servers.
 func startNetwork(t testing.TB, options nodetest.Options) (cluster *nodetest.Cluster, moderator *modclient.Client, inviteCode string) {
+	if testing.Short() {
+		t.Skip("starts a network")
+	}
 	options.BuildRoles = server.BuildRoles
 	cluster = nodetest.Start(t, options)
 	cluster.WaitReady()
