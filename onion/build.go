@@ -10,17 +10,19 @@ import (
 )
 
 // A round's parameters serve every member in the process.
-var parameterCache = memo.Cache[layerInfo, *hpkebatch.Parameters]{ComputeValue: layerInfo.deriveParameters, Capacity: 64 * HopCount}
+var parameterCache = memo.Cache[layerInfo, *hpkebatch.Parameters]{ComputeValue: layerInfo.deriveParameters, Capacity: 64 * HopCount * ClassCount}
 
 // Request describes one onion to build.
 type Request struct {
 	Round uint64
+	// Class must be that of the Layout that seals the onion.
+	Class Class
 	// DirectoryDigest identifies the directory that holds HopKeys.
 	DirectoryDigest [32]byte
 	// HopKeys holds each position's onion public key for Round.
 	HopKeys [HopCount][32]byte
 	// MaskSeeds is the value of [franking.Seed.DeriveMaskSeeds] for Round. No
-	// two onions may have the same mask seeds.
+	// two onions may have the same mask seeds. A class that is not franked ignores them.
 	MaskSeeds [HopCount]franking.MaskSeed
 	Operation Operation
 
@@ -64,8 +66,8 @@ func PrepareRequests(network [32]byte, requests []*Request) error {
 			if i == 0 || request.HopKeys[hop] != requests[i-1].HopKeys[hop] {
 				recipient = hpkebatch.FindPublicKey(request.HopKeys[hop])
 			}
-			if i == 0 || request.Round != requests[i-1].Round || request.DirectoryDigest != requests[i-1].DirectoryDigest {
-				layerParameters = parameterCache.GetValue(layerInfo{network, request.DirectoryDigest, hop + 1, request.Round})
+			if i == 0 || request.getLayerInfo(network, hop+1) != requests[i-1].getLayerInfo(network, hop+1) {
+				layerParameters = parameterCache.GetValue(request.getLayerInfo(network, hop+1))
 			}
 			recipients, parameters = append(recipients, recipient), append(parameters, layerParameters)
 		}
@@ -80,9 +82,16 @@ func PrepareRequests(network [32]byte, requests []*Request) error {
 	return nil
 }
 
+func (r *Request) getLayerInfo(network [32]byte, position int) layerInfo {
+	return layerInfo{network, r.DirectoryDigest, position, r.Round, r.Class}
+}
+
 // SealOnion writes request's onion to onion[:OnionSize(1)], and returns the keys
 // that open its reply. It panics unless request was prepared since its last onion.
 func (l Layout) SealOnion(onion []byte, request *Request) (replyKeys ReplyKeys, err error) {
+	if request.Class != l.Class {
+		return replyKeys, fmt.Errorf("onion: the request's Class is %v, expected %v", request.Class, l.Class)
+	}
 	if err := l.EncodeOperation(l.sliceLayer(onion, HopCount+1), &request.Operation); err != nil {
 		clear(onion) // It may hold plaintext.
 		return replyKeys, err
@@ -91,7 +100,7 @@ func (l Layout) SealOnion(onion []byte, request *Request) (replyKeys ReplyKeys, 
 	for hop := HopCount - 1; hop >= 0; hop-- {
 		context, layer := request.contexts[hop], l.sliceLayer(onion, hop+1)
 		copy(layer, context.Enc[:])
-		copy(layer[EncSize:], request.MaskSeeds[hop][:])
+		copy(layer[EncSize:], request.MaskSeeds[hop][:l.getMaskSeedSize()])
 		context.Seal(layer[EncSize:], layer[EncSize:len(layer)-gcmTagSize])
 		replyKeys[hop] = context.ExportedSecret
 		*context = hpkebatch.Context{}
@@ -101,5 +110,5 @@ func (l Layout) SealOnion(onion []byte, request *Request) (replyKeys ReplyKeys, 
 
 // sliceLayer returns the part of a complete onion that position will receive.
 func (l Layout) sliceLayer(onion []byte, position int) []byte {
-	return onion[(position-1)*(EncSize+franking.MaskSeedSize):][:l.OnionSize(position)]
+	return onion[(position-1)*(EncSize+l.getMaskSeedSize()):][:l.OnionSize(position)]
 }

@@ -22,9 +22,13 @@ type layerInfo struct {
 	directoryDigest [32]byte
 	position        int
 	round           uint64
+	class           Class
 }
 
 func (l layerInfo) deriveParameters() *hpkebatch.Parameters {
 	info := binary.BigEndian.AppendUint64(slices.Concat([]byte(labelLayer), l.network[:], l.directoryDigest[:], []byte{byte(l.position)}), l.round)
+	if l.class != ClassWrite {
+		info = append(info, byte(l.class))
+	}
 	return hpkebatch.NewParameters(info, labelReplyKey)
 }

@@ -12,7 +12,7 @@
 //  5. The client calls [Layout.OpenReply].
 //
 // A layer opens only on the network, under the directory, at the position and in
-// the round for which it was built. Sizes depend only on the [Layout] and the
+// the round and the [Class] for which it was built. Sizes depend only on the [Layout] and the
 // position, so no hop before the exit can distinguish operations or results.
 //
 // The package does no I/O and reads no clock. Everything in it is safe for
@@ -38,7 +38,7 @@ const (
 	HopCount = franking.HopCount
 	// EncSize is the size of enc, the HPKE encapsulated key that starts a layer.
 	EncSize = 32
-	// LayerOverhead is the number of bytes that each hop removes from an onion.
+	// LayerOverhead is the number of bytes that each hop removes from an onion of ClassWrite.
 	LayerOverhead = EncSize + franking.MaskSeedSize + gcmTagSize
 
 	AddressSize = 32
@@ -58,6 +58,8 @@ type Layout struct {
 	RecordsPerReply int
 	// TrailerSize is the value of [franking.Layout.TrailerSize].
 	TrailerSize int
+	// Class is the traffic class. The zero value is ClassWrite.
+	Class Class
 }
 
 // Validate returns an error if the layout is invalid. All other methods require
@@ -70,6 +72,8 @@ func (l Layout) Validate() error {
 		return fmt.Errorf("onion: RecordsPerReply is %d, expected 1 to %d", l.RecordsPerReply, maxRecordsPerReply)
 	case l.TrailerSize < 1 || l.TrailerSize > maxFieldSize:
 		return fmt.Errorf("onion: TrailerSize is %d, expected 1 to %d", l.TrailerSize, maxFieldSize)
+	case l.Class >= ClassCount:
+		return fmt.Errorf("onion: Class is %d, expected less than %d", l.Class, ClassCount)
 	}
 	return nil
 }
@@ -77,19 +81,48 @@ func (l Layout) Validate() error {
 // OnionSize returns the size of an onion that enters position. A client submits
 // OnionSize(1) bytes, and OnionSize(HopCount+1) equals OperationSize.
 func (l Layout) OnionSize(position int) int {
-	return l.OperationSize() + (HopCount+1-position)*LayerOverhead
+	return l.OperationSize() + (HopCount+1-position)*(EncSize+l.getMaskSeedSize()+gcmTagSize)
+}
+
+func (l Layout) getMaskSeedSize() int {
+	if l.Class.IsFranked() {
+		return franking.MaskSeedSize
+	}
+	return 0
 }
 
 // OperationSize returns the size of every encoded Operation.
-func (l Layout) OperationSize() int { return bodyOffset + l.RecordBodySize }
+func (l Layout) OperationSize() int {
+	if l.Class == ClassRead {
+		return bucketOffset
+	}
+	return bodyOffset + l.RecordBodySize
+}
 
 // MaxResultSize returns the size of the largest encoded Result.
 func (l Layout) MaxResultSize() int {
-	return resultHeaderSize + max(l.storedSize()+franking.SignatureSize, l.RecordsPerReply*l.recordSize())
+	return max(l.getMaxStoredResultSize(), resultHeaderSize+l.RecordsPerReply*l.recordSize())
+}
+
+func (l Layout) getMaxStoredResultSize() int {
+	return resultHeaderSize + l.storedSize() + franking.SignatureSize
 }
 
 // ReplySize returns the size of every reply, at every position.
-func (l Layout) ReplySize() int { return symmetric.Overhead + l.MaxResultSize() }
+func (l Layout) ReplySize() int { return symmetric.Overhead + l.getAsOfSize() + l.MaxResultSize() }
+
+// ShortReplySize returns the size of the prefix of a reply that [Layout.OpenReply] needs for any result without records.
+func (l Layout) ShortReplySize() int {
+	return symmetric.Overhead + l.getAsOfSize() + l.getMaxStoredResultSize()
+}
+
+// getAsOfSize returns the size of the round number that precedes the result in a reply.
+func (l Layout) getAsOfSize() int {
+	if l.Class == ClassRead {
+		return 8
+	}
+	return 0
+}
 
 func isAllZero(buffer []byte) bool {
 	return bytes.Count(buffer, []byte{0}) == len(buffer)

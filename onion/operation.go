@@ -21,6 +21,9 @@ const (
 	OperationRead OperationKind = 2
 	// OperationQuery asks whether the mailbox at Address holds WriteID.
 	OperationQuery OperationKind = 3
+	// OperationReadNewest reads the RecordsPerReply records of the mailbox at Address that precede
+	// its newest PageIndex × RecordsPerReply records. Only ClassRead has it.
+	OperationReadNewest OperationKind = 4
 )
 
 // Reserved values of Operation.Bucket. Members' buckets are below all four.
@@ -35,7 +38,7 @@ const (
 	BucketGuarded uint32 = 0xfffffffc
 )
 
-// Offsets in an encoded operation. A read has its start index at writeIDOffset.
+// Offsets in an encoded operation. A read has its start index or page index at writeIDOffset.
 const (
 	addressOffset = 1
 	writeIDOffset = addressOffset + AddressSize
@@ -51,12 +54,13 @@ var ErrMalformedOperation = errors.New("onion: malformed operation")
 // Fields that Kind does not use are ignored when encoding and zero after parsing.
 type Operation struct {
 	Kind       OperationKind
-	Address    [AddressSize]byte // Write, read and query.
+	Address    [AddressSize]byte // Every kind but the no-op.
 	WriteID    [WriteIDSize]byte // Write and query.
 	Bucket     uint32            // Write.
 	Hint       [HintSize]byte    // Write: a one-time value that only the readers recognize.
 	Body       []byte            // Write: exactly RecordBodySize bytes.
 	StartIndex uint64            // Read: the index of the first record to return, from 0.
+	PageIndex  uint64            // Read of the newest: 0 is the newest page.
 }
 
 // EncodeOperation writes operation to output, which must have OperationSize bytes.
@@ -65,6 +69,9 @@ func (l Layout) EncodeOperation(output []byte, operation *Operation) error {
 		return fmt.Errorf("onion: output has %d bytes, expected %d", len(output), l.OperationSize())
 	}
 	clear(output)
+	if !l.Class.permitsOperation(operation.Kind) {
+		return fmt.Errorf("onion: the %v class has no operation kind %d", l.Class, operation.Kind)
+	}
 	switch operation.Kind {
 	case OperationNoop:
 		return nil
@@ -80,8 +87,8 @@ func (l Layout) EncodeOperation(output []byte, operation *Operation) error {
 		binary.BigEndian.PutUint64(output[writeIDOffset:], operation.StartIndex)
 	case OperationQuery:
 		copy(output[writeIDOffset:], operation.WriteID[:])
-	default:
-		return fmt.Errorf("onion: unknown operation kind %d", operation.Kind)
+	case OperationReadNewest:
+		binary.BigEndian.PutUint64(output[writeIDOffset:], operation.PageIndex)
 	}
 	output[0] = byte(operation.Kind)
 	copy(output[addressOffset:], operation.Address[:])
@@ -92,7 +99,7 @@ func (l Layout) EncodeOperation(output []byte, operation *Operation) error {
 // does not allocate: Body aliases encoded. Any member can put a malformed
 // operation in a valid onion, so an error must not fail the round.
 func (l Layout) ParseOperation(encoded []byte) (Operation, error) {
-	if len(encoded) != l.OperationSize() {
+	if len(encoded) != l.OperationSize() || !l.Class.permitsOperation(OperationKind(encoded[0])) {
 		return Operation{}, ErrMalformedOperation
 	}
 	operation := Operation{Kind: OperationKind(encoded[0]), Address: [AddressSize]byte(encoded[addressOffset:])}
@@ -111,8 +118,9 @@ func (l Layout) ParseOperation(encoded []byte) (Operation, error) {
 	case OperationQuery:
 		operation.WriteID = [WriteIDSize]byte(encoded[writeIDOffset:])
 		padding = encoded[bucketOffset:]
-	default:
-		return Operation{}, ErrMalformedOperation
+	case OperationReadNewest:
+		operation.PageIndex = binary.BigEndian.Uint64(encoded[writeIDOffset:])
+		padding = encoded[writeIDOffset+8:]
 	}
 	if !isAllZero(padding) {
 		return Operation{}, ErrMalformedOperation

@@ -25,9 +25,11 @@ type PeelerConfig struct {
 
 // Peeler removes one position's layer from the onions of one round.
 type Peeler struct {
-	onionSize  int
-	parameters *hpkebatch.Parameters
-	privateKey *hpkebatch.PrivateKey
+	onionSize int
+	// maskSeedSize is 0 in a class that is not franked.
+	maskSeedSize int
+	parameters   *hpkebatch.Parameters
+	privateKey   *hpkebatch.PrivateKey
 }
 
 // NewPeeler validates config and expands its private key.
@@ -39,9 +41,10 @@ func NewPeeler(config PeelerConfig) (*Peeler, error) {
 		return nil, fmt.Errorf("onion: Position is %d, expected 1 to %d", config.Position, HopCount)
 	}
 	return &Peeler{
-		onionSize:  config.Layout.OnionSize(config.Position),
-		parameters: layerInfo{config.Network, config.DirectoryDigest, config.Position, config.Round}.deriveParameters(),
-		privateKey: hpkebatch.NewPrivateKey(config.PrivateKey),
+		onionSize:    config.Layout.OnionSize(config.Position),
+		maskSeedSize: config.Layout.getMaskSeedSize(),
+		parameters:   layerInfo{config.Network, config.DirectoryDigest, config.Position, config.Round, config.Layout.Class}.deriveParameters(),
+		privateKey:   hpkebatch.NewPrivateKey(config.PrivateKey),
 	}, nil
 }
 
@@ -53,7 +56,8 @@ type Layers struct {
 	// Encs identifies duplicates among the valid onions. HPKE derives its keys
 	// from the exact bytes of enc, so a copy of an onion whose enc was replaced
 	// by another encoding or an equivalent point is invalid.
-	Encs      [][EncSize]byte
+	Encs [][EncSize]byte
+	// MaskSeeds is not written in a class that is not franked.
 	MaskSeeds []franking.MaskSeed
 	// ReplyKeys is equal for onions with equal enc. Only one of them may get a
 	// reply under that key; the others get filler.
@@ -91,7 +95,7 @@ func (p *Peeler) PeelOnions(layers Layers, input []byte, inputStride int, output
 	if err != nil {
 		return fmt.Errorf("onion: input: %w", err)
 	}
-	outputs, err := strided.NewView(output, count, p.onionSize-LayerOverhead, outputStride)
+	outputs, err := strided.NewView(output, count, p.onionSize-EncSize-p.maskSeedSize-gcmTagSize, outputStride)
 	if err != nil {
 		return fmt.Errorf("onion: output: %w", err)
 	}
@@ -110,8 +114,9 @@ func (p *Peeler) PeelOnions(layers Layers, input []byte, inputStride int, output
 			*context = hpkebatch.Context{}
 			clear(plaintext)
 		}
-		layers.Encs[i], layers.ReplyKeys[i], layers.MaskSeeds[i] = context.Enc, context.ExportedSecret, franking.MaskSeed(plaintext)
-		copy(outputs.At(i), plaintext[franking.MaskSeedSize:])
+		layers.Encs[i], layers.ReplyKeys[i] = context.Enc, context.ExportedSecret
+		copy(layers.MaskSeeds[i][:], plaintext[:p.maskSeedSize])
+		copy(outputs.At(i), plaintext[p.maskSeedSize:])
 	}
 	return nil
 }

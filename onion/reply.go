@@ -30,6 +30,11 @@ var ErrInvalidReply = errors.New("onion: reply is not authentic")
 // The encryption is deterministic and misuse-resistant: two different results
 // under one key do not let another hop forge a third.
 func (l Layout) SealReplies(keys []ReplyKey, results [][]byte, replies []byte) error {
+	return l.SealRepliesAsOf(0, keys, results, replies)
+}
+
+// SealRepliesAsOf is SealReplies for any class. In ClassRead, every reply states asOf.
+func (l Layout) SealRepliesAsOf(asOf uint64, keys []ReplyKey, results [][]byte, replies []byte) error {
 	if len(results) != len(keys) {
 		return fmt.Errorf("onion: got %d results for %d keys", len(results), len(keys))
 	}
@@ -42,9 +47,10 @@ func (l Layout) SealReplies(keys []ReplyKey, results [][]byte, replies []byte) e
 			return fmt.Errorf("onion: result has %d bytes, the limit is %d", len(result), l.MaxResultSize())
 		}
 	}
-	label := []byte(labelReply)
+	label, header := []byte(labelReply), binary.BigEndian.AppendUint64(nil, asOf)[:l.getAsOfSize()]
 	symmetric.SealBatch(len(keys), func(i int) (key ReplyKey, associatedData, reply []byte) {
 		plaintext := outputs.At(i)[symmetric.Overhead:]
+		plaintext = plaintext[copy(plaintext, header):]
 		clear(plaintext[copy(plaintext, results[i]):])
 		return keys[i], label, outputs.At(i)
 	})
@@ -76,27 +82,42 @@ func FillReply(fillerKey [32]byte, index uint64, reply []byte) {
 	applyStreamLayer(symmetric.ComputeMAC(fillerKey[:], []byte(labelFiller), binary.BigEndian.AppendUint64(nil, index)), reply)
 }
 
-// OpenReply decrypts reply in place and returns the result, which aliases reply.
+// OpenReply decrypts reply in place and returns the result, which may alias reply.
 // It overwrites reply even if it fails. The error is ErrInvalidReply, or
 // ErrMalformedResult if the exit sealed an invalid encoding.
+//
+// reply may be cut to ShortReplySize bytes. It is then authentic only if the missing bytes were padding.
 func (l Layout) OpenReply(keys ReplyKeys, reply []byte) (Result, error) {
-	if len(reply) != l.ReplySize() {
+	if len(reply) != l.ReplySize() && len(reply) != l.ShortReplySize() {
 		return Result{}, ErrInvalidReply
 	}
 	for _, key := range keys[:HopCount-1] {
 		applyStreamLayer(key, reply)
 	}
+	if len(reply) < l.ReplySize() {
+		reply = l.restorePadding(keys[HopCount-1], reply)
+	}
 	plaintext, ok := symmetric.Open(keys[HopCount-1], []byte(labelReply), reply)
 	if !ok {
 		return Result{}, ErrInvalidReply
 	}
-	encoded, padding, err := l.SplitResult(plaintext)
+	encoded, padding, err := l.SplitResult(plaintext[l.getAsOfSize():])
 	if err != nil || !isAllZero(padding) {
 		return Result{}, ErrMalformedResult
 	}
 	var result Result
-	err = l.ParseResult(encoded, &result)
+	if err = l.ParseResult(encoded, &result); l.getAsOfSize() > 0 {
+		result.AsOf = binary.BigEndian.Uint64(plaintext)
+	}
 	return result, err
+}
+
+// restorePadding returns the exit's whole reply that starts with prefix, if the rest of its plaintext is zero.
+func (l Layout) restorePadding(key ReplyKey, prefix []byte) []byte {
+	reply := make([]byte, l.ReplySize())
+	symmetric.XORKeyStream([16]byte(key[:16]), [symmetric.Overhead]byte(prefix), reply[symmetric.Overhead:])
+	copy(reply, prefix)
+	return reply
 }
 
 // applyStreamLayer adds or removes a layer. key is an AES-128 key and an IV.

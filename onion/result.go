@@ -52,6 +52,9 @@ type Result struct {
 	Kind ResultKind
 	// RecordCount is the total number of records in the mailbox.
 	RecordCount uint64
+	// AsOf is the committed write round as of which a reply of ClassRead shows the mailbox. Only
+	// [Layout.OpenReply] sets it, for every kind. The compact encoding omits it.
+	AsOf uint64
 
 	// Round and Trailer are those of the stored record, for ResultStored.
 	Round   uint64

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 const (
@@ -33,6 +34,7 @@ type Directory struct {
 
 	network   *Network
 	onionKeys [][Exit][32]byte
+	classes   [onion.ClassCount]Class
 }
 
 // ParseDirectory verifies moderation's signature on a directory, and each hop's signature on its keys.
@@ -44,6 +46,10 @@ func (n *Network) ParseDirectory(signed *hushpb.Signed) (*Directory, error) {
 	if len(document.HopKeys) != len(Hops) || !haveKeySize(document.ModerationKey) {
 		return nil, fmt.Errorf("directory %d is malformed", document.Serial)
 	}
+	readClass, err := n.ParseReadClass(document.ReadClass)
+	if err != nil {
+		return nil, fmt.Errorf("directory %d: %w", document.Serial, err)
+	}
 	directory := &Directory{
 		Signed:        signed,
 		Digest:        sha256.Sum256(signed.Payload),
@@ -54,6 +60,7 @@ func (n *Network) ParseDirectory(signed *hushpb.Signed) (*Directory, error) {
 		BucketBits:    MaxBucketBits,
 		network:       n,
 		onionKeys:     make([][Exit][32]byte, n.OnionKeyCount()),
+		classes:       [onion.ClassCount]Class{onion.ClassRead: readClass},
 	}
 	for hopIndex, hop := range Hops {
 		keys, err := n.ParseHopKeys(hop, document.HopKeys[hopIndex])

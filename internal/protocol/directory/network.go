@@ -117,11 +117,22 @@ func ParseNetwork(encoded []byte) (*Network, error) {
 	return network, nil
 }
 
+type parameterLimit struct {
+	name                    string
+	value, minimum, maximum uint64
+}
+
+func checkLimits(limits []parameterLimit) error {
+	for _, limit := range limits {
+		if limit.value < limit.minimum || limit.value > limit.maximum {
+			return fmt.Errorf("%s is %d, expected %d to %d", limit.name, limit.value, limit.minimum, limit.maximum)
+		}
+	}
+	return nil
+}
+
 func validateParameters(p *hushpb.Parameters) error {
-	for _, limit := range []struct {
-		name                    string
-		value, minimum, maximum uint64
-	}{
+	if err := checkLimits([]parameterLimit{
 		{"round_interval_ms", uint64(p.GetRoundIntervalMs()), 50, 60_000},
 		{"round_timeout_ms", uint64(p.GetRoundTimeoutMs()), uint64(p.GetRoundIntervalMs()), 600_000},
 		{"max_round_size", uint64(p.GetMaxRoundSize()), MaxSlotsPerRound, RoundSizeLimit},
@@ -131,10 +142,8 @@ func validateParameters(p *hushpb.Parameters) error {
 		{"foreground_slots", uint64(p.GetForegroundSlots()), 1, MaxSlotsPerRound},
 		{"onion_key_rounds", p.GetOnionKeyRounds(), 1, 1 << 32},
 		{"epoch_rounds", p.GetEpochRounds(), p.GetOnionKeyRounds(), 256 * p.GetOnionKeyRounds()},
-	} {
-		if limit.value < limit.minimum || limit.value > limit.maximum {
-			return fmt.Errorf("%s is %d, expected %d to %d", limit.name, limit.value, limit.minimum, limit.maximum)
-		}
+	}); err != nil {
+		return err
 	}
 	if bits.OnesCount32(p.CommitmentBatch) != 1 {
 		return fmt.Errorf("commitment_batch is %d, expected a power of two", p.CommitmentBatch)

@@ -704,8 +704,10 @@ type Directory struct {
 	// Set only after moderation has lost every disk: the chain key behind moderation_key, sealed to a
 	// moderation key of each other ratchet, so that a backup of any of them restores it.
 	SealedChainKeys [][]byte `protobuf:"bytes,20,rep,name=sealed_chain_keys,json=sealedChainKeys,proto3" json:"sealed_chain_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If absent, as in the directories of earlier releases, the defaults apply.
+	ReadClass     *ClassParameters `protobuf:"bytes,6,opt,name=read_class,json=readClass,proto3" json:"read_class,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -776,6 +778,13 @@ func (x *Directory) GetPriorityKey() []byte {
 func (x *Directory) GetSealedChainKeys() [][]byte {
 	if x != nil {
 		return x.SealedChainKeys
+	}
+	return nil
+}
+
+func (x *Directory) GetReadClass() *ClassParameters {
+	if x != nil {
+		return x.ReadClass
 	}
 	return nil
 }
@@ -980,7 +989,7 @@ var File_hush_v1_directory_proto protoreflect.FileDescriptor
 
 const file_hush_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x17hush/v1/directory.proto\x12\ahush.v1\"@\n" +
+	"\x17hush/v1/directory.proto\x12\ahush.v1\x1a\x15hush/v1/traffic.proto\"@\n" +
 	"\x06Signed\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa1\x01\n" +
@@ -1032,14 +1041,16 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\ffranking_key\x18\x02 \x01(\fR\vfrankingKey\x12\x1d\n" +
 	"\n" +
 	"onion_keys\x18\x03 \x03(\fR\tonionKeys\x12&\n" +
-	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\xdb\x01\n" +
+	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\x94\x02\n" +
 	"\tDirectory\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\bhop_keys\x18\x03 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x12%\n" +
 	"\x0emoderation_key\x18\x04 \x01(\fR\rmoderationKey\x12!\n" +
 	"\fpriority_key\x18\x05 \x01(\fR\vpriorityKey\x12*\n" +
-	"\x11sealed_chain_keys\x18\x14 \x03(\fR\x0fsealedChainKeys\"q\n" +
+	"\x11sealed_chain_keys\x18\x14 \x03(\fR\x0fsealedChainKeys\x127\n" +
+	"\n" +
+	"read_class\x18\x06 \x01(\v2\x18.hush.v1.ClassParametersR\treadClass\"q\n" +
 	"\vPublicState\x12/\n" +
 	"\n" +
 	"topologies\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\n" +
@@ -1083,18 +1094,19 @@ func file_hush_v1_directory_proto_rawDescGZIP() []byte {
 var file_hush_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_hush_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_hush_v1_directory_proto_goTypes = []any{
-	(Operator)(0),        // 0: hush.v1.Operator
-	(*Signed)(nil),       // 1: hush.v1.Signed
-	(*Genesis)(nil),      // 2: hush.v1.Genesis
-	(*Parameters)(nil),   // 3: hush.v1.Parameters
-	(*Topology)(nil),     // 4: hush.v1.Topology
-	(*Node)(nil),         // 5: hush.v1.Node
-	(*Shard)(nil),        // 6: hush.v1.Shard
-	(*HopKeys)(nil),      // 7: hush.v1.HopKeys
-	(*Directory)(nil),    // 8: hush.v1.Directory
-	(*PublicState)(nil),  // 9: hush.v1.PublicState
-	(*SyncRequest)(nil),  // 10: hush.v1.SyncRequest
-	(*SyncResponse)(nil), // 11: hush.v1.SyncResponse
+	(Operator)(0),           // 0: hush.v1.Operator
+	(*Signed)(nil),          // 1: hush.v1.Signed
+	(*Genesis)(nil),         // 2: hush.v1.Genesis
+	(*Parameters)(nil),      // 3: hush.v1.Parameters
+	(*Topology)(nil),        // 4: hush.v1.Topology
+	(*Node)(nil),            // 5: hush.v1.Node
+	(*Shard)(nil),           // 6: hush.v1.Shard
+	(*HopKeys)(nil),         // 7: hush.v1.HopKeys
+	(*Directory)(nil),       // 8: hush.v1.Directory
+	(*PublicState)(nil),     // 9: hush.v1.PublicState
+	(*SyncRequest)(nil),     // 10: hush.v1.SyncRequest
+	(*SyncResponse)(nil),    // 11: hush.v1.SyncResponse
+	(*ClassParameters)(nil), // 12: hush.v1.ClassParameters
 }
 var file_hush_v1_directory_proto_depIdxs = []int32{
 	3,  // 0: hush.v1.Genesis.parameters:type_name -> hush.v1.Parameters
@@ -1102,18 +1114,19 @@ var file_hush_v1_directory_proto_depIdxs = []int32{
 	5,  // 2: hush.v1.Topology.nodes:type_name -> hush.v1.Node
 	6,  // 3: hush.v1.Topology.shards:type_name -> hush.v1.Shard
 	1,  // 4: hush.v1.Directory.hop_keys:type_name -> hush.v1.Signed
-	1,  // 5: hush.v1.PublicState.topologies:type_name -> hush.v1.Signed
-	1,  // 6: hush.v1.PublicState.directories:type_name -> hush.v1.Signed
-	9,  // 7: hush.v1.SyncRequest.proposed:type_name -> hush.v1.PublicState
-	9,  // 8: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
-	1,  // 9: hush.v1.SyncResponse.conflicting_topologies:type_name -> hush.v1.Signed
-	10, // 10: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
-	11, // 11: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 5: hush.v1.Directory.read_class:type_name -> hush.v1.ClassParameters
+	1,  // 6: hush.v1.PublicState.topologies:type_name -> hush.v1.Signed
+	1,  // 7: hush.v1.PublicState.directories:type_name -> hush.v1.Signed
+	9,  // 8: hush.v1.SyncRequest.proposed:type_name -> hush.v1.PublicState
+	9,  // 9: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
+	1,  // 10: hush.v1.SyncResponse.conflicting_topologies:type_name -> hush.v1.Signed
+	10, // 11: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
+	11, // 12: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_directory_proto_init() }
@@ -1121,6 +1134,7 @@ func file_hush_v1_directory_proto_init() {
 	if File_hush_v1_directory_proto != nil {
 		return
 	}
+	file_hush_v1_traffic_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -103,7 +103,9 @@ type ClientFrame struct {
 	//	*ClientFrame_IndexRequest
 	//	*ClientFrame_Ping
 	//	*ClientFrame_Directory
-	Frame         isClientFrame_Frame `protobuf_oneof:"frame"`
+	Frame isClientFrame_Frame `protobuf_oneof:"frame"`
+	// Slots of the read class, alone or beside a submission. The entry admits or refuses each of the two by itself.
+	Reads         *LaneSubmission `protobuf:"bytes,7,opt,name=reads,proto3" json:"reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *ClientFrame) GetDirectory() *Signed {
 	return nil
 }
 
+func (x *ClientFrame) GetReads() *LaneSubmission {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
 type isClientFrame_Frame interface {
 	isClientFrame_Frame()
 }
@@ -270,6 +279,8 @@ type ServerFrame struct {
 	SendLeadMs uint32 `protobuf:"varint,13,opt,name=send_lead_ms,json=sendLeadMs,proto3" json:"send_lead_ms,omitempty"`
 	// When not 0: no round has committed for about 5 s, and none from this one on. The next committed round's decision follows.
 	StalledRound uint64 `protobuf:"varint,14,opt,name=stalled_round,json=stalledRound,proto3" json:"stalled_round,omitempty"`
+	// The answer to ClientFrame.reads.
+	Pages *LaneReplies `protobuf:"bytes,15,opt,name=pages,proto3" json:"pages,omitempty"`
 	// With Welcome, and with the refusal of a submission: the member's directory.SlotBudget. 0 is full.
 	SlotBudget uint64 `protobuf:"varint,40,opt,name=slot_budget,json=slotBudget,proto3" json:"slot_budget,omitempty"`
 	// With warned_unix_ms.
@@ -406,6 +417,13 @@ func (x *ServerFrame) GetStalledRound() uint64 {
 		return x.StalledRound
 	}
 	return 0
+}
+
+func (x *ServerFrame) GetPages() *LaneReplies {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
 }
 
 func (x *ServerFrame) GetSlotBudget() uint64 {
@@ -733,7 +751,15 @@ type Submission struct {
 	// until its next write. It must not depend on the member's conversations. At most 16 rounds apply.
 	IndexDelayMs uint32 `protobuf:"varint,6,opt,name=index_delay_ms,json=indexDelayMs,proto3" json:"index_delay_ms,omitempty"`
 	// The same for the replies to any submission. At most 2 rounds apply.
-	ReplyDelayMs  uint32 `protobuf:"varint,8,opt,name=reply_delay_ms,json=replyDelayMs,proto3" json:"reply_delay_ms,omitempty"`
+	ReplyDelayMs uint32 `protobuf:"varint,8,opt,name=reply_delay_ms,json=replyDelayMs,proto3" json:"reply_delay_ms,omitempty"`
+	// For this long after a first attempt's arrival, the entry may hold its receipt, its replies and the pages of the same
+	// frame. It writes them together, with the delayed indexes, once it has them all. submission_age_ms includes that wait.
+	// At most 4 rounds apply. It must not depend on the member's conversations, and neither must the following fields.
+	AnswerDelayMs uint32 `protobuf:"varint,9,opt,name=answer_delay_ms,json=answerDelayMs,proto3" json:"answer_delay_ms,omitempty"`
+	// No slot is a read, so the entry cuts each reply to onion.Layout.ShortReplySize.
+	ShortReplies bool `protobuf:"varint,10,opt,name=short_replies,json=shortReplies,proto3" json:"short_replies,omitempty"`
+	// The entry omits the decision from a frame that has replies, which show that the round committed.
+	OmitsDecision bool `protobuf:"varint,11,opt,name=omits_decision,json=omitsDecision,proto3" json:"omits_decision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +848,27 @@ func (x *Submission) GetReplyDelayMs() uint32 {
 		return x.ReplyDelayMs
 	}
 	return 0
+}
+
+func (x *Submission) GetAnswerDelayMs() uint32 {
+	if x != nil {
+		return x.AnswerDelayMs
+	}
+	return 0
+}
+
+func (x *Submission) GetShortReplies() bool {
+	if x != nil {
+		return x.ShortReplies
+	}
+	return false
+}
+
+func (x *Submission) GetOmitsDecision() bool {
+	if x != nil {
+		return x.OmitsDecision
+	}
+	return false
 }
 
 // Receipt proves that a quorum has saved a Submission: its digest is a leaf under a signed ReceiptRoot.
@@ -1194,7 +1241,7 @@ var File_hush_v1_member_proto protoreflect.FileDescriptor
 
 const file_hush_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xb5\x02\n" +
+	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x15hush/v1/traffic.proto\"\xe4\x02\n" +
 	"\vClientFrame\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.hush.v1.JoinRequestH\x00R\x04join\x12&\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0e.hush.v1.HelloH\x00R\x05hello\x125\n" +
@@ -1203,8 +1250,9 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04ping\x12/\n" +
-	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectoryB\a\n" +
-	"\x05frame\"\xe9\x05\n" +
+	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectory\x12-\n" +
+	"\x05reads\x18\a \x01(\v2\x17.hush.v1.LaneSubmissionR\x05readsB\a\n" +
+	"\x05frame\"\x95\x06\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1221,7 +1269,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x11submission_age_ms\x18\f \x01(\rR\x0fsubmissionAgeMs\x12 \n" +
 	"\fsend_lead_ms\x18\r \x01(\rR\n" +
 	"sendLeadMs\x12#\n" +
-	"\rstalled_round\x18\x0e \x01(\x04R\fstalledRound\x12\x1f\n" +
+	"\rstalled_round\x18\x0e \x01(\x04R\fstalledRound\x12*\n" +
+	"\x05pages\x18\x0f \x01(\v2\x14.hush.v1.LaneRepliesR\x05pages\x12\x1f\n" +
 	"\vslot_budget\x18( \x01(\x04R\n" +
 	"slotBudget\x12+\n" +
 	"\awarning\x18\x1e \x01(\v2\x11.hush.v1.SanctionR\awarning\x121\n" +
@@ -1242,7 +1291,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x19missing_directory_serials\x18\x04 \x03(\x04R\x17missingDirectorySerials\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xad\x02\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xa1\x03\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
@@ -1252,7 +1301,11 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x0eslot_allowance\x18\x05 \x01(\rR\rslotAllowance\x120\n" +
 	"\x14scheduled_slot_count\x18\a \x01(\rR\x12scheduledSlotCount\x12$\n" +
 	"\x0eindex_delay_ms\x18\x06 \x01(\rR\findexDelayMs\x12$\n" +
-	"\x0ereply_delay_ms\x18\b \x01(\rR\freplyDelayMs\"w\n" +
+	"\x0ereply_delay_ms\x18\b \x01(\rR\freplyDelayMs\x12&\n" +
+	"\x0fanswer_delay_ms\x18\t \x01(\rR\ranswerDelayMs\x12#\n" +
+	"\rshort_replies\x18\n" +
+	" \x01(\bR\fshortReplies\x12%\n" +
+	"\x0eomits_decision\x18\v \x01(\bR\romitsDecision\"w\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
 	"\x04root\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04root\x12\x1d\n" +
@@ -1309,23 +1362,25 @@ func file_hush_v1_member_proto_rawDescGZIP() []byte {
 var file_hush_v1_member_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_hush_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hush_v1_member_proto_goTypes = []any{
-	(Refusal_Reason)(0),  // 0: hush.v1.Refusal.Reason
-	(*ClientFrame)(nil),  // 1: hush.v1.ClientFrame
-	(*ServerFrame)(nil),  // 2: hush.v1.ServerFrame
-	(*JoinRequest)(nil),  // 3: hush.v1.JoinRequest
-	(*Hello)(nil),        // 4: hush.v1.Hello
-	(*Welcome)(nil),      // 5: hush.v1.Welcome
-	(*Ping)(nil),         // 6: hush.v1.Ping
-	(*Pong)(nil),         // 7: hush.v1.Pong
-	(*Submission)(nil),   // 8: hush.v1.Submission
-	(*Receipt)(nil),      // 9: hush.v1.Receipt
-	(*ReceiptRoot)(nil),  // 10: hush.v1.ReceiptRoot
-	(*Refusal)(nil),      // 11: hush.v1.Refusal
-	(*Sanction)(nil),     // 12: hush.v1.Sanction
-	(*Replies)(nil),      // 13: hush.v1.Replies
-	(*IndexRequest)(nil), // 14: hush.v1.IndexRequest
-	(*Signed)(nil),       // 15: hush.v1.Signed
-	(*PublicState)(nil),  // 16: hush.v1.PublicState
+	(Refusal_Reason)(0),    // 0: hush.v1.Refusal.Reason
+	(*ClientFrame)(nil),    // 1: hush.v1.ClientFrame
+	(*ServerFrame)(nil),    // 2: hush.v1.ServerFrame
+	(*JoinRequest)(nil),    // 3: hush.v1.JoinRequest
+	(*Hello)(nil),          // 4: hush.v1.Hello
+	(*Welcome)(nil),        // 5: hush.v1.Welcome
+	(*Ping)(nil),           // 6: hush.v1.Ping
+	(*Pong)(nil),           // 7: hush.v1.Pong
+	(*Submission)(nil),     // 8: hush.v1.Submission
+	(*Receipt)(nil),        // 9: hush.v1.Receipt
+	(*ReceiptRoot)(nil),    // 10: hush.v1.ReceiptRoot
+	(*Refusal)(nil),        // 11: hush.v1.Refusal
+	(*Sanction)(nil),       // 12: hush.v1.Sanction
+	(*Replies)(nil),        // 13: hush.v1.Replies
+	(*IndexRequest)(nil),   // 14: hush.v1.IndexRequest
+	(*Signed)(nil),         // 15: hush.v1.Signed
+	(*LaneSubmission)(nil), // 16: hush.v1.LaneSubmission
+	(*PublicState)(nil),    // 17: hush.v1.PublicState
+	(*LaneReplies)(nil),    // 18: hush.v1.LaneReplies
 }
 var file_hush_v1_member_proto_depIdxs = []int32{
 	3,  // 0: hush.v1.ClientFrame.join:type_name -> hush.v1.JoinRequest
@@ -1334,27 +1389,29 @@ var file_hush_v1_member_proto_depIdxs = []int32{
 	14, // 3: hush.v1.ClientFrame.index_request:type_name -> hush.v1.IndexRequest
 	6,  // 4: hush.v1.ClientFrame.ping:type_name -> hush.v1.Ping
 	15, // 5: hush.v1.ClientFrame.directory:type_name -> hush.v1.Signed
-	5,  // 6: hush.v1.ServerFrame.welcome:type_name -> hush.v1.Welcome
-	16, // 7: hush.v1.ServerFrame.public_state:type_name -> hush.v1.PublicState
-	7,  // 8: hush.v1.ServerFrame.pong:type_name -> hush.v1.Pong
-	9,  // 9: hush.v1.ServerFrame.receipt:type_name -> hush.v1.Receipt
-	11, // 10: hush.v1.ServerFrame.refusal:type_name -> hush.v1.Refusal
-	15, // 11: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
-	15, // 12: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
-	13, // 13: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
-	15, // 14: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
-	12, // 15: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
-	15, // 16: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
-	15, // 17: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
-	15, // 18: hush.v1.Receipt.root:type_name -> hush.v1.Signed
-	0,  // 19: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
-	12, // 20: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
-	15, // 21: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 6: hush.v1.ClientFrame.reads:type_name -> hush.v1.LaneSubmission
+	5,  // 7: hush.v1.ServerFrame.welcome:type_name -> hush.v1.Welcome
+	17, // 8: hush.v1.ServerFrame.public_state:type_name -> hush.v1.PublicState
+	7,  // 9: hush.v1.ServerFrame.pong:type_name -> hush.v1.Pong
+	9,  // 10: hush.v1.ServerFrame.receipt:type_name -> hush.v1.Receipt
+	11, // 11: hush.v1.ServerFrame.refusal:type_name -> hush.v1.Refusal
+	15, // 12: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
+	15, // 13: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
+	13, // 14: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
+	15, // 15: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
+	18, // 16: hush.v1.ServerFrame.pages:type_name -> hush.v1.LaneReplies
+	12, // 17: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
+	15, // 18: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
+	15, // 19: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
+	15, // 20: hush.v1.Receipt.root:type_name -> hush.v1.Signed
+	0,  // 21: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
+	12, // 22: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
+	15, // 23: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_member_proto_init() }
@@ -1363,6 +1420,7 @@ func file_hush_v1_member_proto_init() {
 		return
 	}
 	file_hush_v1_directory_proto_init()
+	file_hush_v1_traffic_proto_init()
 	file_hush_v1_member_proto_msgTypes[0].OneofWrappers = []any{
 		(*ClientFrame_Join)(nil),
 		(*ClientFrame_Hello)(nil),
