@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/crypto/curvebatch"
@@ -41,7 +42,7 @@ func (s *State) BuildChange(updated []Member, removedKeys [][32]byte, isAnnounce
 }
 
 // ApplyChange returns the next version, as the member with memberKey and authorSeed computes it.
-// envelope is the post that carried change, and author its verified author.
+// envelope is the post that carried change, and author its verified author. With ErrRemoved, the result has no Key.
 func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope []byte, memberKey, authorSeed [32]byte) (*State, error) {
 	if !author.IsAdmin || change.BaseVersion != s.Version {
 		return nil, ErrInvalid
@@ -58,18 +59,24 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 	if (s.IsGuarded() || len(change.Guard) > 0) && !isGuardValid(change.Guard, roster) {
 		return nil, ErrInvalid
 	}
+	next := &State{Version: s.Version + 1, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster}
+	next.guard, next.subgroups = change.Guard, subgroups
 	ownIndex := findIndex(roster, memberKey)
 	if ownIndex < 0 || roster[ownIndex].AuthorKey != franking.DerivePublicKey(authorSeed) {
-		return nil, ErrRemoved
+		return next, ErrRemoved
 	}
-	secret, hasWrongKey := make([]byte, secretSize), false
+	secret := make([]byte, secretSize)
 	if hasRemoval {
 		index, seed := findRecipient(roster, subgroups, ownIndex, authorSeed)
-		hasWrongKey = index < len(subgroups) && franking.DerivePublicKey(seed) != recipients[index].AuthorKey
+		next.hasWrongKey = index < len(subgroups) && franking.DerivePublicKey(seed) != recipients[index].AuthorKey
 		secret = unwrapSecret(change.EphemeralKey, change.WrappedSecrets, recipients, index, seed)
 	}
-	key := symmetric.ComputeMAC(s.Key[:], []byte(labelNextKey), secret, envelope)
-	return &State{Version: s.Version + 1, Key: key, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster, guard: change.Guard, subgroups: subgroups, hasWrongKey: hasWrongKey}, nil
+	next.Key = deriveNextKey(s.Key, secret, envelope)
+	return next, nil
+}
+
+func deriveNextKey(key channel.Key, secret, envelope []byte) channel.Key {
+	return symmetric.ComputeMAC(key[:], []byte(labelNextKey), secret, envelope)
 }
 
 // wrapSecret encrypts secret for each of recipients.

@@ -1,9 +1,9 @@
 // Package group is the replicated state of a group: its roster, its settings and its key.
 //
 // Each version of the state has its own key, and so its own channels for posts and for changes. The first
-// valid change produces the next version. Every member reads the changes in the same order, so all agree
-// without further coordination. A new member cannot derive earlier keys, and a removed member cannot
-// derive later ones. The package does no I/O.
+// valid change produces the next version. If the servers lose that change, a version can get a second one, and
+// [ResolveState] chooses the same one for every member. A new member cannot derive earlier keys, and a removed
+// member cannot derive later ones. The package does no I/O and reads no clock.
 package group
 
 import (

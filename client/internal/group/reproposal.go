@@ -1,0 +1,118 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Reproposal holds the effects of the discarded changes that the chain has yet to get. They are the arguments of one BuildChange.
+type Reproposal struct {
+	RemovedKeys        [][32]byte `cbor:",omitempty"`
+	Updated            []Member   `cbor:",omitempty"`
+	TogglesRestriction bool       `cbor:",omitzero"`
+}
+
+// IsEmpty reports whether no effect is pending.
+func (p Reproposal) IsEmpty() bool {
+	return len(p.RemovedKeys)+len(p.Updated) == 0 && !p.TogglesRestriction
+}
+
+// FindReproposal considers each discarded change whose author is an admin of the tip, or was one of the chain when a mailbox
+// stored the change. Of those, the newest decides for each member. An effect ends once the chain has had it, or has overruled it.
+func (r *Resolution) FindReproposal() (pending Reproposal) {
+	tip, isDecided, isRestrictionDecided := r.GetTip(), map[[32]byte]bool{}, false
+	if tip.RemovesSelf {
+		return pending
+	}
+	discarded := slices.Clone(r.Discarded)
+	slices.SortStableFunc(discarded, func(a, b *Version) int { return cmp.Compare(a.Round, b.Round) })
+	for _, version := range slices.Backward(discarded) {
+		wasAdmin := version.hasSurvivingCopy && r.ListVersionsSince(version.StoredRound)[0].FindRole(version.Author) == RoleAdmin
+		if !wasAdmin && tip.FindRole(version.Author) != RoleAdmin {
+			continue
+		}
+		later := r.ListVersionsSince(version.Round)
+		removed, updated := version.listTargets()
+		for _, member := range removed {
+			isKept := !slices.ContainsFunc(later, func(other *Version) bool { return other.FindRole(member) == RoleNone })
+			if isKept && !isDecided[member.MemberKey] {
+				pending.RemovedKeys = append(pending.RemovedKeys, member.MemberKey)
+			}
+		}
+		for _, member := range updated {
+			if !isDecided[member.MemberKey] && r.lacksEntry(version, member) {
+				pending.Updated = append(pending.Updated, member)
+			}
+		}
+		for _, member := range slices.Concat(removed, updated) {
+			isDecided[member.MemberKey] = true
+		}
+		isToggled := version.IsAnnouncementOnly != version.Parent.IsAnnouncementOnly
+		if !isRestrictionDecided && (isToggled || len(version.Change.Roster)+len(version.Change.RemovedMemberKeys) == 0) {
+			isRestrictionDecided = true
+			pending.TogglesRestriction = !slices.ContainsFunc(later, func(other *Version) bool {
+				return other.IsAnnouncementOnly == version.IsAnnouncementOnly
+			})
+		}
+	}
+	return pending.restrictTo(tip.Roster)
+}
+
+// listTargets returns the parent's entries that the change of v removes, and the entries that it adds or updates.
+func (v *Version) listTargets() (removed, updated []Member) {
+	for _, memberKey := range v.Change.RemovedMemberKeys {
+		if index := slices.IndexFunc(v.Parent.Roster, buildRemovalFilter([][]byte{memberKey})); index >= 0 {
+			removed = append(removed, v.Parent.Roster[index])
+		}
+	}
+	for entry := range slices.Chunk(v.Change.Roster, rosterEntrySize) {
+		member, _ := v.FindMember([32]byte(entry))
+		updated = append(updated, member)
+	}
+	return removed, updated
+}
+
+// lacksEntry reports whether the chain has yet to get member, an entry that the change of discarded has added or updated.
+func (r *Resolution) lacksEntry(discarded *Version, member Member) bool {
+	if discarded.Parent.FindRole(member) != RoleNone {
+		return !slices.ContainsFunc(r.ListVersionsSince(discarded.Round), func(other *Version) bool {
+			role := other.FindRole(member)
+			return role == RoleNone || (role == RoleAdmin) == member.IsAdmin
+		})
+	}
+	// If the chain has added the member since the fork, any later removal stands.
+	return !slices.ContainsFunc(r.Chain[slices.Index(r.Chain, discarded.FindForkPoint())+1:], func(other *Version) bool {
+		return other.FindRole(member) != RoleNone
+	})
+}
+
+// restrictTo drops the effects that roster rules out.
+func (p Reproposal) restrictTo(roster []Member) (valid Reproposal) {
+	valid.TogglesRestriction = p.TogglesRestriction
+	applyEffect := func(entries []byte, removedKeys ...[]byte) bool {
+		next, err := updateRoster(roster, entries, removedKeys)
+		if err == nil {
+			roster = next
+		}
+		return err == nil
+	}
+	var postponed []Member // Such an entry may need a removal first, and a removal may need a promotion first.
+	for _, member := range p.Updated {
+		if slices.Contains(p.RemovedKeys, member.MemberKey) || !applyEffect(encodeRoster([]Member{member})) {
+			postponed = append(postponed, member)
+		} else {
+			valid.Updated = append(valid.Updated, member)
+		}
+	}
+	for _, memberKey := range p.RemovedKeys {
+		if applyEffect(nil, memberKey[:]) {
+			valid.RemovedKeys = append(valid.RemovedKeys, memberKey)
+		}
+	}
+	for _, member := range postponed {
+		if applyEffect(encodeRoster([]Member{member})) {
+			valid.Updated = append(valid.Updated, member)
+		}
+	}
+	return valid
+}

@@ -1,0 +1,208 @@
+package group
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"math"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// noRound orders after every round.
+const noRound = math.MaxUint64
+
+// Change is one copy of a change, as a member has read it. Nothing but its trailer has been verified.
+type Change struct {
+	// ForkKey is DeriveForkKey of the version to which the change applies.
+	ForkKey  channel.Key
+	Envelope []byte
+	// StoredRound completed this copy.
+	StoredRound uint64
+	// Round is StoredRound for an original. For a retransmission it is the claimed round of the original, and never orders rivals.
+	Round uint64
+	// TrailerRound is the round of a valid trailer that commits to the change, or 0.
+	TrailerRound uint64 `cbor:",omitzero"`
+	// IsRetransmitted means that the copy is from the fork channel.
+	IsRetransmitted bool `cbor:",omitzero"`
+}
+
+// History holds the facts from which a member computes its versions of a group.
+type History struct {
+	GroupID               []byte
+	MemberKey, AuthorSeed [32]byte
+	// Root is the oldest version that the member retains, and RootRound created it.
+	Root      *State
+	RootRound uint64
+	Changes   []Change
+	Losses    Losses
+}
+
+// Version is a State with the change that created it. The root has only State and Round.
+type Version struct {
+	*State
+	Parent   *Version
+	Author   Member
+	Change   *hushpb.GroupChange
+	Envelope []byte
+	// Round is the round after which posts are judged by this version.
+	Round uint64
+	// CertifiedRound orders rivals. It is the greatest uint64 if every copy is lost and has no trailer of a lost round.
+	CertifiedRound uint64
+	// StoredRound completed the first copy that is not lost, or else the first copy.
+	StoredRound uint64
+	// RemovesSelf means that the roster lacks the resolving member. Key is then zero, and the version has no successor.
+	RemovesSelf bool
+	IsDiscarded bool
+
+	id [sha256.Size]byte
+	// hasSurvivingCopy and hasSurvivingOriginal mean that the StoredRound of such a copy is not lost.
+	hasSurvivingCopy, hasSurvivingOriginal bool
+	// children is in order of precedence.
+	children []*Version
+}
+
+// Resolution holds every version that a member derives from a History.
+type Resolution struct {
+	// Chain starts at the root, and each element is the successor of the previous one.
+	Chain []*Version
+	// Discarded holds the other versions, each after its parent.
+	Discarded []*Version
+}
+
+// ResolveState makes each version's successor its valid change with the least certified round, and then the least ID.
+// The result depends neither on the order of h.Changes and h.Losses, nor on repetitions in them.
+func ResolveState(h History) *Resolution {
+	copies := map[channel.Key][]Change{}
+	for _, change := range h.Changes {
+		copies[change.ForkKey] = append(copies[change.ForkKey], change)
+	}
+	resolution := new(Resolution)
+	for queue := []*Version{{State: h.Root, Round: h.RootRound}}; len(queue) > 0; queue = queue[1:] {
+		version := queue[0]
+		if version.IsDiscarded {
+			resolution.Discarded = append(resolution.Discarded, version)
+		} else {
+			resolution.Chain = append(resolution.Chain, version)
+		}
+		if !version.RemovesSelf {
+			version.children = h.deriveChildren(version, copies[DeriveForkKey(version.Key)])
+			queue = append(queue, version.children...)
+		}
+	}
+	return resolution
+}
+
+// deriveChildren returns a version for each valid change among copies, in order of precedence.
+func (h *History) deriveChildren(parent *Version, copies []Change) (children []*Version) {
+	for _, copied := range copies {
+		index := slices.IndexFunc(children, func(child *Version) bool { return bytes.Equal(child.Envelope, copied.Envelope) })
+		if index >= 0 {
+			children[index].addCopy(copied, h.Losses)
+		} else if child := h.deriveChild(parent, copied.Envelope); child != nil {
+			child.addCopy(copied, h.Losses)
+			children = append(children, child)
+		}
+	}
+	slices.SortFunc(children, func(a, b *Version) int {
+		return cmp.Or(cmp.Compare(a.CertifiedRound, b.CertifiedRound), bytes.Compare(a.id[:], b.id[:]))
+	})
+	for index, child := range children {
+		child.IsDiscarded = parent.IsDiscarded || index > 0
+	}
+	return children
+}
+
+// deriveChild returns nil unless envelope is a valid change of parent.
+func (h *History) deriveChild(parent *Version, envelope []byte) *Version {
+	author, encoded, ok := parent.VerifyPost(h.GroupID, envelope)
+	payload, err := hushpb.Unmarshal[hushpb.Payload](encoded)
+	if !ok || err != nil || payload.GetGroupChange() == nil {
+		return nil
+	}
+	state, err := parent.ApplyChange(author, payload.GetGroupChange(), envelope, h.MemberKey, h.AuthorSeed)
+	if err != nil && !errors.Is(err, ErrRemoved) {
+		return nil
+	}
+	return &Version{
+		State: state, Parent: parent, Author: author, Change: payload.GetGroupChange(), Envelope: envelope, RemovesSelf: err != nil,
+		Round: noRound, CertifiedRound: noRound, StoredRound: noRound, id: sha256.Sum256(envelope),
+	}
+}
+
+// addCopy is commutative and idempotent. The round of a lost copy does not count, because only its readers know it.
+func (v *Version) addCopy(copied Change, losses Losses) {
+	v.Round = min(v.Round, max(copied.Round, v.Parent.Round))
+	if copied.TrailerRound != 0 && losses.ContainsRound(copied.TrailerRound) {
+		v.CertifiedRound = min(v.CertifiedRound, copied.TrailerRound)
+	}
+	if losses.ContainsRound(copied.StoredRound) {
+		if !v.hasSurvivingCopy {
+			v.StoredRound = min(v.StoredRound, copied.StoredRound)
+		}
+		return
+	}
+	if !v.hasSurvivingCopy || copied.StoredRound < v.StoredRound {
+		v.StoredRound = copied.StoredRound
+	}
+	v.CertifiedRound = min(v.CertifiedRound, copied.StoredRound)
+	v.hasSurvivingCopy, v.hasSurvivingOriginal = true, v.hasSurvivingOriginal || !copied.IsRetransmitted
+}
+
+// GetTip returns the newest version of the chain.
+func (r *Resolution) GetTip() *Version { return r.Chain[len(r.Chain)-1] }
+
+// FindVersion returns the version that has a channel with key, or nil.
+func (r *Resolution) FindVersion(key channel.Key) *Version {
+	for _, version := range slices.Concat(r.Chain, r.Discarded) {
+		if !version.RemovesSelf && (key == version.Key || key == version.GetChangeKey() || key == DeriveForkKey(version.Key)) {
+			return version
+		}
+	}
+	return nil
+}
+
+// ListVersionsSince returns the chain from the version that judges the posts of round.
+func (r *Resolution) ListVersionsSince(round uint64) []*Version {
+	index := len(r.Chain) - 1
+	for index > 0 && r.Chain[index].Round >= round {
+		index--
+	}
+	return r.Chain[index:]
+}
+
+// ListVersionsOfMember returns the longest suffix of the chain whose every version has both keys of member.
+func (r *Resolution) ListVersionsOfMember(member Member) []*Version {
+	index := len(r.Chain)
+	for index > 0 && r.Chain[index-1].FindRole(member) != RoleNone {
+		index--
+	}
+	return r.Chain[index:]
+}
+
+// FindForkPoint returns the newest version of the chain that is v or an ancestor of v.
+func (v *Version) FindForkPoint() *Version {
+	for v.IsDiscarded {
+		v = v.Parent
+	}
+	return v
+}
+
+// FindChild returns the version that the change in envelope derives from v, or nil.
+func (v *Version) FindChild(envelope []byte) *Version {
+	if index := slices.IndexFunc(v.children, func(child *Version) bool { return bytes.Equal(child.Envelope, envelope) }); index >= 0 {
+		return v.children[index]
+	}
+	return nil
+}
+
+// GetSuccessor returns the child of v that has precedence, or nil.
+func (v *Version) GetSuccessor() *Version {
+	if len(v.children) == 0 {
+		return nil
+	}
+	return v.children[0]
+}
