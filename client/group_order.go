@@ -157,12 +157,13 @@ func (o *groupOrder) isNoticeOld(g *groupRecord, round uint64) bool {
 
 // canPost reports whether the post in entry may be written in round. An admin's posts follow its own changes.
 func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
-	g := conversation.Group
-	if entry.isGroupText() && entry.Deadline == nil && o.profile.isRestricted(g) {
+	switch permission := o.findPostPermission(conversation, round); {
+	case permission == postWaiting || permission == postForbidden:
+		return false
+	case permission == postRestricted && entry.isGroupText() && entry.Deadline == nil:
 		return false // See failRestrictedPosts.
 	}
-	return g.ProposalID.isZero() && (!g.AwaitsAnnouncement || entry.IsAnnouncement) && o.isVersionRecent(conversation, round) &&
-		!o.mayLackRepetition(conversation, maxCatchUpBacklogCount)
+	return !conversation.Group.AwaitsAnnouncement || entry.IsAnnouncement
 }
 
 // awaitsGroupChannel reports whether a record of round on r waits for another channel of its group. A check, a claim
