@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
+	"hushmarket.example/hush/internal/base/textfold"
 )
 
 // conversationDismissed is the state of a deleted contact or a declined request. No method returns it. The value is part of the disk format.
@@ -79,7 +79,7 @@ func (t *conversationTable) getConversation(conversationID string) (*conversatio
 }
 
 func isSameName(stored, typed string) bool {
-	return stored != "" && strings.EqualFold(stored, norm.NFC.String(strings.TrimSpace(typed)))
+	return stored != "" && textfold.IsSameName(stored, typed)
 }
 
 func (t *conversationTable) findByLocalName(name string) *conversationRecord {

@@ -37,6 +37,8 @@ type reportRecord struct {
 	// Answer is the highest-ranking answer so far. It is never "unavailable".
 	Answer    reportwire.Answer
 	IsOverdue bool
+	// AmendmentDeadlineRound is not 0 while the client probes for a suspension that may follow the resolution.
+	AmendmentDeadlineRound uint64 `cbor:",omitzero"`
 	// LostRound is when the client learned that a rollback may have lost the report's case, or began a renewal. It is 0
 	// again once a later attempt has a verdict.
 	LostRound uint64 `cbor:",omitzero"`
@@ -64,11 +66,13 @@ type reportRecord struct {
 }
 
 func (r *reportRecord) GetKey() []byte {
-	if r.Answer.IsFinal() {
+	if !r.isOpen() {
 		return tableFinalReports.buildKey(r.ID[:])
 	}
 	return tableOpenReports.buildKey(r.ID[:])
 }
+
+func (r *reportRecord) isOpen() bool { return !r.Answer.IsFinal() || r.AmendmentDeadlineRound != 0 }
 
 func (r *reportRecord) hasVerdict() bool { return r.Answer.Signed != nil }
 
@@ -122,7 +126,7 @@ type reportTable struct {
 	messages *messageTable
 	copies   *reportCopies
 
-	// open holds those without a final answer.
+	// open holds those whose answers are still probed.
 	open []*reportRecord
 	// answered includes those that the current transaction has answered, and so stores at its end.
 	answered []*reportRecord
@@ -220,7 +224,7 @@ func (t *reportTable) importReport(report *reportRecord) {
 	} else if existing != nil {
 		t.replaceReportID(existing)
 	}
-	if !report.Answer.IsFinal() {
+	if report.isOpen() {
 		t.open = append(t.open, report)
 	}
 	t.saveReport(report)
@@ -273,7 +277,7 @@ func (t *reportTable) refreshReports(ctx context.Context, connection *connection
 	}
 	return t.waitForAnswers(ctx, connection, func() bool {
 		return !slices.ContainsFunc(reports, func(report *reportRecord) bool {
-			return !report.Answer.IsFinal() && (report.probedRound <= previousRound || report.isResendPending(t.network))
+			return report.isOpen() && (report.probedRound <= previousRound || report.isResendPending(t.network))
 		})
 	})
 }
@@ -327,7 +331,7 @@ func (t *reportTable) getReport(reportID string) (*reportRecord, error) {
 
 // saveReport stores report and tells the subscribers.
 func (t *reportTable) saveReport(report *reportRecord) {
-	if t.db.SaveRecord(report); report.Answer.IsFinal() {
+	if t.db.SaveRecord(report); !report.isOpen() {
 		t.db.PutValue(report.GetKey(), report) // importReport may look for it before the commit.
 	}
 	t.events.emitEvent(Event{Kind: EventReport, Report: new(t.presentReport(report))})
@@ -364,11 +368,19 @@ func (t *reportTable) presentReport(stored *reportRecord) Report {
 	return report
 }
 
-// setAnswer ends the report's attempt in progress, and closes the report if answer is final.
+// setAnswer ends the report's attempt in progress, and closes the report if no answer can follow. It takes the held
+// answer to end the wait for an amendment.
 func (t *reportTable) setAnswer(report *reportRecord, answer reportwire.Answer) {
 	t.db.DeleteRecord(report) // A final answer changes its key.
-	report.Answer, report.Sending = answer, nil
+	isAmendable := answer.IsAmendable() && answer.Supersedes(report.Answer)
+	report.Answer, report.Sending, report.AmendmentDeadlineRound = answer, nil, 0
+	if answer.IsFinal() {
+		report.LostRound, report.IsAnswerLost = 0, false
+	}
+	if isAmendable {
+		report.AmendmentDeadlineRound = report.SubmittedRound + t.network.CountRounds(directory.ReportWindow)
+	}
 	t.saveReport(report)
 	t.answered = append(slices.DeleteFunc(t.answered, func(other *reportRecord) bool { return !t.db.IsDirty(other) }), report)
-	t.open = slices.DeleteFunc(t.open, func(open *reportRecord) bool { return open.Answer.IsFinal() })
+	t.open = slices.DeleteFunc(t.open, func(other *reportRecord) bool { return !other.isOpen() })
 }

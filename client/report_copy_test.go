@@ -166,7 +166,7 @@ func TestRestoreRecoversTheReportsOfAnEarlierRelease(t *testing.T) {
 	bob.profile.HasLog = false // An earlier release writes no copy.
 	s.reportThreat(alice, bob, id)
 	s.reportThreat(alice, bob, id)
-	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionWarned)
+	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionSuspended)
 	s.runUntil(func() bool { return len(bob.reports.open) == 1 })
 	testutil.PanicOnError(bob.db.Run(func() error {
 		bob.profile.HasLog, bob.profile.HasReportCopies = true, false

@@ -21,6 +21,8 @@ const (
 	maxBackoffExponent = 7
 	// A probe follows the previous one after a random part of a quarter of the report's age, up to maxProbeInterval.
 	maxProbeInterval = time.Hour
+	// maxAmendmentProbeInterval replaces maxProbeInterval after a resolution. Each probe shows the exit a time at which the reporter is online.
+	maxAmendmentProbeInterval = 48 * time.Hour
 	// minResolutionProbeInterval replaces a smaller quarter once there is a verdict: a resolution takes a moderator.
 	minResolutionProbeInterval = 8 * time.Second
 	// lateProbeSpread spreads the probes for resolutions that fell due while the client was
@@ -212,7 +214,14 @@ func (s *reportSender) finishProbe(report *reportRecord, round uint64) {
 		report.markLost(round)
 	}
 	report.probedRound, report.LastProbeRound = round, round
-	interval := min((round-min(round, report.SubmittedRound))/4, s.network.CountRounds(maxProbeInterval))
+	maxInterval := maxProbeInterval
+	if report.AmendmentDeadlineRound != 0 {
+		maxInterval = maxAmendmentProbeInterval
+		if round > report.AmendmentDeadlineRound {
+			s.reports.setAnswer(report, report.Answer)
+		}
+	}
+	interval := min((round-min(round, report.SubmittedRound))/4, s.network.CountRounds(maxInterval))
 	if report.awaitsEarlierVerdict() {
 		interval = s.network.CountRounds(minResolutionProbeInterval)
 	} else if report.isFiled() {

@@ -1260,8 +1260,13 @@ type TakeActionRequest struct {
 	// The standing of member, or of the sender of case_ids, as the moderator saw it. It is empty for a member who had
 	// none. If it is present, the action is refused unless its changed_unix_ms and warned_unix_ms are current.
 	ExpectedStanding *MemberStanding `protobuf:"bytes,8,opt,name=expected_standing,json=expectedStanding,proto3" json:"expected_standing,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For suspend: an invite that is revoked in the same transaction, so that the member cannot join again.
+	RevokedInviteId string `protobuf:"bytes,9,opt,name=revoked_invite_id,json=revokedInviteId,proto3" json:"revoked_invite_id,omitempty"`
+	// For suspend with member: a closed case of that member, whose resolution becomes "suspended". The member's
+	// cases that ended with a warning get that resolution in any event.
+	AmendedCaseId string `protobuf:"bytes,10,opt,name=amended_case_id,json=amendedCaseId,proto3" json:"amended_case_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakeActionRequest) Reset() {
@@ -1348,6 +1353,20 @@ func (x *TakeActionRequest) GetExpectedStanding() *MemberStanding {
 		return x.ExpectedStanding
 	}
 	return nil
+}
+
+func (x *TakeActionRequest) GetRevokedInviteId() string {
+	if x != nil {
+		return x.RevokedInviteId
+	}
+	return ""
+}
+
+func (x *TakeActionRequest) GetAmendedCaseId() string {
+	if x != nil {
+		return x.AmendedCaseId
+	}
+	return ""
 }
 
 // ExpectedCase holds the fields of a Case on which a ruling depends. report_count is not among them,
@@ -2740,7 +2759,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\rsenior_ruling\x18\x05 \x01(\bR\fseniorRuling\"s\n" +
 	"\x15ListSuspendedResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.hush.v1.SuspendedMemberR\amembers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd1\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xa5\x03\n" +
 	"\x11TakeActionRequest\x12'\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x0f.hush.v1.ActionR\x06action\x12\x19\n" +
 	"\bcase_ids\x18\x02 \x03(\tR\acaseIds\x12\x16\n" +
@@ -2749,7 +2768,10 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\rR\x06reason\x12<\n" +
 	"\x0eexpected_cases\x18\x06 \x03(\v2\x15.hush.v1.ExpectedCaseR\rexpectedCases\x120\n" +
 	"\x14allow_unknown_member\x18\a \x01(\bR\x12allowUnknownMember\x12D\n" +
-	"\x11expected_standing\x18\b \x01(\v2\x17.hush.v1.MemberStandingR\x10expectedStanding\"\xa3\x01\n" +
+	"\x11expected_standing\x18\b \x01(\v2\x17.hush.v1.MemberStandingR\x10expectedStanding\x12*\n" +
+	"\x11revoked_invite_id\x18\t \x01(\tR\x0frevokedInviteId\x12&\n" +
+	"\x0famended_case_id\x18\n" +
+	" \x01(\tR\ramendedCaseId\"\xa3\x01\n" +
 	"\fExpectedCase\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.hush.v1.CaseStateR\x05state\x12\x1a\n" +

@@ -68,9 +68,14 @@ func (a Answer) IsForOtherFiling(filing Filing) bool {
 	return a.HasFilingHash() && !bytes.Equal(a.FilingHash[:], HashFiling(filing.Secret.DeriveAnswerSecret(), filing.Category))
 }
 
-// IsFinal reports whether no further answer follows.
+// IsFinal reports whether moderation owes no further answer. Only a suspension can follow one that IsAmendable.
 func (a Answer) IsFinal() bool {
 	return a.Resolution != ResolutionNone || a.Verdict == franking.VerdictRejected || a.Verdict == franking.VerdictExpired
+}
+
+// IsAmendable reports whether a moderator can still replace a's resolution by suspending the sender.
+func (a Answer) IsAmendable() bool {
+	return a.Resolution != ResolutionNone && a.Resolution != ResolutionSuspended
 }
 
 // Supersedes reports whether a should replace held, which may be the zero Answer. The answers to
@@ -79,6 +84,8 @@ func (a Answer) Supersedes(held Answer) bool { return a.computeRank() > held.com
 
 func (a Answer) computeRank() int {
 	switch {
+	case a.Resolution == ResolutionSuspended:
+		return 5
 	case a.Resolution != ResolutionNone:
 		return 4
 	case a.DueRound != 0:

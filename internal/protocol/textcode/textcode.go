@@ -17,6 +17,7 @@ import (
 	"encoding/base32"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -104,8 +105,12 @@ type candidate struct {
 	data []byte
 }
 
+// escapePattern matches the percent-encoded punctuation and spaces around a code in a share address.
+var escapePattern = regexp.MustCompile(`%(25)*[[:xdigit:]]{2}`)
+
 // listCandidates returns the candidates in text, last first. Each starts and ends at a word boundary, and ends before the next.
 func listCandidates(text string) (candidates []candidate) {
+	text = escapePattern.ReplaceAllString(text, " ")
 	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') })
 	joined := strings.Join(words, "")
 	start, wordCount := len(joined), 0

@@ -29,6 +29,7 @@ func TestDecodeFindsCodeInText(t *testing.T) {
 	code, link := Encode(Invite, 1, payload), Encode(GroupLink, 1, payload)
 	for _, template := range []string{
 		`"CODE"`, "“CODE”", "<CODE>", "[CODE](CODE)", "`CODE`", "CODE.", "**CODE**", "¿Usaste CODE?", "代码是CODE。",
+		"https://chat.example/?text=Invite%3A%20CODE%20Thanks", "100% sure: https://chat.example/?u=a%2520CODE%250Ab",
 		"Your Hush invite: CODE and it expires in 10 days", "Join with CODE then paste " + link, link + "\nCODE",
 		"> " + code[:30] + "\r\n> " + code[30:] + "\r\n> See you",
 	} {

@@ -24,7 +24,7 @@ const (
 	maxContactSize               = 200
 )
 
-var moderatorNamePattern = regexp.MustCompile(`^[\pL\pN._-]{1,64}$`)
+var moderatorNamePattern = regexp.MustCompile(`^[\pL\pN._-][\pL\pM\pN._-]{0,63}$`)
 
 func (c *console) CreateInvite(ctx context.Context, request *hushpb.CreateInviteRequest) (*hushpb.CreateInviteResponse, error) {
 	if err := checkLimit("label size in bytes", len(request.Label), maxTextSize); err != nil {

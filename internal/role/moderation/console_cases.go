@@ -61,7 +61,8 @@ func (c *console) TakeAction(ctx context.Context, request *hushpb.TakeActionRequ
 		checkLimit("reason", int(request.Reason), int(reportwire.CategoryThreat))); err != nil {
 		return nil, err
 	}
-	request.Member = normalizeIdentifier(request.Member)
+	request.Member, request.AmendedCaseId = normalizeIdentifier(request.Member), normalizeIdentifier(request.AmendedCaseId)
+	request.RevokedInviteId = normalizeIdentifier(request.RevokedInviteId)
 	for index, id := range request.CaseIds {
 		request.CaseIds[index] = normalizeIdentifier(id)
 	}

@@ -21,6 +21,7 @@ func TestRevocationRemovesExactlyTheNamedModerator(t *testing.T) {
 		{"\u1106\u1175\u11ab", "\u1106\u1175\u11ab"}, // Canonically equivalent to the next name.
 		{"민", "\u1106\u1175\u11ab"},
 		{"jose", "jose"},
+		{"प्रिया", "प्रिया"},
 	}
 	for _, name := range names {
 		testutil.RequireValue(n.admin.AddModerator(n.ctx, &hushpb.Moderator{Name: name.stored}))

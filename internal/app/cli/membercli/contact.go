@@ -12,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/base/textfold"
 )
 
 func newContactCommand() *cobra.Command {
@@ -105,7 +106,7 @@ func (i *invocation) resolveMember(nameOrFingerprint string) (string, error) {
 	// Only the local name and the ID count: a contact could choose another member's fingerprint as a display name.
 	contact, err := i.FindConversation(nameOrFingerprint)
 	typed := strings.TrimSpace(nameOrFingerprint)
-	if err == nil && !contact.IsGroup && (strings.EqualFold(contact.Name, typed) || strings.EqualFold(contact.ID, typed)) {
+	if err == nil && !contact.IsGroup && (contact.Name != "" && textfold.IsSameName(contact.Name, typed) || strings.EqualFold(contact.ID, typed)) {
 		return contact.Member, nil
 	}
 	return nameOrFingerprint, nil

@@ -66,12 +66,14 @@ func (i *invocation) listKnownMembers() (known []namedMember, _ error) {
 func selectMember(known []namedMember, typed string) (string, error) {
 	folded := textfold.FoldIdentifier(typed)
 	var matches []string
+	hasExactMatch := false
 	for _, member := range known {
 		if member.fingerprint == folded {
 			return folded, nil
 		}
 		if folded != "" && textfold.FoldIdentifier(member.name) == folded {
 			matches = append(matches, member.fingerprint)
+			hasExactMatch = hasExactMatch || textfold.IsSameName(member.name, typed)
 		}
 	}
 	slices.Sort(matches)
@@ -84,7 +86,9 @@ func selectMember(known []namedMember, typed string) (string, error) {
 	case len(matches) == 0:
 		return "", fmt.Errorf("%.40q is neither the name of a known member nor a fingerprint", typed)
 	case len(matches) > 1:
-		return "", fmt.Errorf("several members are called %.40q; use one of the fingerprints %s", typed, strings.Join(matches, ", "))
+		return "", fmt.Errorf("several members are called %.40q, or nearly so; use one of the fingerprints %s", typed, strings.Join(matches, ", "))
+	case !hasExactMatch:
+		return "", fmt.Errorf("no known member is called %.40q; the name of member %s differs from it in accents or spaces", typed, matches[0])
 	case isFingerprint:
 		return "", fmt.Errorf("%.40q has the form of a fingerprint, but is the display name of member %s; use that fingerprint", typed, matches[0])
 	}

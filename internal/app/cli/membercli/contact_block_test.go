@@ -23,6 +23,8 @@ func TestSelectMember(t *testing.T) {
 		" STEWARD ":                buildFingerprint("b"),
 		buildFingerprint("g"):      buildFingerprint("g"),
 		strings.Repeat("Z2Z2 ", 8): buildFingerprint("z"),
+		"Stéward":                  "",
+		"Stew ard":                 "",
 		"Tenant":                   "",
 		buildFingerprint("y"):      "",
 		"María Fernanda González Rodríguez Sr": "",

@@ -113,7 +113,7 @@ func newJoinCommand() *cobra.Command {
 				ctx, cancel := context.WithTimeout(command.Context(), getTimeout(command))
 				defer cancel()
 				defer cli.ExplainWait(command.ErrOrStderr(), func() string { return "the network has not answered" })()
-				member, err := client.Join(ctx, options, strings.Join(arguments, ""), name)
+				member, err := client.Join(ctx, options, strings.Join(arguments, " "), name)
 				if errors.Is(err, client.ErrExists) {
 					err = fmt.Errorf("%w\npass --home with another directory for a second profile", err)
 				} else if errors.Is(err, client.ErrWrongPassphrase) {

@@ -64,7 +64,7 @@ type proofView struct {
 func (m messageView) formatSender() string { return cmp.Or(m.Sender, "(entry fault)") }
 
 func (m messageView) formatExcerpt() string {
-	text := strings.Join(strings.Fields(safetext.RenderLines(m.Name, "")+" "+safetext.RenderLines(m.Text, "")), " ")
+	text := strings.Join(strings.Fields(safetext.RenderLines(m.Name, "")+" "+safetext.RenderLines(safetext.Compact(m.Text), "")), " ")
 	if utf8.RuneCountInString(text) > maxExcerptLength {
 		text = fmt.Sprintf("%.*s…", maxExcerptLength, text)
 	}
@@ -86,7 +86,7 @@ func addExactFlag(command *cobra.Command) *cobra.Command {
 }
 
 func writeContent(command *cobra.Command, output io.Writer, name, text string) {
-	render := safetext.RenderLines
+	render := func(text, indent string) string { return safetext.RenderLines(safetext.Compact(text), indent) }
 	if isExact, _ := command.Flags().GetBool("exact"); isExact {
 		render = safetext.EscapeExactly
 	}

@@ -1,9 +1,7 @@
 package browsertest
 
 import (
-	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -260,6 +258,10 @@ func TestSearchIgnoresSpacingAndEndsWhenRefused(t *testing.T) {
 	chat.waitUntil("document.querySelector('.list-heading') && !hasText('.list-heading', 'Searching')")
 	chat.fillField("Search", "rent strike today")
 	chat.waitForText(".list-heading", "of 1")
+	chat.waitForText(".excerpt mark", "rent\nstrike  today")
+	testutil.RequireValue(chat.member.Send(chat.conversationID, "Hauptstraße Długa νόμος мой"))
+	chat.fillField("Search", "STRASSE dluga ΝΟΜΟΣ МОЙ")
+	chat.waitForText(".excerpt mark", "straße Długa νόμος мой")
 }
 
 func TestCancelledDialogOpensNoChat(t *testing.T) {
@@ -312,25 +314,16 @@ func TestCancelledReloadKeepsAnUnconfirmedTextVisible(t *testing.T) {
 	}
 }
 
-func TestDisconnectedPageShowsTheUnsentTextsOfAClosedChat(t *testing.T) {
-	chat := openGatedChat(t, "")
-	process, stopProcess := context.WithCancel(t.Context())
-	defer stopProcess()
-	page := openTab(t, webui.MemberPage, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if process.Err() != nil && request.URL.Path != "/api/watchEvents" { // A refused WebSocket is a console error.
-			http.Error(writer, "the test stopped the process", http.StatusUnprocessableEntity)
-			return
-		}
-		ctx, cancel := context.WithCancel(request.Context())
-		defer context.AfterFunc(process, cancel)()
-		chat.api.ServeHTTP(writer, request.WithContext(ctx))
-	}))
+func TestDisconnectedPageShowsTheUnsentTexts(t *testing.T) {
+	chat := openGatedChat(t, "sendMessage")
+	page, stopProcess := openStoppableTab(t, webui.MemberPage, chat.api)
 	page.openChat("Treasurer")
-	stopProcess()
+	chat.api.gate.Lock()
+	defer chat.api.gate.Unlock()
 	page.sendMessage("Rent strike")
 	page.waitForText(".pending-send", "Rent strike")
 	page.fillField("Write a message", "On Monday")
-	evaluateScript[chromedp.Void](page, "history.back()")
+	stopProcess()
 	page.waitUntil("!document.querySelector('#composer') && hasText('.pending-send', 'Rent strike') && hasText('.pending-send', 'On Monday')")
 	page.checkScreen("unsent-texts")
 }

@@ -32,7 +32,12 @@ func (p *reportingPair) takeAction(action hushpb.Action, caseIDs ...string) {
 	testutil.RequireValue(p.console.TakeAction(p.t.Context(), &hushpb.TakeActionRequest{Action: action, CaseIds: caseIDs}))
 }
 
-func TestRefusedSuspensionNamesTheRevokedInvite(t *testing.T) {
+func (p *reportingPair) hasRevokedInvite() bool {
+	invites := testutil.RequireValue(p.console.ListInvites(p.t.Context(), &hushpb.ListInvitesRequest{})).Invites
+	return slices.ContainsFunc(invites, (*hushpb.Invite).GetRevoked)
+}
+
+func TestRefusedSuspensionRevokesNoInvite(t *testing.T) {
 	pair := startReportingPair(t)
 	caseIDs := pair.reportTexts(client.CategorySpam, "Offer")
 	page := openTab(t, webui.ModeratorPage, modapi.New(pair.console))
@@ -41,7 +46,10 @@ func TestRefusedSuspensionNamesTheRevokedInvite(t *testing.T) {
 	page.clickControls("Also revoke")
 	pair.takeAction(hushpb.Action_ACTION_DISMISS, caseIDs...)
 	page.clickControls("Suspend")
-	page.waitUntil("hasText('.form-error', 'The invite was revoked') && hasText('.form-error', 'already closed')")
+	page.waitForText(".form-error", "already closed")
+	if pair.hasRevokedInvite() {
+		t.Error("the refused suspension has revoked the invite")
+	}
 }
 
 func TestCancelDuringACallShowsItsResult(t *testing.T) {

@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"strings"
 	"testing"
 
 	"hushmarket.example/hush/client"
@@ -44,4 +45,26 @@ func TestStaleDialogUndoesNoNewerSanction(t *testing.T) {
 	page.waitForText("tbody", "Newest")
 	page.clickControls("Reinstate")
 	page.submitDialog("Reinstate")
+}
+
+func TestMemberWithoutACaseIsSuspendedByID(t *testing.T) {
+	_, console := startNetwork(t)
+	fingerprint := joinMember(t, console, "Tenant").GetProfile().Member
+	page := openTab(t, webui.ModeratorPage, modapi.New(console))
+	page.clickControls("Suspended", "Suspend a member")
+	page.fillField("Whole member ID", " "+strings.ToUpper(fingerprint))
+	page.selectOption("Reason", "4")
+	page.submitDialog("Suspend")
+	page.waitForText("tbody", fingerprint)
+	page.clickControls("Audit log")
+	page.waitUntil("/threat/i.test(document.querySelector('tbody tr')?.textContent)")
+}
+
+func TestCaseListShowsANewCase(t *testing.T) {
+	pair := startReportingPair(t)
+	page := openTab(t, webui.ModeratorPage, modapi.New(pair.console))
+	page.clickControls("Cases")
+	page.waitForText(".case-list", "No case matches")
+	pair.reportTexts(client.CategorySpam, "Offer")
+	page.waitForText(".case-row", "Offer")
 }

@@ -21,7 +21,24 @@ var resolutions = map[hushpb.Action]reportwire.Resolution{
 
 var memberActions = []hushpb.Action{hushpb.Action_ACTION_WARN, hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE}
 
+// takeAction revokes the request's invite only if it accepts the suspension.
 func (t *transaction) takeAction(request *hushpb.TakeActionRequest) error {
+	if t.command.Version < 4 || request.RevokedInviteId == "" {
+		return t.actOnTarget(request)
+	}
+	if request.Action != hushpb.Action_ACTION_SUSPEND {
+		return status.Error(codes.InvalidArgument, "only suspend takes an invite to revoke")
+	}
+	if t.GetInvite(request.RevokedInviteId) == nil {
+		return status.Errorf(codes.NotFound, "no invite has the ID %q", request.RevokedInviteId)
+	}
+	if err := t.actOnTarget(request); err != nil {
+		return err
+	}
+	return t.revokeInvite(request.RevokedInviteId)
+}
+
+func (t *transaction) actOnTarget(request *hushpb.TakeActionRequest) error {
 	_, isClosing := resolutions[request.Action]
 	switch hasCases, hasMember := len(request.CaseIds) > 0, request.Member != ""; {
 	case hasCases && !hasMember && (isClosing || request.Action == hushpb.Action_ACTION_ESCALATE):
@@ -46,6 +63,13 @@ func (t *transaction) actOnMember(request *hushpb.TakeActionRequest) error {
 	}
 	if err := t.checkStanding(request.Member, request.ExpectedStanding); err != nil {
 		return err
+	}
+	amendedCases, err := t.listAmendedCases(request)
+	if err != nil {
+		return err
+	}
+	for _, amended := range amendedCases {
+		t.amendCase(amended)
 	}
 	t.applySanction(request, request.Member)
 	t.auditAction(request, "", request.Member)

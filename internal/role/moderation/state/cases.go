@@ -226,6 +226,7 @@ func (t *transaction) deleteClosedCases(beforeUnixMs uint64) {
 			continue
 		}
 		t.replaceCase(closed, nil)
+		t.deleteAnsweredReporters(closed)
 		t.deleteCopyKey(closed)
 		t.deleteKey(buildEvidenceKey(closed))
 		if deletedCount++; deletedCount == maxDeletedCases {

@@ -14,8 +14,8 @@ func TestReasonsAndContactSurviveRollback(t *testing.T) {
 	original, rolledBack := newTestMachine(t), newTestMachine(t)
 	original.fileCases(1, 1, 2, 3)
 	original.expectCode(codes.OK, &hushpb.ModerationCommand{Moderator: senior, Command: &hushpb.ModerationCommand_SetContact{SetContact: "Room 4"}})
-	// The reporters chose spam, which the sender must not learn. The last action gives no reason.
-	for index, reason := range []reportwire.Category{0, reportwire.CategoryThreat, 0} {
+	// The reporters chose spam, which the sender must not learn.
+	for index, reason := range []reportwire.Category{0, 0, reportwire.CategoryThreat} {
 		command := buildCaseAction(senior, []hushpb.Action{warn, suspend, suspend}[index], index+1)
 		command.GetTakeAction().Reason = uint32(reason)
 		original.expectCode(codes.OK, command)

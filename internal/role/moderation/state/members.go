@@ -183,10 +183,11 @@ func (t *transaction) applySanction(request *hushpb.TakeActionRequest, fingerpri
 		})
 	case hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE:
 		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
-			if standing.Suspended = request.Action == hushpb.Action_ACTION_SUSPEND; standing.Suspended {
-				standing.SuspensionReason = cmp.Or(request.Reason, standing.SuspensionReason)
-			} else {
+			standing.Suspended = request.Action == hushpb.Action_ACTION_SUSPEND
+			if !standing.Suspended {
 				standing.SuspensionReason = 0
+			} else if t.command.Version >= 4 || request.Reason != 0 {
+				standing.SuspensionReason = request.Reason
 			}
 			standing.ChangedUnixMs = max(t.command.UnixMs, standing.ChangedUnixMs+1)
 		})

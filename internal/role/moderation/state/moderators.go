@@ -5,13 +5,11 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"unicode"
 
-	"golang.org/x/text/runes"
-	"golang.org/x/text/unicode/norm"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/textfold"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -32,9 +30,8 @@ func (v *View) ListModerators() (moderators []*hushpb.Moderator) {
 // ResolveModeratorName returns the one stored name that differs from name only in letter case, Unicode
 // normalization form or formatting characters. If there is none, or there are several, it returns name.
 func (v *View) ResolveModeratorName(name string) string {
-	canonical := norm.NFC.String(runes.Remove(runes.In(unicode.Cf)).String(name))
 	matches := slices.DeleteFunc(v.ListModerators(), func(stored *hushpb.Moderator) bool {
-		return !strings.EqualFold(norm.NFC.String(stored.Name), canonical)
+		return !textfold.IsSameName(stored.Name, name)
 	})
 	if len(matches) != 1 {
 		return name

@@ -71,6 +71,7 @@ func (t *transaction) confirmDelivery(delivery *hushpb.ResolutionDelivery) {
 		t.storeAnswer(reporter, delivery.Resolution)
 	}
 	t.deleteKey(buildDeliveryKey(delivery))
+	t.retainReporters(delivery)
 	if key, _ := findFirst(t.scanPrefix(buildReporterKey(delivery.CaseId, delivery.AnswerSecret))); key != nil {
 		delivery.Reporters, delivery.ReleaseUnixMs = nil, t.getConfirmedTime()
 		t.putDelivery(delivery)

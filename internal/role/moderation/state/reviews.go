@@ -73,6 +73,7 @@ func (t *transaction) reopenCase(closed *hushpb.Case, dueUnixMs uint64) *hushpb.
 		dueUnixMs = min(dueUnixMs, scheduled.DueUnixMs)
 		t.deleteKey(buildRepeatKey(closed))
 	}
+	t.deleteAnsweredReporters(closed)
 	reopened := proto.CloneOf(closed)
 	reopened.ReopenCount++
 	reopened.PreviousResolution, reopened.PreviousClosedUnixMs = closed.Resolution, closed.ClosedUnixMs

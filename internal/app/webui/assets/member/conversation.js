@@ -82,9 +82,8 @@ function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) 
 
 /** No chat can be opened without the hush process, so this shows the other chats' texts that only this tab has. */
 export function renderOtherUnsentTexts() {
-  return renderUnsentTexts(state.overview.conversations.filter(({ id }) => id !== state.chat?.id).flatMap((conversation) =>
-    listUnsentTexts(conversation.id, isDraftUnsaved(conversation.id))
-      .map(({ text, label }) => ({ text, label: `${isolateText(getConversationName(conversation))}: ${label}` }))));
+  const conversationIds = new Set([...state.pendingSends.map(({ conversationId }) => conversationId), ...Object.keys(state.drafts)]);
+  return renderUnsentTexts([...conversationIds].filter((id) => id !== state.chat?.id).flatMap((id) => listUnsentTexts(id, isDraftUnsaved(id))));
 }
 
 /**

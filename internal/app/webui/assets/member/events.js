@@ -8,11 +8,13 @@ import { callMethod } from './api.js';
 import { loadDrafts, saveDrafts } from './drafts.js';
 import { describeMember, getSenderName } from './names.js';
 import { findConversation, state } from './state.js';
-import { applyPreferences, refreshState, restoreRoute } from './store.js';
+import { applyPreferences, refreshState, restoreRoute, unloadState } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { ClientEvent, EventBatch } from './api.js' */
 
 const reconnectDelayMs = 1000;
+/** A process that does not answer for this long after the end of its event stream counts as stopped. */
+const stopTimeoutMs = 2000;
 /** An offline client deletes expired messages only when it is called, and dates change with no event. */
 const idleRefreshIntervalMs = 15_000;
 
@@ -41,7 +43,7 @@ async function followEvents() {
       if (!isConnected) {
         isConnected = true;
         state.disconnection = '';
-        void refreshState();
+        void (state.isLoaded ? refreshState() : refreshState().then(restoreRoute));
         void saveDrafts();
       }
       if (has_draft_change) void loadDrafts().catch(() => {}); // The stream reports a lost connection.
@@ -49,7 +51,12 @@ async function followEvents() {
       if (events) void handleEvents(events);
     });
     if (!state.disconnection) showDisconnection(null);
-    await callMethod('getSession', {}).catch(showDisconnection); // A WebSocket does not tell why it was refused.
+    const stopTimer = setTimeout(unloadState, stopTimeoutMs);
+    await callMethod('getSession', {}).catch((error) => { // A WebSocket does not tell why it was refused.
+      showDisconnection(error);
+      unloadState();
+    });
+    clearTimeout(stopTimer);
     await waitMilliseconds(reconnectDelayMs);
   }
 }

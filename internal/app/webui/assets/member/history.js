@@ -87,7 +87,10 @@ function renderMessage(chat, conversation, message, { startsRun, isActive }) {
     renderPage();
     focusElement('#composer');
   };
-  const deleteMessage = () => confirmAction(strings.deleteMessage, strings.deleteMessageHint, () => applyChange('deleteMessage', { id }));
+  const deleteMessage = () => confirmAction(strings.deleteMessage, strings.deleteMessageHint, () => applyChange('deleteMessage', { id }),
+    html.div({ class: 'stack compact report-preview' },
+      html.p({ class: 'row wrap' }, renderAuthor(message, conversation.is_group), html.small({}, formatTime(message.time))),
+      html.p({ class: 'evidence' }, renderText(message.text))));
   return html.li({
     key: id, class: `message ${direction} ${message.state}`, tabindex, onfocus,
     'data-message': id, 'data-starts-run': startsRun, 'data-is-unread': Boolean(message.is_unread), 'data-timer-pending': Boolean(message.is_unread && message.timer_seconds),

@@ -52,9 +52,9 @@ export function renderSearchPager({ messages, page_index, first_index, total_cou
 
 /** @param {string} text It is shortened to the surroundings of its first match of state.query. */
 export function renderMatch(text) {
-  const characters = [...text];
+  const characters = text.match(/\s+|\P{M}\p{M}*|\p{M}+/gu) ?? [];
   const folded = characters.map(foldText);
-  const query = [...state.query].map(foldText).join('');
+  const query = foldText(state.query);
   const sourceIndexes = folded.flatMap((part, index) => Array(part.length).fill(index));
   const offset = folded.join('').indexOf(query);
   const [start, end] = offset < 0 ? [0, 0] : [sourceIndexes[offset], sourceIndexes[offset + query.length] ?? characters.length];

@@ -15,14 +15,18 @@
 /** @typedef {{text: string, replyTo?: Message}} Draft */
 /** @typedef {Draft & {conversationId: string, number: number, isDelayed?: boolean}} PendingSend */
 
+/** @returns {Overview} */
+export function createEmptyOverview() {
+  return { profile: { member: '', name: '' }, conversations: [], requests: [], request_count: 0, notices: [], links: [], reports: [], blocked: [] };
+}
+
 export const state = {
   session: /** @type {Session | null} */ (null),
   status: /** @type {Status | null} */ (null),
   /** Why the page has no connection to the hush process. */
   disconnection: /** @type {'' | 'disconnected' | 'unauthorized'} */ (''),
   isLoaded: false,
-  /** @type {Overview} */
-  overview: { profile: { member: '', name: '' }, conversations: [], requests: [], request_count: 0, notices: [], links: [], reports: [], blocked: [] },
+  overview: createEmptyOverview(),
   view: /** @type {View} */ ('home'),
   chat: /** @type {Chat | null} */ (null),
   /** @type {Record<string, Draft>} By conversation ID. */

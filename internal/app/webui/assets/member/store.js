@@ -2,13 +2,13 @@
 
 import { focusElement } from '../shared/dom.js';
 import { setLanguage } from '../shared/locale.js';
-import { renderPage, showToast } from '../shared/page.js';
+import { closeDialogs, renderPage, showToast } from '../shared/page.js';
 import { coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
 import { loadDrafts } from './drafts.js';
 import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
 import { refreshSearch } from './search.js';
-import { findConversation, state } from './state.js';
+import { createEmptyOverview, findConversation, state } from './state.js';
 /** @import { Caller, Preferences } from './api.js' */
 /** @import { View } from './state.js' */
 
@@ -46,6 +46,15 @@ export const refreshState = coalesceCalls(async () => {
   // Deleting a conversation erases its stored draft, without has_draft_change.
   if (Object.entries(state.drafts).some(([id, { text }]) => text && !findConversation(id))) void loadDrafts().catch(() => {});
 }, refreshIntervalMs);
+
+/** Without the hush process, the profile is locked and no timer runs. So the page keeps only the texts that it alone has. */
+export function unloadState() {
+  Object.assign(state, { isLoaded: false, overview: createEmptyOverview(), chat: null, view: 'home', query: '', searchResults: null });
+  for (const draft of Object.values(state.drafts)) draft.replyTo = undefined;
+  navigationCount++;
+  closeDialogs();
+  showToast('');
+}
 
 /** Removes the quotes whose messages have disappeared or were deleted. */
 async function dropDeletedQuotes() {
@@ -103,7 +112,7 @@ function pushRoute() {
 /** Opens the history entry's view, after a reload, Back or Forward. */
 export async function restoreRoute() {
   const { view, id } = readRoute();
-  document.querySelectorAll('dialog').forEach((dialog) => dialog.close());
+  closeDialogs();
   if (id) await openConversation(id);
   else openView(view);
 }

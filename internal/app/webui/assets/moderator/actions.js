@@ -1,11 +1,9 @@
 // The dialogs that confirm an action. Each is bound to the member and the cases that it shows.
 
-import { InputError, openFormDialog, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
+import { openFormDialog, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
-import { describeError, showToast } from '../shared/page.js';
-import { CallError } from '../shared/rpc.js';
+import { showToast } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
-import { callMethod } from './api.js';
 import { renderReportedText } from './evidence.js';
 import { formatUses, isInviteActive, renderInviteName } from './invites.js';
 import { formatAction, reasonLabels, renderCaseBadges, renderSender } from './labels.js';
@@ -28,6 +26,7 @@ const consequences = {
  * @property {Standing} standing
  * @property {Invite | null} invite
  * @property {Case} [selectedCase] Without it, the action is on the member.
+ * @property {string} [closedCaseId] Its reporters are told of a suspension of the member.
  * @property {Case[]} [otherCases] The member's.
  */
 
@@ -49,6 +48,24 @@ export function canActOnCase(action, listed) {
  */
 export function renderActionButton(action, target) {
   return renderButton(formatAction(action), () => openActionDialog(action, target), { key: action, class: action === 'suspend' ? 'button danger' : 'button' });
+}
+
+/** Suspends a member who may have no case, such as one whose device was stolen. */
+export function renderSuspendByIdButton() {
+  /** @param {FormValues} values */
+  const onSubmit = (values) => applyChange('takeAction',
+    { action: 'ACTION_SUSPEND', member: values.getText('member'), note: values.getText('note'), reason: Number(values.getText('reason')) });
+  const openDialog = () => openFormDialog('Suspend a member', { submitLabel: 'Suspend', isDestructive: true, onSubmit },
+    html.p({}, 'The member cannot send or receive until a moderator reinstates them.'),
+    renderField('Whole member ID', { name: 'member', required: true, autofocus: true }),
+    renderReasonField(),
+    renderNoteField(false));
+  return renderButton('Suspend a member', openDialog, { class: 'button danger' });
+}
+
+/** @param {boolean} autofocus */
+function renderNoteField(autofocus) {
+  return renderField('Note (optional)', { name: 'note', rows: 2, autofocus }, 'It goes into the audit log. Members never see it.');
 }
 
 /** The reporter's category is not preselected: it could tell the sender which message was reported. */
@@ -75,31 +92,27 @@ function describeCases(shownCases) {
  * @param {Action} action
  * @param {Target} target
  */
-async function openActionDialog(action, { member, standing, invite, selectedCase, otherCases = [] }) {
+async function openActionDialog(action, { member, standing, invite, selectedCase, closedCaseId, otherCases = [] }) {
   const candidates = otherCases.filter((other) => canActOnCase(action, other));
   /** @param {FormValues} values */
-  const onSubmit = async (values) => {
-    // First, so that the member cannot join again between the two calls.
-    const isRevoking = invite && values.has('revoke');
-    if (isRevoking) await callMethod('revokeInvite', { id: invite.id });
-    return applyChange('takeAction', {
-      action: `ACTION_${action.toUpperCase()}`,
-      note: values.getText('note'),
-      reason: Number(values.getText('reason')),
-      // Only these two actions can undo a decision that followed the standing that was shown.
-      expected_standing: action === 'suspend' || action === 'reinstate' ? standing ?? {} : undefined,
-      ...(selectedCase ? describeCases([selectedCase, ...candidates.filter(({ id }) => values.getAll('case').includes(id))]) : { member }),
-    }).catch((error) => {
-      throw isRevoking && error instanceof CallError ? new InputError(`The invite was revoked. The suspension returned an error: ${describeError(error)}`) : error;
-    });
-  };
+  const onSubmit = (values) => applyChange('takeAction', {
+    action: `ACTION_${action.toUpperCase()}`,
+    note: values.getText('note'),
+    reason: Number(values.getText('reason')),
+    revoked_invite_id: values.has('revoke') ? invite?.id : undefined,
+    // Only these two actions can undo a decision that followed the standing that was shown.
+    expected_standing: action === 'suspend' || action === 'reinstate' ? standing ?? {} : undefined,
+    ...(selectedCase
+      ? describeCases([selectedCase, ...candidates.filter(({ id }) => values.getAll('case').includes(id))])
+      : { member, amended_case_id: closedCaseId }),
+  });
   const selectAll = () => document.querySelectorAll('dialog [name="case"]').forEach((input) => Object.assign(input, { checked: true }));
   const label = formatAction(action);
   const result = await openFormDialog(label, { submitLabel: label, isDestructive: action === 'suspend', onSubmit },
     html.p({}, consequences[action]),
     renderDefinitions([['Sender', renderSender({ sender: member })]]),
     (action === 'warn' || action === 'suspend') && renderReasonField(),
-    renderField('Note (optional)', { name: 'note', rows: 2, autofocus: true }, 'It goes into the audit log. Members never see it.'),
+    renderNoteField(true),
     action === 'suspend' && invite && isInviteActive(invite) && renderCheckbox(['Also revoke the invite that admitted them: ', renderInviteName(invite)], { name: 'revoke' },
       `${formatUses(invite)} used. Until it is revoked, they can join again as a new member.`),
     candidates.length > 0 && html.fieldset({ class: 'stack compact' },

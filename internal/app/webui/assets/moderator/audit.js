@@ -4,7 +4,7 @@ import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
 import { renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
-import { formatAction, renderCaseLink, renderMemberLink } from './labels.js';
+import { formatAction, reasonLabels, renderCaseLink, renderMemberLink } from './labels.js';
 import { Pager, renderTable } from './pager.js';
 /** @import { View } from './store.js' */
 
@@ -18,7 +18,8 @@ export const auditView = {
   pollData: () => log.loadPage(),
   renderContent: () => [
     renderTable('Audit entries', ['Time', 'Moderator', 'Action', 'Target', 'Member', 'Note'], log.items?.map((entry) => [
-      entry.sequence, formatTime(Number(entry.unix_ms)), entry.moderator, formatAction(entry.action),
+      entry.sequence, formatTime(Number(entry.unix_ms)), entry.moderator,
+      [formatAction(entry.action), entry.reason > 0 && html.small({}, reasonLabels[entry.reason])],
       entry.target && (caseActions.includes(entry.action) ? renderCaseLink(entry.target) : html.code({}, entry.target)),
       entry.member && renderMemberLink(entry.member), renderText(entry.note),
     ])),

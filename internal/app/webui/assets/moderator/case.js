@@ -114,5 +114,5 @@ function renderActions({ case: selected, standing, invite, senior_ruling }, othe
     selected.state === 'CASE_STATE_ESCALATED' && !isSenior() && html.small({}, 'Only a senior moderator can close an escalated case.'),
     memberAction && (isMemberLocked
       ? html.small({}, `A senior moderator has ruled on this member, so only a senior moderator can ${memberAction} them.`)
-      : renderActionButton(memberAction, { member, standing, invite })));
+      : renderActionButton(memberAction, { member, standing, invite, closedCaseId: selected.id })));
 }

@@ -27,6 +27,9 @@ const queue = new Pager('queue', () => ({}), (_, page) => callMethod('listQueue'
 const cases = new Pager('cases', () => ({ query: state.route.query, ...filters[state.route.filterName ?? 'All'] }),
   (filter, page) => callMethod('listCases', { ...filter, page }), (response) => response.cases);
 
+/** The counts of cases at the last poll of casesView. */
+let listedTotals = '';
+
 /** @type {View} */
 export const queueView = {
   title: 'Queue',
@@ -36,12 +39,17 @@ export const queueView = {
   renderContent: () => [renderTotals(), renderColumns(listQueueRows(), 'No case is waiting.', queue.renderControls({ caseId: undefined }), queue.items)],
 };
 
-/** @type {View} A search can scan every case, so only the selected one is polled. */
+/** @type {View} A search can scan every case, so it is repeated only on request. */
 export const casesView = {
   title: 'Cases',
   icon: 'search',
   loadData: () => cases.loadPage(),
-  pollData: () => loadSelectedCase(listCaseRows),
+  pollData: async () => {
+    const totals = JSON.stringify([state.summary?.open_count, state.summary?.escalated_count, state.summary?.closed_count]);
+    if (totals !== listedTotals && !state.route.query) await cases.loadPage();
+    listedTotals = totals;
+    await loadSelectedCase(listCaseRows);
+  },
   renderContent: () => [
     renderFilters('Text, sender or case ID', Object.keys(filters)),
     renderColumns(listCaseRows(), 'No case matches.', cases.renderControls({ caseId: undefined })),

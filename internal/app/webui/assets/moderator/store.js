@@ -1,7 +1,7 @@
 // The state that all views share, its loading, and navigation.
 
 import { focusElement } from '../shared/dom.js';
-import { describeError, renderPage, showToast } from '../shared/page.js';
+import { closeDialogs, describeError, renderPage, showToast } from '../shared/page.js';
 import { CallError, coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
 /** @import { Content } from '../shared/dom.js' */
@@ -61,6 +61,10 @@ export const pollState = coalesceCalls(async () => {
   } catch (error) {
     if (!(error instanceof CallError)) throw error;
     state.failure = describeError(error);
+    if (error.code === 'disconnected' || error.code === 'unauthorized') { // The program has stopped, so no case stays on the screen.
+      state.summary = null;
+      closeDialogs();
+    }
     isViewStale = true;
   }
   renderPage();
@@ -124,7 +128,7 @@ function showRoute() {
 
 addEventListener('popstate', () => {
   state.route = history.state ?? defaultRoute;
-  document.querySelectorAll('dialog').forEach((dialog) => dialog.close());
+  closeDialogs();
   void showRoute();
 });
 

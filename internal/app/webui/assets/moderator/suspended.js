@@ -3,7 +3,7 @@
 import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
 import { renderText } from '../shared/text.js';
-import { isSenior, renderActionButton } from './actions.js';
+import { isSenior, renderActionButton, renderSuspendByIdButton } from './actions.js';
 import { callMethod } from './api.js';
 import { renderAdmittingInvite } from './invites.js';
 import { renderMemberLink } from './labels.js';
@@ -19,6 +19,7 @@ export const suspendedView = {
   title: 'Suspended',
   icon: 'alert',
   pollData: () => members.loadPage(),
+  renderControls: renderSuspendByIdButton,
   renderContent: () => [
     renderFilters('Member ID'),
     renderTable('Suspended members', ['Member', 'Since', 'Note', 'Admitted by', 'Action'], members.items?.map(({ member, standing, suspension, invite, senior_ruling }) => [

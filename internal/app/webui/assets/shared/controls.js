@@ -207,9 +207,10 @@ export async function openFormDialog(title, options, ...fields) {
  * @param {string} label
  * @param {string} consequence
  * @param {() => Promise<unknown>} action
+ * @param {Content} [subject] What the action applies to. A list can move under the pointer just before the click.
  */
-export function confirmAction(label, consequence, action) {
-  void openFormDialog(label, { submitLabel: label, isDestructive: true, onSubmit: action }, html.p({}, consequence));
+export function confirmAction(label, consequence, action, subject) {
+  void openFormDialog(label, { submitLabel: label, isDestructive: true, onSubmit: action }, subject, html.p({}, consequence));
 }
 
 /**

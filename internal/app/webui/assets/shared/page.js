@@ -102,3 +102,7 @@ export function openDialog(title, renderBody) {
     resolve();
   }));
 }
+
+export function closeDialogs() {
+  for (const dialog of dialogs.keys()) dialog.close();
+}

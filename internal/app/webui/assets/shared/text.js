@@ -8,6 +8,12 @@ import { sharedStrings } from './locale.js';
 const deceptivePattern = /((?![\t\n]|\r\n)[\p{Cc}\u2028-\u202E\u2066-\u2069])/gu;
 /** Every character without a glyph, other than a space, a tab or a line feed. */
 const invisiblePattern = /((?![ \t\n])[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800])/gu;
+/** A run of characters without a glyph that could push the rest of a text out of sight. */
+const blankRunPattern = /([\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]{40,})/gu;
+/** In a reported text with more lines, each line break is shown as a symbol. */
+const maxLineCount = 12;
+/** A longer reported text states its length, because its end may be below the screen. */
+const maxUnlabelledLength = 600;
 /** Matches a run of well-formed UTF-8 (RFC 3629), or else captures one byte. */
 const utf8Pattern = new RegExp(
   '(?:[\\0-\\x7F]|(?:[\\xC2-\\xDF]|\\xE0[\\xA0-\\xBF]|\\xED[\\x80-\\x9F]|' +
@@ -56,9 +62,18 @@ function decodeRuns(base64) {
     ({ text: invalidByte ? '\uFFFD' : decoder.decode(Uint8Array.from(run, (byte) => byte.charCodeAt(0))), invalidByte }));
 }
 
-/** @param {string} base64 A name or a message, which appears as it does in a chat. */
+/** @param {string} base64 */
+function decodeText(base64) {
+  return decodeRuns(base64).map(({ text }) => text).join('');
+}
+
+/** @param {string} base64 A name or a message. It appears as it does in a chat, except that no padding can hide a part of it. */
 export function renderEncodedText(base64) {
-  return renderText(decodeRuns(base64).map(({ text }) => text).join(''));
+  const text = decodeText(base64), isFlattened = text.split('\n').length > maxLineCount;
+  return renderIsolate(text.split(blankRunPattern).map((part, index) => {
+    if (index % 2) return [' ', renderMark(sharedStrings.blankCharacters([...part].length)), ' '];
+    return markCharacters(isFlattened ? part.replace(/(\r?\n)+/g, '↵ ') : part, deceptivePattern);
+  }));
 }
 
 /**
@@ -69,7 +84,9 @@ export function renderEncodedText(base64) {
 export function renderEvidence(base64, label) {
   const runs = decodeRuns(base64);
   const isConcealing = runs.some(({ text, invalidByte }) => invalidByte || text.search(invisiblePattern) >= 0);
+  const length = [...decodeText(base64)].length;
   return [
+    length > maxUnlabelledLength && html.small({}, sharedStrings.longText(length)),
     html.p({ class: 'evidence' }, label && html.small({}, label), renderEncodedText(base64)),
     isConcealing && html.details({ class: 'exact-text' },
       html.summary({}, sharedStrings.exactCharacters),
