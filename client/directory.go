@@ -43,6 +43,9 @@ func openClient(options Options, mode store.Mode, initialize func(*Client, *sess
 			if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, errInviteRedeemed) {
 				file.Discard()
 			}
+			if errors.Is(err, session.ErrJoinRefused) && file.HasArchives() {
+				return fmt.Errorf("%w; %w", err, ErrUnfinishedJoin)
+			}
 			return err
 		}
 	})

@@ -18,12 +18,16 @@ import (
 
 var errProfileExists = fmt.Errorf("a profile %w in this directory", ErrExists)
 
+// ErrUnfinishedJoin accompanies the refusal of an invite that an earlier attempt may have redeemed.
+var ErrUnfinishedJoin = errors.New("an unfinished join with another passphrase may have used it: join again with that passphrase")
+
 var errInviteRedeemed = errors.New("the invite was accepted, and the profile was not saved; join again with the same directory and passphrase")
 
 var genesisKey, publicStateKey = tableDocuments.buildKey([]byte("genesis")), tableDocuments.buildKey([]byte("public-state"))
 
 // Join redeems an invite code and creates a profile with the given display name. It retries until
-// ctx ends. A call that follows such a timeout with the same passphrase uses the same member key.
+// ctx ends. A call that follows such a timeout with the same passphrase uses the same member key,
+// even after calls with other passphrases.
 func Join(ctx context.Context, options Options, inviteCode, name string) (*Client, error) {
 	name, err := normalizeName(name)
 	if err != nil {

@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/gofrs/flock"
-
 	"hushmarket.example/hush/internal/base/durable"
 )
 
@@ -32,7 +30,7 @@ type Mode int
 const (
 	// OpenExisting returns ErrNotFound or ErrDamaged.
 	OpenExisting Mode = iota
-	// Create creates a store. It continues an unfinished one that the passphrase opens, and replaces any other.
+	// Create creates a store. It continues an unfinished one that the passphrase opens, and archives any other until Finish.
 	Create
 	// CreateOverDamaged is Create, and first moves a damaged store to a subdirectory.
 	CreateOverDamaged
@@ -41,7 +39,7 @@ const (
 // File is a Store in a directory, which it locks against other processes until Close.
 type File struct {
 	*sqliteStore
-	lock               *flock.Flock
+	lock               fileLock
 	isNew, isDiscarded bool
 }
 
@@ -75,15 +73,28 @@ func Open(directory, passphrase string, mode Mode) (*File, error) {
 	if err := durable.MkdirAll(directory); err != nil {
 		return nil, err
 	}
-	f := &File{lock: flock.New(filepath.Join(directory, lockFileName))}
+	f := &File{lock: newFileLock(filepath.Join(directory, lockFileName))}
 	if isLocked, err := f.lock.TryLock(); !isLocked {
 		return nil, cmp.Or(err, ErrLocked)
 	}
-	durable.RemoveTemporaryFiles(filepath.Join(directory, keyFileName))
+	removeTemporaryKeyFiles(directory)
+	restrictJournal(filepath.Join(directory, journalFileName))
 	if err := f.openOrCreate(directory, passphrase, mode); err != nil {
 		return nil, errors.Join(err, f.lock.Close())
 	}
 	return f, nil
+}
+
+// removeTemporaryKeyFiles leaves those of a running ChangePassphrase, which needs a finished store.
+func removeTemporaryKeyFiles(directory string) {
+	if Exists(directory) {
+		lock := newFileLock(filepath.Join(directory, keyLockFileName))
+		defer lock.Close()
+		if isLocked, _ := lock.TryLock(); !isLocked {
+			return
+		}
+	}
+	durable.RemoveTemporaryFiles(filepath.Join(directory, keyFileName))
 }
 
 func (f *File) openOrCreate(directory, passphrase string, mode Mode) (err error) {
@@ -97,7 +108,11 @@ func (f *File) openOrCreate(directory, passphrase string, mode Mode) (err error)
 		}
 		isDamaged, isRefused := errors.Is(err, ErrDamaged), errors.Is(err, ErrWrongPassphrase)
 		switch {
-		case mode != OpenExisting && !Exists(directory) && (isDamaged || isRefused):
+		case mode != OpenExisting && !Exists(directory) && isDamaged:
+		case mode != OpenExisting && !Exists(directory) && isRefused:
+			if err := archiveStore(directory); err != nil {
+				return err
+			}
 		case mode == CreateOverDamaged && (isDamaged || isMarked && isRefused):
 			if err := moveDamagedStore(directory); err != nil {
 				return err
@@ -106,31 +121,33 @@ func (f *File) openOrCreate(directory, passphrase string, mode Mode) (err error)
 			return err
 		}
 	}
-	if err := createFiles(directory, passphrase); err != nil {
+	if f.isNew, err = createFiles(directory, passphrase); err != nil {
 		return err
 	}
 	f.sqliteStore, err = openDatabase(directory, passphrase, false)
-	f.isNew = true
 	return err
 }
 
-// createFiles makes the key file durable before the database exists.
-func createFiles(directory, passphrase string) error {
+// createFiles makes the key file durable before the database exists. isNew is false if the files come from an archive.
+func createFiles(directory, passphrase string) (isNew bool, err error) {
 	if err := removeFiles(directory, databaseFileName, journalFileName, damagedFileName); err != nil {
-		return err
+		return false, err
 	}
 	if err := durable.WriteFile(filepath.Join(directory, unfinishedFileName), nil); err != nil {
-		return err
+		return false, err
+	}
+	if isRestored, err := restoreArchive(directory, passphrase); isRestored || err != nil {
+		return false, err
 	}
 	if err := writeKeyFile(filepath.Join(directory, keyFileName), passphrase, generateDatabaseKey()); err != nil {
-		return err
+		return false, err
 	}
-	return durable.WriteFile(filepath.Join(directory, databaseFileName), nil) // SQLite would create it world-readable.
+	return true, durable.WriteFile(filepath.Join(directory, databaseFileName), nil) // SQLite would create it world-readable.
 }
 
 func moveDamagedStore(directory string) error {
 	destination, err := os.MkdirTemp(directory, "damaged-")
-	for _, name := range []string{keyFileName, journalFileName, databaseFileName} {
+	for _, name := range storeFileNames {
 		if err == nil && hasFile(directory, name) {
 			err = durable.Rename(filepath.Join(directory, name), filepath.Join(destination, name))
 		}
@@ -146,7 +163,11 @@ func markDamaged(directory, name string, cause error) error {
 // Finish makes the store a profile, for Exists and OpenExisting.
 func (f *File) Finish() error {
 	f.isNew = false
-	return removeFiles(f.directory, unfinishedFileName)
+	archives, err := listArchives(f.directory)
+	for _, archive := range archives {
+		err = errors.Join(err, removeArchive(archive))
+	}
+	return errors.Join(err, removeFiles(f.directory, unfinishedFileName))
 }
 
 // Discard makes Close delete the store, if Open created it and it is unfinished.
@@ -169,7 +190,7 @@ func ChangePassphrase(directory, passphrase, newPassphrase string) error {
 	if newPassphrase == "" {
 		return errEmptyPassphrase
 	}
-	lock := flock.New(filepath.Join(directory, keyLockFileName))
+	lock := newFileLock(filepath.Join(directory, keyLockFileName))
 	if err := lock.Lock(); err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/text/unicode/norm"
 
@@ -89,7 +88,7 @@ func readKeyFile(directory, passphrase string) (databaseKey [32]byte, err error)
 
 // replaceUnchangedKeyFile does nothing during or after a ChangePassphrase. It ignores errors, because previous stays readable.
 func replaceUnchangedKeyFile(directory string, previous, next []byte) {
-	path, lock := filepath.Join(directory, keyFileName), flock.New(filepath.Join(directory, keyLockFileName))
+	path, lock := filepath.Join(directory, keyFileName), newFileLock(filepath.Join(directory, keyLockFileName))
 	defer lock.Close()
 	isLocked, _ := lock.TryLock()
 	if current, _ := os.ReadFile(path); isLocked && bytes.Equal(current, previous) {

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
-	_ "github.com/ncruces/go-sqlite3/vfs/adiantum" // Encrypts every page of the database and its journal.
 )
 
 // Deleted rows are overwritten, and the journal is emptied at each commit. A write-ahead log would
@@ -59,7 +58,8 @@ func (s *sqliteStore) classifyError(err error) error {
 }
 
 func (s *sqliteStore) openConnection(key [32]byte) (err error) {
-	uri := url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(filepath.Join(s.directory, databaseFileName)), RawQuery: "vfs=adiantum"}
+	path := filepath.ToSlash(filepath.Join(s.directory, databaseFileName))
+	uri := url.URL{Scheme: "file", OmitHost: true, Path: path, RawQuery: "vfs=" + vfsName}
 	if s.connection, err = sqlite3.Open(uri.String()); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (s *sqliteStore) openConnection(key [32]byte) (err error) {
 	if err := s.connection.EnableChecksums("main"); err != nil {
 		return err
 	}
-	return s.connection.Exec(setupStatements)
+	return s.connection.Exec(platformStatements + setupStatements)
 }
 
 // executeQuery runs query, and calls handleRow for each row until it returns false.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"syscall"
 )
 
 // WriteFile atomically replaces path with data, with mode 0600. After a crash, path holds either its previous
@@ -85,7 +86,7 @@ func MkdirAll(path string) error {
 }
 
 // SyncDirectory makes the creation, removal and renaming of the entries of path durable.
-// It does nothing on Windows, which cannot sync a directory.
+// It does nothing where a directory cannot be synced: on Windows, and on some network file systems.
 func SyncDirectory(path string) error {
 	if runtime.GOOS == "windows" {
 		return nil
@@ -94,5 +95,22 @@ func SyncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(ignoreUnsupported(directory.Sync()), directory.Close())
+}
+
+// ignoreUnsupported drops the errors with which fsync(2) says that a file does not support synchronization.
+func ignoreUnsupported(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// SyncFile makes the content and size of the file at path durable. On macOS, it also flushes the drive's cache.
+func SyncFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
