@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -46,7 +47,8 @@ type forwardedCall struct {
 func RunAgent(ctx context.Context, home string, member *client.Client) error {
 	listener, err := listenOnSocket(home)
 	if err != nil {
-		return err
+		fmt.Fprintf(os.Stderr, "This profile's other commands cannot run until this one stops, because it has no socket: %v\n", err)
+		return runUntilCanceled(ctx, member)
 	}
 	var handlers errgroup.Group
 	commandSlots := semaphore.NewWeighted(maxConcurrentCommands)
@@ -66,11 +68,16 @@ func RunAgent(ctx context.Context, home string, member *client.Client) error {
 			})
 		}
 	})
-	if err = member.Run(ctx); ctx.Err() != nil {
-		err = nil
-	}
+	err = runUntilCanceled(ctx, member)
 	cancel()
 	return errors.Join(err, listener.Close(), handlers.Wait())
+}
+
+func runUntilCanceled(ctx context.Context, member *client.Client) error {
+	if err := member.Run(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 func answerCommand(ctx context.Context, connection net.Conn, member *client.Client, commandSlots *semaphore.Weighted) {

@@ -1,6 +1,7 @@
 package membercli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -34,10 +35,10 @@ var unauthenticatedLimits = connlimit.Limits{MaxCount: 256, MaxReadSize: connlim
 
 // listenOnSocket returns a listener whose connections pass no data until their peer has authenticated.
 func listenOnSocket(home string) (net.Listener, error) {
-	path, err := getSocketPath(home)
-	if err != nil {
-		return nil, err
-	}
+	return trySocketPaths(home, listenAtPath)
+}
+
+func listenAtPath(path string) (net.Listener, error) {
 	// A copied profile may have wider permissions.
 	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), restrictDirectory(filepath.Dir(path))); err != nil {
 		return nil, err
@@ -64,10 +65,10 @@ func listenOnSocket(home string) (net.Listener, error) {
 
 // dialAgent returns a connection to the authenticated agent of the profile at home.
 func dialAgent(ctx context.Context, home string) (net.Conn, error) {
-	path, err := getSocketPath(home)
-	if err != nil {
-		return nil, err
-	}
+	return trySocketPaths(home, func(path string) (net.Conn, error) { return dialPath(ctx, path) })
+}
+
+func dialPath(ctx context.Context, path string) (net.Conn, error) {
 	seed, err := os.ReadFile(path + keyFileSuffix)
 	if err != nil {
 		return nil, err
@@ -94,10 +95,28 @@ func newAgentTLSConfig(seed []byte) (*tls.Config, error) {
 	return config, nil
 }
 
+// trySocketPaths returns the result of the first path for which open succeeds. The profile's file system, such as FAT, may lack sockets.
+func trySocketPaths[T any](home string, open func(path string) (T, error)) (result T, err error) {
+	for _, getPath := range []func(string) (string, error){getSocketPath, getCacheSocketPath} {
+		path, attemptErr := getPath(home)
+		if attemptErr == nil {
+			if result, attemptErr = open(path); attemptErr == nil {
+				return result, nil
+			}
+		}
+		err = cmp.Or(err, attemptErr)
+	}
+	return result, err
+}
+
 func getSocketPath(home string) (string, error) {
 	if path := filepath.Join(home, "agent", socketName); len(path) <= maxSocketPathLength {
 		return path, nil
 	}
+	return getCacheSocketPath(home)
+}
+
+func getCacheSocketPath(home string) (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
 	digest := sha256.Sum256([]byte(home))
 	return filepath.Join(cacheDirectory, "hush", fmt.Sprintf("%x-%s", digest[:8], socketName)), err
