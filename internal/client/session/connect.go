@@ -173,7 +173,7 @@ func (c *connector) selectShard(dialer *dialer) (shardNumber uint32, addresses [
 func (c *connector) serveConnection(ctx context.Context, connection *connection) error {
 	defer connection.closeWithContext(ctx)()
 	c.mutex.Lock()
-	connection.expectAnswer(receiptProbeDelay, c.uplink.computeSuspicionTimeout())
+	connection.expectAnswer(receiptProbeDelay, c.uplink.computeSuspicionTimeout(connection))
 	c.mutex.Unlock()
 	helloSentAt := readMonotonic()
 	if err := c.sendHello(connection); err != nil {
@@ -217,6 +217,7 @@ func (c *connector) sendHello(connection *connection) error {
 func (c *connector) attachConnection(connection *connection, welcome *hushpb.Welcome, helloSentAt instant) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	connection.minRoundTrip = min(connection.minRoundTrip, readMonotonic()-helloSentAt)
 	if connection.isStandby {
 		c.standby.attachStandby(connection)
 		return

@@ -76,6 +76,8 @@ type connection struct {
 	// or mode resets it to 0.
 	subscriptionEpoch uint64
 	clockSamplesLeft  int
+	// minRoundTrip is the shortest of the handshake and the Hello on this link. The clock's estimate may be from another network.
+	minRoundTrip time.Duration
 
 	mutex    sync.Mutex
 	watchdog *time.Timer

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
@@ -16,6 +15,9 @@ import (
 	"hushmarket.example/hush/internal/net/netpoll"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 )
+
+// handshakeTimeout covers two round trips of 5 s, because a local tunnel accepts a connection before it has reached the replica.
+const handshakeTimeout = 15 * time.Second
 
 // dialer opens links to the replicas of the entry.
 type dialer struct {
@@ -47,7 +49,7 @@ func (d *dialer) orderAddresses(addresses []string) []string {
 // first link that completes its handshake.
 func (d *dialer) dialAny(ctx context.Context, addresses []string) (*connection, error) {
 	addresses = d.orderAddresses(addresses)
-	ctx, cancel := context.WithTimeout(ctx, ioTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	opened, failed := make(chan *connection), make(chan error, len(addresses))
 	startedCount := 0
@@ -96,16 +98,16 @@ func (d *dialer) offerConnection(ctx context.Context, address string, opened cha
 	}
 }
 
-// dialTCP disables TCP keepalives, because pings keep the link alive.
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
-}
-
 func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, error) {
-	raw, err := d.shared.Dial(ctx, address)
+	dialContext, cancelDial := context.WithTimeout(ctx, time.Duration(countDialRoundTrips())*ioTimeout)
+	defer cancelDial()
+	raw, err := d.shared.Dial(dialContext, address)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	startedAt := readMonotonic()
 	opened := &connection{
 		address: address, suspicionTimeout: ioTimeout,
 		socket: socket{Socket: netpoll.NewSocket(raw, maxBacklogSize, ioTimeout), traffic: d.traffic, replicaActivity: d.shared.getReplicaActivity(address)},
@@ -117,6 +119,7 @@ func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, 
 	if opened.link, err = runHandshake(ctx, &opened.socket, d.entryKey); err != nil {
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
+	opened.minRoundTrip = readMonotonic() - startedAt
 	opened.watchdog = time.AfterFunc(math.MaxInt64, opened.checkSilence)
 	return opened, nil
 }

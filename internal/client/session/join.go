@@ -93,7 +93,7 @@ func attemptJoin(ctx context.Context, dialer *dialer, code invite.Code, memberKe
 	if err != nil {
 		return Membership{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, ioTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ioTimeout+2*connection.minRoundTrip)
 	defer cancel()
 	defer connection.closeWithContext(ctx)()
 

@@ -55,7 +55,7 @@ type Shared struct {
 // NewShared returns an empty Shared.
 func NewShared() *Shared {
 	return &Shared{
-		Dial:            dialTCP,
+		Dial:            dialReplica,
 		preparations:    newBatcher(preparationTick, prepareDrafts),
 		fills:           newBatcher(sendTick, requestFills),
 		sends:           newObservableBatcher(sendTick, sendDrafts),

@@ -9,6 +9,10 @@ import (
 	"hushmarket.example/hush/internal/base/health"
 )
 
+// maxJitterAllowance bounds how much earlier than half a round trip a submission leaves. The entry refuses one that
+// arrives more than a second before its round opens.
+const maxJitterAllowance = 500 * time.Millisecond
+
 // plan says when the steps of one round's submission start. fillAt depends on the Handler's past work,
 // so nothing that the entry can observe is decided at that instant (I10).
 type plan struct {
@@ -55,7 +59,8 @@ func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	}
 	spreadOffset := time.Duration(position * sendSpread * float64(t.roundInterval))
 	loadDelay := t.transitDelay.Value - roundTrip
-	return minSendAllowance + roundTrip + min(max(spreadOffset, loadDelay)+t.refusalLead+min(t.replicaLead, t.roundInterval/4), t.roundInterval)
+	oneWayAllowance := min(roundTrip, roundTrip/2+maxJitterAllowance)
+	return minSendAllowance + oneWayAllowance + min(max(spreadOffset, loadDelay)+t.refusalLead+min(t.replicaLead, t.roundInterval/4), t.roundInterval)
 }
 
 // drawRefusalLead moves the session ahead of the spread, in a random order among those that were refused. A round

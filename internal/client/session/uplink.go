@@ -94,7 +94,7 @@ func (u *uplink) updateFailureDetector(connection *connection) {
 		lateness := max(u.timing.answerDelay.Value, readMonotonic()-newest.sentAt)
 		probeDelay = min(max(lateness+min(lateness, receiptProbeDelay), receiptProbeDelay), maxReceiptProbeDelay) + 2*u.clock.estimateRoundTrip()
 	}
-	connection.expectAnswer(probeDelay, u.computeSuspicionTimeout())
+	connection.expectAnswer(probeDelay, u.computeSuspicionTimeout(connection))
 }
 
 // recordReceipt lets a suspicion timeout that has grown decay.
@@ -102,6 +102,6 @@ func (u *uplink) recordReceipt() {
 	u.suspicionTimeout.AddSample(minSuspicionTimeout, health.Peak(decaySampleCount))
 }
 
-func (u *uplink) computeSuspicionTimeout() time.Duration {
-	return u.suspicionTimeout.Value + 2*u.clock.estimateRoundTrip()
+func (u *uplink) computeSuspicionTimeout(connection *connection) time.Duration {
+	return u.suspicionTimeout.Value + 2*max(u.clock.estimateRoundTrip(), connection.minRoundTrip)
 }

@@ -1,7 +1,6 @@
 package membercli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,7 +45,7 @@ func (i *invocation) syncBriefly() error {
 	if i.command.Flag("wait") != nil && i.getBool("wait") {
 		return i.Sync(i.connectClient())
 	}
-	ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
+	ctx, cancel := i.connectBriefly()
 	defer cancel()
 	return i.Sync(ctx)
 }

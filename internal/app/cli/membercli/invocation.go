@@ -125,7 +125,7 @@ func (i *invocation) syncUnlessOffline() error {
 // waitIfOneShot keeps a one-shot command online during wait, for at most oneShotSendTimeout.
 func (i *invocation) waitIfOneShot(wait func(context.Context) error) {
 	if i.goOnline != nil {
-		ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
+		ctx, cancel := i.connectBriefly()
 		defer cancel()
 		_ = wait(ctx) // The next run finishes the work otherwise.
 	}
@@ -140,7 +140,7 @@ func (i *invocation) sendQueued(waitSent func(context.Context) error) error {
 	if i.goOnline == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
+	ctx, cancel := i.connectBriefly()
 	defer cancel()
 	err := i.Flush(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {

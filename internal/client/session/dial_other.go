@@ -1,0 +1,23 @@
+//go:build !js
+
+package session
+
+import (
+	"context"
+	"net"
+
+	"hushmarket.example/hush/internal/net/proxydial"
+)
+
+// dialReplica uses the member's proxy, if there is one.
+func dialReplica(ctx context.Context, address string) (net.Conn, error) {
+	return proxydial.DialContext(ctx, address)
+}
+
+// countDialRoundTrips returns how many round trips dialReplica may need.
+func countDialRoundTrips() int {
+	if proxydial.IsConfigured() {
+		return 3
+	}
+	return 1
+}
