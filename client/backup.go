@@ -37,7 +37,7 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	// The copy keeps a slow output from holding the profile lock.
 	items, err := database.Evaluate(&c.db, func() (items []backupItem, _ error) {
 		for key, value := range c.db.Scan(store.Span{Start: tableProfile.buildKey(), End: []byte{0xff}}) {
-			if table(key[0]) != tableDrafts {
+			if table(key[0]) != tableDrafts && table(key[0]) != tableExpiredTexts {
 				items = append(items, backupItem{Key: key, Value: value})
 			}
 		}

@@ -16,8 +16,6 @@ type blockList struct {
 	resends       *resendTable
 	outbox        *outbox
 	contacts      *contactSync
-
-	unconfirmed unconfirmedBlocks
 }
 
 // changeBlock applies the member's choice. If mayBeOutdated holds, the log may have the opposite of the current state.
@@ -27,14 +25,12 @@ func (l *blockList) changeBlock(member string, isBlocked, mayBeOutdated bool) er
 	if _, err := base32.StdEncoding.DecodeString(strings.ToUpper(member)); err != nil || len(member) != len(ownFingerprint) || member == ownFingerprint {
 		return fmt.Errorf("%w: %.40q is not the fingerprint of another member", ErrInvalidArgument, member)
 	}
-	round := max(l.network.RoundAt(l.clock.getNetworkTime()), l.clock.getCurrentRound()+1)
+	round := l.clock.getOpenRound()
 	if slices.Contains(l.profile.BlockedMembers, member) != isBlocked {
 		l.setBlocked(member, isBlocked, round)
-		l.recordUnconfirmed(member, isBlocked, round)
 	} else if mayBeOutdated {
 		for _, isStart := range []bool{!isBlocked, isBlocked} {
 			l.profile.BlockHistory.recordChange(member, isStart, round, l.clock.getFirstLiveRound(l.clock.IndexRound))
-			l.recordUnconfirmed(member, isStart, round)
 		}
 		l.db.SaveRecord(&l.profile)
 	}
@@ -71,29 +67,6 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 				}
 				l.contacts.resynchronizeContact(conversation)
 				l.resends.repeatRequest(conversation.ID)
-			}
-		}
-	}
-}
-
-// clampBlockHistory corrects the rounds that a fast local clock put after openRound while the client was offline.
-func (l *blockList) clampBlockHistory(openRound uint64) {
-	openRound = max(openRound, l.clock.getCurrentRound()+1) // The session's clock is slow after the computer has slept.
-	for index, change := range l.loadUnconfirmed().Changes {
-		if change.Round > openRound { // correctSlowClock finds a bound by this round.
-			l.unconfirmed.Changes[index].Round = openRound
-			l.db.SaveRecord(&l.unconfirmed)
-		}
-	}
-	for _, intervals := range l.profile.BlockHistory {
-		for index, interval := range intervals {
-			clamped := blockInterval{min(interval.FirstRound, openRound), interval.EndRound}
-			if interval.EndRound != openEndRound {
-				clamped.EndRound = min(interval.EndRound, openRound)
-			}
-			if clamped != interval {
-				intervals[index] = clamped
-				l.db.SaveRecord(&l.profile)
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
-	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -24,7 +23,7 @@ type progressRecord struct {
 	// A new session asks for the indexes after ResumeRound, which the entry sees. It advances only periodically and on
 	// Close, because after a crash IndexRound is the round of the last message (I10).
 	ResumeRound uint64 `cbor:",omitzero"`
-	// ClockLagRounds is how far the local clock was behind the last receipt's round, if HasClockLag. It may be negative.
+	// ClockLagRounds is how far the local clock was behind, if HasClockLag. Only loadTime reads it, from an earlier release.
 	ClockLagRounds int64 `cbor:",omitzero"`
 	HasClockLag    bool  `cbor:",omitzero"`
 }
@@ -36,7 +35,6 @@ func (*progressRecord) GetKey() []byte { return tableProgress.buildKey() }
 type roundClock struct {
 	db      *database.DB
 	network *directory.Network
-	session *session.Session
 
 	progressRecord
 	// receiptRound and replyRound are the newest rounds with a receipt, and with an authentic reply.
@@ -44,8 +42,9 @@ type roundClock struct {
 	isProgressDirty          bool
 	// storedProgress equals the store's record. progressRecord may be newer.
 	storedProgress progressRecord
-	// getLocalTime is time.Now outside tests.
-	getLocalTime func() time.Time
+
+	timeSources
+	timeRecord
 }
 
 func (c *roundClock) loadProgress() {
@@ -62,6 +61,9 @@ func (c *roundClock) storeProgress() {
 		c.db.PutValue(c.GetKey(), &c.progressRecord)
 		c.storedProgress = c.progressRecord
 	}
+	if c.isProgressDirty || c.db.HasDirtyRecords() || c.db.HasWrites() {
+		c.db.PutValue(timeKey, &c.timeRecord)
+	}
 	c.isProgressDirty = false
 }
 
@@ -71,14 +73,6 @@ func (c *roundClock) saveCatchUpCredit(slotCount int) {
 		c.CatchUpCredit = slotCount
 		c.saveProgress()
 	}
-}
-
-// getNetworkTime returns the entry's time if that is known, and otherwise the local time.
-func (c *roundClock) getNetworkTime() time.Time {
-	if now, ok := c.session.Now(); ok {
-		return now
-	}
-	return c.getLocalTime()
 }
 
 // getCurrentRound returns the newest round that the mailbox tier is known to have reached.
@@ -139,28 +133,7 @@ func (c *roundClock) hasDayEnded() bool {
 	return channel.FindPeriod(c.network, c.IndexRound, true).FirstRound > c.BroadcastRound+1
 }
 
-func (c *roundClock) recordReceipt(round uint64) {
-	c.receiptRound = max(c.receiptRound, round)
-	lag := int64(round) - int64(c.network.RoundAt(c.getLocalTime()))
-	if !c.HasClockLag || max(lag-c.ClockLagRounds, c.ClockLagRounds-lag) > clockToleranceRounds {
-		c.ClockLagRounds, c.HasClockLag = lag, true
-		c.saveProgress()
-	}
-}
-
-// clockToleranceRounds is the difference up to which two estimates of the current round agree.
-const clockToleranceRounds = 2
-
-// estimateWritingRound returns the round that dates a new payload. isReliable is false if that may be too early: the
-// local clock is wrong, or the session's has stopped during a sleep.
-func (c *roundClock) estimateWritingRound() (round uint64, isReliable bool) {
-	round = c.network.RoundAt(c.getNetworkTime())
-	correctedRound := max(uint64(max(int64(c.network.RoundAt(c.getLocalTime()))+c.ClockLagRounds, 0)), c.getCurrentRound())
-	if _, isKnown := c.session.Now(); !isKnown && round > correctedRound+2*clockToleranceRounds {
-		return correctedRound + 1, false // A sequence number from the future would outrank those of a restored profile.
-	}
-	return max(round, c.getCurrentRound()+1), c.HasClockLag && round+clockToleranceRounds >= correctedRound
-}
+func (c *roundClock) recordReceipt(round uint64) { c.receiptRound = max(c.receiptRound, round) }
 
 func (c *roundClock) recordReply(round uint64) { c.replyRound = max(c.replyRound, round) }
 

@@ -7,7 +7,6 @@ import (
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -90,10 +89,9 @@ func (c *composer) sealPayload(conversation *conversationRecord, payload *hushpb
 // encodePayload gives payload the conversation's next sequence number. Sequence numbers keep pace
 // with the round number, so they still increase after a restore.
 func (c *composer) encodePayload(conversation *conversationRecord, payload *hushpb.Payload) []byte {
-	round, isReliable := c.clock.estimateWritingRound()
-	conversation.Sequence = max(conversation.Sequence+1, round*directory.MaxSlotsPerRound)
+	conversation.Sequence = max(conversation.Sequence+1, c.clock.getMinSequence())
 	content, _ := franking.ParseContent(payload.Content)
-	payload.IsDated = isReliable && (content.Kind == franking.KindText || content.Kind == franking.KindContactRequest)
+	payload.IsDated = c.clock.isSequenceDated() && (content.Kind == franking.KindText || content.Kind == franking.KindContactRequest)
 	payload.Sequence, payload.ReadsPairs = conversation.Sequence, conversation.Contact != nil && !payload.IsPaired
 	return hushpb.Marshal(payload)
 }

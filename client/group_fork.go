@@ -223,7 +223,7 @@ func (f *groupForks) watchForks(conversation *conversationRecord, interruption r
 	lastRound := max(f.clock.getCurrentRound(), interruption.LastRound+1)
 	if w := g.findCurrentWatch(); w != nil && f.readers.live.connection.isBackground { // Its next probe of all channels can take 20 minutes.
 		f.readers.probeChannel(f.readers.findReader(conversation.ID, w.Key), interruption.LastRound+1, lastRound)
-		openRound, _ := f.clock.estimateWritingRound()
+		openRound := f.clock.getOpenRound()
 		g.DetectionRound = max(lastRound, f.clock.FilledRound, openRound)
 	}
 	f.db.SaveRecord(conversation)

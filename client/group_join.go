@@ -34,7 +34,7 @@ type joiningRecord struct {
 	WelcomeKey channel.Key
 	// ApprovalKey is that of the link's channel of approvals. It is zero for a version check.
 	ApprovalKey channel.Key `cbor:",omitzero"`
-	// RequestRound is by the local clock, as profileRecord.FirstProofRound is. It is 0 for a request from before proofs.
+	// RequestRound is an estimate, as profileRecord.FirstProofRound is. It is 0 for a request from before proofs.
 	RequestRound uint64 `cbor:",omitzero"`
 	// SnapshotKey, Round and SkipsVersions are set by the welcome.
 	SnapshotKey   channel.Key
@@ -142,7 +142,7 @@ func (gi *groupIntents) sendGroupRequest(conversation *conversationRecord, g *gr
 	if payload.Removal != nil { // An answer holds only for that removal.
 		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], encodeUint64(payload.Removal.Round))
 	}
-	joining.RequestRound = gi.network.RoundAt(gi.clock.getLocalTime())
+	joining.RequestRound = gi.network.RoundAt(gi.clock.getNetworkTime())
 	if destination.Kind == routeRequest {
 		joining.ApprovalKey = deriveApprovalKey(header.deriveChannelKey())
 	}

@@ -16,10 +16,8 @@ func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotC
 			h.trace.Fill(round)
 		}
 		if round > h.clock.FilledRound+1 {
-			h.blocks.clampBlockHistory(round)
 			h.contacts.reportExpiredTexts(round)
 		}
-		h.blocks.correctSlowClock(round)
 		if h.clock.CatchUpCredit > 0 {
 			h.clock.saveCatchUpCredit(h.session.GetCatchUpCredit())
 		}
@@ -33,7 +31,6 @@ func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
 			h.trace.Receipt(receipt.Round, receipt.SlotCount, receipt.Latency)
 		}
 		h.clock.recordReceipt(receipt.Round)
-		h.blocks.confirmBlockChanges(receipt.Round)
 		h.scheduler.rounds.ApplyReceipt(receipt.Round)
 		return nil
 	})
@@ -100,7 +97,6 @@ func (h sessionHandler) HandleStatus(status session.Status) error {
 			h.connection.firstOnlineRound = h.clock.FilledRound + 1
 		}
 		h.control.applyStatus(status)
-		h.blocks.correctSlowClock(status.SyncRound) // An index can precede the first slots.
 		if wasSuspended && !h.profile.IsSuspended {
 			h.sender.releaseName()
 		}

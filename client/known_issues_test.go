@@ -46,7 +46,7 @@ func TestTextOfAWrongClockFromABlockIsNotShown(t *testing.T) {
 	alice.setMemberBlocked(bob, false)
 	bob.isOffline = false
 	s.runUntilIdle()
-	testutil.ExpectFailure(t, "a block hides an undated text only if it is stored during the block", alice.compareTexts(id))
+	s.expectTexts(alice, id)
 }
 
 func TestTextOfAnOwnerOnRelease1IsShown(t *testing.T) {

@@ -182,8 +182,8 @@ func (t *linkTable) hasGroupLink(conversation *conversationRecord) bool {
 	return false
 }
 
-// eraseRevokedLinks finishes the revocations that waited for unread requests. It precedes the slots of openRound.
-func (t *linkTable) eraseRevokedLinks(openRound uint64) {
+// eraseRevokedLinks finishes the revocations that waited for unread requests.
+func (t *linkTable) eraseRevokedLinks() {
 	if !t.hasRevokedLinks {
 		return
 	}
@@ -191,10 +191,6 @@ func (t *linkTable) eraseRevokedLinks(openRound uint64) {
 	for _, link := range scanByID(t.byID) {
 		if !link.IsRevoked {
 			continue
-		}
-		if lastRound := max(openRound-1, t.clock.getCurrentRound()); link.RevokedRound > lastRound { // The local clock was fast.
-			link.RevokedRound = lastRound
-			t.db.SaveRecord(link)
 		}
 		if r := t.readers.findLinkReader(link); t.clock.IndexRound < link.RevokedRound || r.hasPendingRecord(cmp.Or(link.RevokedRound, math.MaxUint64)) {
 			t.hasRevokedLinks = true

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/ratchet"
@@ -100,12 +99,9 @@ func loadClient(c *Client, shared *session.Shared) error {
 
 func newClient(options Options, backend store.Store, initialize func(*Client, *session.Shared) error) (*Client, error) {
 	c := new(Client)
-	c.clock = roundClock{db: &c.db, getLocalTime: time.Now}
+	c.clock = roundClock{db: &c.db, timeSources: options.timeSources}
 	c.db.Init(backend, transactionHooks{c})
 	c.events.trace = &c.trace
-	if options.getLocalTime != nil {
-		c.clock.getLocalTime = options.getLocalTime
-	}
 	if options.Trace != nil {
 		c.trace = *options.Trace
 	}
@@ -133,7 +129,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 	isFromRelease1 := c.profile.FirstProofRound == 0
 	isFromRelease2 := !isFromRelease1 && !c.profile.HasReportCopies
 	if isFromRelease1 {
-		c.profile.FirstProofRound = c.network.RoundAt(c.clock.getLocalTime())
+		c.profile.FirstProofRound = c.network.RoundAt(c.clock.getNetworkTime())
 		c.db.SaveRecord(&c.profile)
 	}
 	for _, conversation := range database.ListValues[conversationRecord](&c.db, tableConversations.buildKey()) {
@@ -142,7 +138,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 			c.db.SaveRecord(conversation)
 		}
 		if isFromRelease1 && conversation.State == ConversationPending {
-			c.notices.addNotice(NoticeRequestUnproven, conversation.ID, c.clock.getLocalTime())
+			c.notices.addNotice(NoticeRequestUnproven, conversation.ID, c.clock.getNetworkTime())
 		}
 		if err := c.versions.loadGroupState(conversation); err != nil {
 			return err
@@ -180,7 +176,7 @@ func (c *Client) createSession(shared *session.Shared) (err error) {
 	}
 	c.documents = c.session.Store()
 	c.network = c.documents.Network
-	c.clock.network, c.clock.session = c.network, c.session
+	c.clock.loadTime(c.network, c.session)
 	c.wireComponents()
 	c.live.createLiveReads(c.liveReceiver.handleLiveRecords)
 	c.control.applyDataUsage()

@@ -16,8 +16,8 @@ type Options struct {
 
 	// shared, if set, is used in common with other clients of the same network in this process.
 	shared *session.Shared
-	// getLocalTime replaces time.Now in tests.
-	getLocalTime func() time.Time
+	// timeSources replaces the clocks in tests.
+	timeSources timeSources
 }
 
 // Trace holds hooks for load generators and history checkers. Any may be nil. They are called in

@@ -73,9 +73,10 @@ func TestProfileWithoutAValidCredentialObtainsOne(t *testing.T) {
 	altered[len(altered)/2] ^= 1
 	for _, credential := range [][]byte{altered, nil} {
 		testutil.PanicOnError(c.db.Run(func() error { c.tokens.storePriority(priorityRecord{Credential: credential}); return nil }))
-		// The first reading of this clock is earlier by the whole spread.
-		offset := credentialRequestSpread
-		c.clock.getLocalTime = func() time.Time { defer func() { offset = 0 }(); return time.Now().Add(-offset) }
+		now := time.Now() // Each reading of this clock is later by the whole spread.
+		c.db.View(func() {
+			c.clock.getEntryTime = func() (time.Time, bool) { now = now.Add(credentialRequestSpread); return now, true }
+		})
 		c.tokens.obtainCredential(ctx)
 		_, err := ratelimit.NewHolder(c.profile.MemberSeed[:]).CreateToken(keys.PriorityKey, loadCredential(), nil, nil)
 		testutil.RequireNoError(t, err)

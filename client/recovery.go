@@ -64,7 +64,7 @@ func (p *profileRecovery) advanceRecovery(round uint64) {
 	}
 	p.resender.sendResendRequests(round)
 	p.contactRequests.cancelWithdrawnOffers()
-	p.links.eraseRevokedLinks(round)
+	p.links.eraseRevokedLinks()
 }
 
 // noteOtherCopy follows an entry that another copy's run wrote to the log in round.

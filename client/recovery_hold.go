@@ -26,8 +26,8 @@ func (p *profileRecovery) beginRestoration(backupMs int64) error {
 		firstRound = min(firstRound, unfinished.FirstRound)
 	}
 	p.profile.Restoration, p.profile.Replay = &restorationRecord{BackupMs: backupMs}, &replayRecord{FirstRound: firstRound}
-	p.clock.ClockLagRounds, p.clock.HasClockLag = 0, false // The backup may be from another computer.
-	p.profile.RestoredRound = p.network.RoundAt(p.clock.getLocalTime())
+	p.clock.forgetDevice()
+	p.profile.RestoredRound = p.network.RoundAt(p.clock.getNetworkTime())
 	p.profile.Replay.NoticeRound = max(p.profile.RestoredRound, 1)
 	p.db.SaveRecord(&p.profile)
 	p.markRestored(firstRound, p.profile.RestoredRound)

@@ -28,7 +28,7 @@ func (p *profileRecovery) releaseLeases() (leased []*conversationRecord) {
 
 // recoverLeasedTexts follows the opening of a profile.
 func (p *profileRecovery) recoverLeasedTexts() {
-	lastRound := max(p.network.RoundAt(p.clock.getLocalTime()), max(p.clock.IndexRound, p.clock.FilledRound)+p.network.CountRounds(logActivityInterval))
+	lastRound := max(p.network.RoundAt(p.clock.getNetworkTime()), max(p.clock.IndexRound, p.clock.FilledRound)+p.network.CountRounds(logActivityInterval))
 	for _, conversation := range p.releaseLeases() {
 		p.resends.requestHistory(conversation, p.clock.IndexRound, lastRound)
 	}

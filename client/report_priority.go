@@ -28,7 +28,7 @@ const (
 // priorityRecord is loaded for each use.
 type priorityRecord struct {
 	Credential []byte
-	// RequestMs is the local time at which to ask for Credential, or 0 if none is chosen.
+	// RequestMs is the Unix time at which to ask for Credential, or 0 if none is chosen.
 	RequestMs int64 `cbor:",omitzero"`
 	// SpentCounts holds the number of tokens of Day that were made, by category.
 	Day         uint32                         `cbor:",omitzero"`
@@ -125,12 +125,15 @@ func (t *priorityTokens) obtainCredential(ctx context.Context) {
 		record, err := database.Evaluate(&t.db, func() (priorityRecord, error) {
 			record := t.loadPriority()
 			if !t.isCredentialUsable(record.Credential) && record.RequestMs == 0 {
-				record.Credential, record.RequestMs = nil, t.clock.getLocalTime().Add(random.N(credentialRequestSpread)).UnixMilli()
+				record.Credential, record.RequestMs = nil, t.clock.getNetworkTime().Add(random.N(credentialRequestSpread)).UnixMilli()
 				t.storePriority(record)
 			}
 			return record, nil
 		})
-		if err != nil || record.Credential != nil || notify.Sleep(ctx, min(time.UnixMilli(record.RequestMs).Sub(t.clock.getLocalTime()), credentialRetrySpread)) != nil {
+		delay, _ := database.Evaluate(&t.db, func() (time.Duration, error) {
+			return time.UnixMilli(record.RequestMs).Sub(t.clock.getNetworkTime()), nil
+		})
+		if err != nil || record.Credential != nil || notify.Sleep(ctx, min(delay, credentialRetrySpread)) != nil {
 			return
 		}
 		requestContext, cancel := context.WithTimeout(ctx, credentialRequestTimeout)
@@ -139,11 +142,13 @@ func (t *priorityTokens) obtainCredential(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if record.RequestMs = 0; len(credential) == 0 {
-			record.RequestMs = t.clock.getLocalTime().Add(random.N(credentialRetrySpread)).UnixMilli()
-		} else {
-			record.Credential = credential
-		}
-		_ = t.db.Run(func() error { t.storePriority(record); return nil }) // The next transaction repeats a failure.
+		_ = t.db.Run(func() error { // The next transaction repeats a failure.
+			record.Credential, record.RequestMs = credential, 0
+			if len(credential) == 0 {
+				record.Credential, record.RequestMs = nil, t.clock.getNetworkTime().Add(random.N(credentialRetrySpread)).UnixMilli()
+			}
+			t.storePriority(record)
+			return nil
+		})
 	}
 }

@@ -141,7 +141,7 @@ func (t *messageTable) markDeclinedTextRead(message *messageRecord) {
 // markDeclinedTextsUnread undoes markDeclinedTextsRead for disappearing texts, whose timers then start at reading.
 func (t *messageTable) markDeclinedTextsUnread(conversation *conversationRecord) {
 	for _, message := range slices.Collect(t.scanTexts(conversation)) {
-		if message.Author != t.profile.MemberKey && message.ExpiryMs > t.clock.getLocalTime().UnixMilli()+1000*int64(message.TimerSeconds) {
+		if message.Author != t.profile.MemberKey && message.ExpiryMs > t.clock.getNetworkTime().UnixMilli()+1000*int64(message.TimerSeconds) {
 			t.db.Delete(message.buildExpiryKey())
 			message.ExpiryMs, message.IsUnread = 0, true
 			conversation.UnreadCount++

@@ -79,6 +79,7 @@ type member struct {
 	*Client
 	backend   store.Store
 	isOffline bool
+	device    simulatedDevice
 	slotCount int
 	// isIndexRefused models a session that refuses its bucket's indexes because it lacks their directory.
 	isIndexRefused bool
@@ -118,7 +119,7 @@ func newSimulation(t tester) *simulation {
 func (s *simulation) buildOptions(m *member) Options {
 	return Options{
 		shared: s.shared, Trace: &Trace{Event: func(event Event) { m.events = append(m.events, event) }},
-		getLocalTime: func() time.Time { return s.network.CloseTime(s.round) },
+		timeSources: s.buildTimeSources(m),
 	}
 }
 

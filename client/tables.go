@@ -40,6 +40,7 @@ const (
 	tableHeld             table = 44 // conversation, message or number -> outboxEntry
 	tableReportCopies     table = 45 // copy -> reportCopyRecord
 	tableTextOrder        table = 60 // conversation, author, sequence, message -> position of a text
+	tableExpiredTexts     table = 90 // conversation, message -> expiredText
 	tableDrafts           table = 80 // conversation -> Draft
 
 	// The values of the remaining tables are database.Transients.

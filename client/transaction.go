@@ -8,6 +8,7 @@ func (h transactionHooks) isWired() bool { return h.client.network != nil }
 
 func (h transactionHooks) BeginTransaction() {
 	if c := h.client; h.isWired() {
+		c.advanceTime()
 		c.messages.deleteExpiredMessages(c.readPolicy.mayHoldTimerWithdrawal)
 	}
 }

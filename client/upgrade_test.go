@@ -145,7 +145,7 @@ func TestUpgradeShowsNoTextOfABlock(t *testing.T) {
 	s.runUntilIdle()
 	requester.setMemberBlocked(owner, true)
 	s.runRounds(4)
-	owner.clock.HasClockLag = false // An earlier release dates no text.
+	owner.clock.SequenceLead = s.round + 10 // An earlier release dates no text.
 	s.exchangeTexts(id, "blocked ", 1, owner)
 	requester.setMemberBlocked(owner, false)
 	texts := s.exchangeTexts(id, "unblocked ", 1, owner)

@@ -16,6 +16,15 @@ type instant = time.Duration
 
 func readMonotonic() instant { return time.Since(monotonicOrigin) }
 
+// maxWallSkewChange is the change of readWallSkew that shows a sleep, or a step of the wall clock.
+const maxWallSkewChange = time.Second
+
+// readWallSkew returns the wall clock minus the monotonic clock.
+func readWallSkew() time.Duration {
+	now := time.Now()
+	return time.Duration(now.UnixNano()) - now.Sub(monotonicOrigin)
+}
+
 // entryClock relates the entry's time to the local monotonic clock. Each round trip bounds the offset
 // between them from both sides, and the clock keeps the intersection of those bounds.
 type entryClock struct {
@@ -27,15 +36,33 @@ type entryClock struct {
 	// last was answered at delaySampledAt. They do not overlap, so one stall lengthens only one.
 	uplinkDelays   [3]time.Duration
 	delaySampledAt instant
+	// wallSkew is readWallSkew at the last sample. It last changed before skewChangedAt.
+	wallSkew      time.Duration
+	skewChangedAt instant
+	// mayBeStale means that the last sample may have preceded a sleep, although it arrived afterwards.
+	mayBeStale bool
+}
+
+// isCurrent reports whether estimateTime accounts for every sleep, during which the monotonic clock may stop.
+func (c *entryClock) isCurrent(wallSkew time.Duration) bool {
+	return c.isKnown && !c.mayBeStale && (wallSkew-c.wallSkew).Abs() <= maxWallSkewChange
 }
 
 // addSample records that the entry's clock read unixNs between sent and received.
 func (c *entryClock) addSample(unixNs int64, sent, received instant) {
+	c.addSampleWithSkew(unixNs, sent, received, readWallSkew())
+}
+
+func (c *entryClock) addSampleWithSkew(unixNs int64, sent, received instant, wallSkew time.Duration) {
 	minOffset, maxOffset := time.Duration(unixNs)-received, time.Duration(unixNs)-sent
+	if (wallSkew - c.wallSkew).Abs() > maxWallSkewChange {
+		c.skewChangedAt = received
+	}
+	c.wallSkew, c.mayBeStale = wallSkew, false
 	drift := time.Duration(float64(received-c.sampledAt) * maxClockDrift)
 	// An empty intersection means that the entry's clock jumped or that this machine was suspended.
 	if low, high := max(minOffset, c.minOffset-drift), min(maxOffset, c.maxOffset+drift); c.isKnown && low <= high {
-		minOffset, maxOffset = low, high
+		minOffset, maxOffset, c.mayBeStale = low, high, sent < c.skewChangedAt
 	}
 	c.isKnown, c.minOffset, c.maxOffset, c.sampledAt = true, minOffset, maxOffset, received
 	if sent >= c.delaySampledAt {

@@ -152,11 +152,11 @@ func (s *Session) Status() Status {
 	return s.status.current
 }
 
-// Now returns the entry's time, and false if the session has never connected or that time is ahead of the signed rounds.
+// Now returns the entry's time, and false if it has no sample since the last sleep, or is ahead of the signed rounds.
 func (s *Session) Now() (time.Time, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now := s.clock.estimateTime(readMonotonic()); s.clock.isKnown && !now.After(s.feed.findMaxPlausibleTime()) {
+	if now := s.clock.estimateTime(readMonotonic()); s.clock.isCurrent(readWallSkew()) && !now.After(s.feed.findMaxPlausibleTime()) {
 		return now, true
 	}
 	return time.Time{}, false

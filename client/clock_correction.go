@@ -1,0 +1,120 @@
+package client
+
+import (
+	"time"
+
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/networktime"
+)
+
+// advanceTime starts every transaction. The time is constant until the next.
+func (c *Client) advanceTime() {
+	if c.clock.HasClockLag { // An earlier release dated the timers by the wall clock.
+		offsetMs := c.clock.getEarlierOffsetMs()
+		c.messages.moveExpiries(0, func(message *messageRecord) int64 { return message.ExpiryMs + offsetMs })
+		c.clock.ClockLagRounds, c.clock.HasClockLag = 0, false
+		c.clock.saveProgress()
+	}
+	if correction := c.clock.updateTime(); correction != nil {
+		c.clock.saveProgress()
+		c.redateRecords(correction)
+	}
+}
+
+// redateRecords applies correction to every stored result of getNetworkTime or getOpenRound.
+func (c *Client) redateRecords(correction *networktime.Correction) {
+	c.messages.redateTimers(correction)
+	c.redateAccount(correction)
+	for _, conversation := range scanByID(c.conversations.byID) {
+		c.redateConversation(correction, conversation)
+	}
+	for _, entry := range c.outbox.entries {
+		if entry.message = nil; entry.Introduction != nil {
+			entry.Introduction.QueuedMs = correction.Apply(entry.Introduction.QueuedMs)
+			c.db.SaveRecord(entry)
+		}
+	}
+	for _, report := range c.reports.open {
+		report.CreatedMs = correction.Apply(report.CreatedMs)
+		c.db.SaveRecord(report)
+	}
+	for _, key := range c.db.ListKeys(tableNotices.buildKey()) {
+		var notice Notice
+		c.db.LoadValue(key, &notice)
+		notice.Time = redateTime(correction, notice.Time)
+		c.db.PutValue(key, notice)
+	}
+}
+
+func redateTime(correction *networktime.Correction, estimate time.Time) time.Time {
+	return estimate.Add(time.Duration(correction.Apply(estimate.UnixMilli())-estimate.UnixMilli()) * time.Millisecond)
+}
+
+func (c *Client) redateAccount(correction *networktime.Correction) {
+	redateRound := func(round *uint64) { *round = c.clock.redateRound(correction, *round) }
+	for _, intervals := range c.profile.BlockHistory {
+		for index := range intervals {
+			redateRound(&intervals[index].FirstRound)
+			redateRound(&intervals[index].EndRound)
+		}
+	}
+	redateRound(&c.profile.FirstProofRound)
+	if redateRound(&c.profile.RestoredRound); c.profile.Replay != nil {
+		redateRound(&c.profile.Replay.NoticeRound)
+	}
+	c.db.SaveRecord(&c.profile)
+	for _, link := range scanByID(c.links.byID) {
+		if link.CreatedMs = correction.Apply(link.CreatedMs); link.IsRevoked {
+			link.RevokedRound = c.clock.redateRound(correction, link.RevokedRound+1) - 1
+		}
+		c.db.SaveRecord(link)
+	}
+	for key := range c.settings.unloggedKeys {
+		if stored := c.settings.byKey[key]; stored != nil {
+			stored.Setting.ChangedMs = correction.Apply(stored.Setting.ChangedMs)
+			c.db.SaveRecord(stored)
+		}
+	}
+}
+
+func (c *Client) redateConversation(correction *networktime.Correction, conversation *conversationRecord) {
+	// A sealed sequence number cannot change, so the later ones must exceed it.
+	if round, openRound := getSequenceRound(conversation.Sequence)+1, c.clock.getOpenRound(); round > openRound+clockToleranceRounds {
+		c.clock.raiseSequenceLead(2*round - openRound)
+	}
+	if contact := conversation.Contact; contact != nil {
+		contact.TimerChosenMs, contact.VerifiedChosenMs = correction.Apply(contact.TimerChosenMs), correction.Apply(contact.VerifiedChosenMs)
+	} else {
+		for _, joining := range conversation.Group.listJoinings() {
+			joining.RequestRound = c.clock.redateRound(correction, joining.RequestRound)
+		}
+	}
+	if c.db.SaveRecord(conversation); conversation.UpdatedMs >= correction.GetFirstMs() {
+		conversation.UpdatedMs = correction.Apply(conversation.UpdatedMs)
+		c.redateHistory(correction, conversation)
+		c.conversations.emitConversation(conversation)
+	}
+}
+
+// redateHistory corrects this member's texts and notes. Those that were written without the network's time end the history.
+func (c *Client) redateHistory(correction *networktime.Correction, conversation *conversationRecord) {
+	var texts []*messageRecord
+	for message := range c.messages.scanTextsBackward(conversation) {
+		if message.TimeMs < correction.GetFirstMs() {
+			break
+		}
+		if message.Author == c.profile.MemberKey && !message.IsRecovered {
+			texts = append(texts, message)
+		}
+	}
+	for _, message := range texts {
+		message.TimeMs = correction.Apply(message.TimeMs)
+		c.messages.putMessage(message)
+	}
+	for _, event := range database.ListValues[historyEventRecord](&c.db, tableHistoryEvents.buildKey(conversation.ID[:])) {
+		if event.Kind == HistoryRequested && event.Actor.MemberKey == c.profile.MemberKey {
+			event.TimeMs = correction.Apply(event.TimeMs)
+			c.db.PutValue(tableHistoryEvents.buildKey(conversation.ID[:], encodeUint64(event.Position)), event)
+		}
+	}
+}

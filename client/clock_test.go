@@ -1,0 +1,213 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// simulatedDevice holds the faults of a member's clocks.
+type simulatedDevice struct {
+	wallError, sleepDuration time.Duration
+	// sampleRound is the first round in which the session knows the entry's time.
+	sampleRound uint64
+}
+
+// buildTimeSources starts a process of m, which learns the entry's time with its first round.
+func (s *simulation) buildTimeSources(m *member) timeSources {
+	m.device.sampleRound = s.round + 1
+	getTrueTime := func() time.Time { return s.network.CloseTime(s.round) }
+	return timeSources{
+		getLocalTime:     func() time.Time { return getTrueTime().Add(m.device.wallError) },
+		getMonotonicTime: func() time.Duration { return getTrueTime().Sub(s.network.OpenTime(0)) - m.device.sleepDuration },
+		getEntryTime:     func() (time.Time, bool) { return getTrueTime(), !m.isOffline && s.round >= m.device.sampleRound },
+	}
+}
+
+func (s *simulation) setClockError(m *member, wallError time.Duration) {
+	m.device.wallError, m.device.sampleRound = wallError, s.round+1
+}
+
+// suspendMember runs whileAsleep with the monotonic clock of m stopped. m is offline afterwards.
+func (s *simulation) suspendMember(m *member, whileAsleep func()) {
+	firstRound := s.round
+	m.isOffline = true
+	whileAsleep()
+	m.device.sleepDuration += s.network.CloseTime(s.round).Sub(s.network.CloseTime(firstRound))
+	m.device.sampleRound = s.round + 1
+}
+
+// forEachClockFault calls test with functions that take a member offline for the duration of whileAway, with a wrong time afterwards.
+func forEachClockFault(t *testing.T, test func(t *testing.T, leave func(s *simulation, m *member, whileAway func()))) {
+	t.Run("sleep", func(t *testing.T) { test(t, (*simulation).suspendMember) })
+	for _, wallError := range []time.Duration{2 * time.Hour, 20 * time.Second, -20 * time.Second, -10_000 * time.Hour} {
+		for _, isMeasured := range []bool{false, true} {
+			t.Run(wallError.String()+map[bool]string{true: " measured"}[isMeasured], func(t *testing.T) {
+				test(t, func(s *simulation, m *member, whileAway func()) {
+					if isMeasured {
+						s.setClockError(m, wallError)
+						s.runRounds(2)
+					}
+					s.suspendMember(m, whileAway)
+					s.setClockError(m, wallError)
+					s.restartMember(m)
+				})
+			})
+		}
+	}
+}
+
+func TestUnblockingWithoutTheNetworksTimeEndsTheBlockExactly(t *testing.T) {
+	forEachClockFault(t, func(t *testing.T, leave func(*simulation, *member, func())) {
+		s, alice, bob, id := newContactPair(t)
+		alice.setMemberBlocked(bob, true)
+		s.runUntilIdle()
+		leave(s, alice, func() {
+			s.skipTime(time.Hour)
+			s.exchangeTexts(id, "during ", 1, bob)
+			s.runRounds(4)
+		})
+		alice.setMemberBlocked(bob, false)
+		s.runRounds(4)
+		texts := s.exchangeTexts(id, "after ", 1, bob)
+		s.skipTime(time.Minute)
+		s.restartMember(alice)
+		alice.isOffline = false
+		s.runUntilIdle()
+		s.expectTexts(alice, id, texts...)
+	})
+}
+
+func TestRevocationWithoutTheNetworksTimeKeepsExactlyTheEarlierRequests(t *testing.T) {
+	forEachClockFault(t, func(t *testing.T, leave func(*simulation, *member, func())) {
+		s := newSimulation(t)
+		owner := s.addMember("Owner")
+		link := owner.createContactLink()
+		s.runUntilIdle()
+		leave(s, owner, func() {
+			s.skipTime(time.Hour)
+			testutil.RequireValue(s.addMember("Early").AddContact(link.Code, "", ""))
+			s.runRounds(10)
+		})
+		testutil.PanicOnError(owner.RevokeLink(link.ID))
+		s.runRounds(4)
+		testutil.RequireValue(s.addMember("Late").AddContact(link.Code, "", ""))
+		s.runRounds(10)
+		owner.isOffline = false
+		s.runUntilIdle()
+		expectEqual(t, "requester", s.getOnlyRequest(owner).Name, "Early")
+	})
+}
+
+// newTimedText returns a text of Bob with a timer of an hour, which Alice has not read.
+func newTimedText(t *testing.T) (s *simulation, alice *member, text Message) {
+	s, alice, bob, id := newContactPair(t)
+	for _, m := range []*member{alice, bob} {
+		testutil.PanicOnError(m.SetTimer(id, time.Hour))
+		s.runUntilIdle()
+	}
+	text = bob.sendText(id, "timed")
+	s.runUntilIdle()
+	return s, alice, text
+}
+
+func TestStoredTimesAreCorrectedOnConnecting(t *testing.T) {
+	forEachClockFault(t, func(t *testing.T, leave func(*simulation, *member, func())) {
+		s, alice, text := newTimedText(t)
+		leave(s, alice, func() { s.skipTime(time.Hour) })
+		trueTime := s.network.CloseTime(s.round)
+		testutil.PanicOnError(alice.MarkRead(text.ConversationID, ""))
+		own, link := alice.sendText(text.ConversationID, "own"), alice.createContactLink()
+		report := testutil.RequireValue(alice.SubmitReport(text.ID, ""))
+		s.skipTime(time.Minute)
+		alice.isOffline = false
+		s.runRounds(2)
+		s.setClockError(alice, 0)
+		s.runRounds(2)
+		for _, listed := range testutil.RequireValue(alice.ListLinks()) {
+			if listed.ID == link.ID {
+				link = listed
+			}
+		}
+		for field, actual := range map[string]time.Time{
+			"start of the timer": testutil.RequireValue(alice.GetMessage(text.ID)).ExpiresAt.Add(-time.Hour),
+			"time of the text":   testutil.RequireValue(alice.GetMessage(own.ID)).Time,
+			"time of the chat":   alice.findConversation(text.ConversationID).UpdatedAt,
+			"time of the link":   link.CreatedAt,
+			"time of the report": testutil.RequireValue(alice.GetReport(report.ID)).CreatedAt,
+		} {
+			expectEqual(t, "error of the "+field, actual.Sub(trueTime).Round(time.Second), 0)
+		}
+	})
+}
+
+func TestForwardStepDestroysNoTextOrEvidence(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		s, alice, text := newTimedText(t)
+		testutil.PanicOnError(alice.MarkRead(text.ConversationID, ""))
+		s.setClockError(alice, 5*time.Hour)
+		s.expectTexts(alice, text.ConversationID)
+		if s.restartMember(alice); isOffline {
+			alice.isOffline = true
+			s.setClockError(alice, 0)
+		}
+		s.runRounds(2)
+		s.expectTexts(alice, text.ConversationID, "timed")
+		s.skipTime(time.Hour)
+		s.expectTexts(alice, text.ConversationID)
+	}
+}
+
+func TestTextThatExpiresDuringASleepIsHiddenAndThenErased(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		s, alice, text := newTimedText(t)
+		testutil.PanicOnError(alice.MarkRead(text.ConversationID, ""))
+		s.suspendMember(alice, func() { s.skipTime(2 * time.Hour) })
+		s.expectTexts(alice, text.ConversationID)
+		countStoredTexts := func() int { return len(alice.db.ListKeys(tableExpiredTexts.buildKey())) }
+		expectEqual(t, "stored texts on waking", countStoredTexts(), 1)
+		if alice.isOffline = isOffline; isOffline {
+			s.skipTime(expiredTextRetention)
+		}
+		s.runRound()
+		s.expectTexts(alice, text.ConversationID)
+		expectEqual(t, "stored texts", countStoredTexts(), 0)
+	}
+}
+
+func TestUpgradeKeepsATimerThatASlowClockStarted(t *testing.T) {
+	const wallError = -5 * time.Hour
+	s, alice, text := newTimedText(t)
+	s.skipTime(24 * time.Hour)
+	testutil.PanicOnError(alice.MarkRead(text.ConversationID, ""))
+	expected := testutil.RequireValue(alice.GetMessage(text.ID)).ExpiresAt
+	testutil.PanicOnError(alice.db.Run(func() error {
+		alice.messages.moveExpiries(0, func(message *messageRecord) int64 { return message.ExpiryMs + wallError.Milliseconds() })
+		alice.clock.ClockLagRounds, alice.clock.HasClockLag = int64(s.network.CountRounds(-wallError)), true
+		alice.clock.saveProgress()
+		return nil
+	}))
+	alice.backend.Delete(timeKey)
+	testutil.PanicOnError(alice.backend.Commit())
+	s.setClockError(alice, wallError)
+	s.restartMember(alice)
+	s.runRounds(2)
+	expectEqual(t, "ExpiresAt", testutil.RequireValue(alice.GetMessage(text.ID)).ExpiresAt, expected)
+}
+
+// The sender's client observes the same as one that wrote the text before the block, and whose clock was set back afterwards.
+func TestTextOfAClockThatWasResetOfflineIsNotShownAfterABlock(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	bob.isOffline = true
+	alice.setMemberBlocked(bob, true)
+	s.runRounds(10)
+	s.setClockError(bob, -time.Hour)
+	s.restartMember(bob)
+	bob.sendText(id, "during the block")
+	s.runRounds(10)
+	alice.setMemberBlocked(bob, false)
+	bob.isOffline = false
+	s.runUntilIdle()
+	testutil.ExpectFailure(t, "a block hides an undated text only if it is stored during the block", alice.compareTexts(id))
+}
