@@ -66,8 +66,8 @@ func (*profileRecord) GetKey() []byte { return tableProfile.buildKey() }
 func normalizeName(name string) (string, error) {
 	name = norm.NFC.String(strings.TrimSpace(name))
 	switch {
-	case name == "":
-		return "", fmt.Errorf("%w: the name is empty", ErrInvalidArgument)
+	case !textfold.HasVisibleCharacter(name):
+		return "", fmt.Errorf("%w: the name is empty, or has only invisible characters", ErrInvalidArgument)
 	case len(name) > MaxNameSize:
 		return "", fmt.Errorf("%w: the name has %d bytes, and the limit is %d", ErrLimitExceeded, len(name), MaxNameSize)
 	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):

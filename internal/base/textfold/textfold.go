@@ -25,6 +25,14 @@ func isInvisible(r rune) bool {
 	return r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Variation_Selector)
 }
 
+// HasVisibleCharacter reports whether text has a glyph that can stand alone.
+func HasVisibleCharacter(text string) bool {
+	const blankBraillePattern = '\u2800'
+	return strings.ContainsFunc(text, func(r rune) bool {
+		return r != blankBraillePattern && !unicode.In(r, unicode.Z, unicode.Cc, unicode.Cf, unicode.M, unicode.Other_Default_Ignorable_Code_Point)
+	})
+}
+
 // Fold removes letter case, accents and invisible formatting characters.
 func Fold(text string) string {
 	var previous rune

@@ -31,3 +31,11 @@ func TestSameNameKeepsAccentsAndWordBoundaries(t *testing.T) {
 		}
 	}
 }
+
+func TestBlankTextHasNoVisibleCharacter(t *testing.T) {
+	for text, expected := range map[string]bool{"": false, "\u200B \u3164\u2800\uFE0F\u0301": false, "\u200Ba": true, "✊": true} {
+		if HasVisibleCharacter(text) != expected {
+			t.Errorf("HasVisibleCharacter(%q) is %v, expected %v", text, !expected, expected)
+		}
+	}
+}

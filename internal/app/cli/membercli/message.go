@@ -223,7 +223,9 @@ func newMessageCommand() *cobra.Command {
 		action{use: "cancel ID", short: "Stop sending a message that is not yet delivered", example: "message cancel \"$MESSAGE_ID\"", run: cancelMessage},
 		action{
 			use: "delete ID", short: "Erase a message and its evidence from this profile", example: "message delete \"$MESSAGE_ID\"",
-			run: func(i *invocation) error { return i.confirmChange(i.DeleteMessage(i.arguments[0]), "Deleted.") },
+			run: func(i *invocation) error {
+				return i.confirmChange(i.DeleteMessage(i.arguments[0]), "Deleted from this profile. Others keep their copies.")
+			},
 		},
 	)
 }

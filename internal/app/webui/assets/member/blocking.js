@@ -1,6 +1,7 @@
 // Blocking and unblocking a member.
 
 import { confirmAction, renderButton } from '../shared/controls.js';
+import { renderFingerprint } from '../shared/text.js';
 import { state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -9,7 +10,8 @@ import { strings } from './strings/index.js';
 export function renderBlockButton(member, className = 'button') {
   const isBlocked = state.overview.blocked.includes(member);
   const toggleBlocked = () => applyChange('setBlocked', { member, is_enabled: !isBlocked });
+  const confirmBlock = () => confirmAction(strings.block, strings.blockHint, toggleBlocked, renderFingerprint(member));
   return isBlocked
     ? renderButton(strings.unblock, toggleBlocked, { class: className })
-    : renderButton(strings.block, () => confirmAction(strings.block, strings.blockHint, toggleBlocked), { class: `${className} danger` });
+    : renderButton(strings.block, confirmBlock, { class: `${className} danger` });
 }

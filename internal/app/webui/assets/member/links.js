@@ -25,7 +25,8 @@ export function renderLinks() {
 
 /** @param {Link} link */
 function renderLink(link) {
-  const revokeLink = () => confirmAction(strings.revoke, strings.revokeHint, () => applyChange('revokeLink', { id: link.id }));
+  const revokeLink = () => confirmAction(strings.revoke, strings.revokeHint, () => applyChange('revokeLink', { id: link.id }),
+    html.p({}, renderText(link.label || link.member_name || ''), ' ', html.small({}, formatTime(link.created_at))));
   if (link.member) {
     return html.li({ key: link.id, class: 'card stack compact' },
       html.h2({ class: 'truncate' }, strings.chatRequestTo(isolateText(link.member_name || strings.unnamedMember))),

@@ -159,5 +159,7 @@ export function applyPreferences({ language, theme }) {
 export async function savePreferences(changes) {
   if (!state.session) return;
   applyPreferences(Object.assign(state.session.preferences, changes));
-  await callMethod('setPreferences', state.session.preferences);
+  // Another tab may have saved other preferences since this one loaded them.
+  const { preferences } = await callMethod('getSession', {});
+  await callMethod('setPreferences', { ...preferences, ...changes });
 }

@@ -426,7 +426,7 @@ export const english = {
     'join.wrong_passphrase': 'Use the passphrase that you chose on your first attempt to join.',
     'sendRequest.exists': 'You are already in this group, or another chat has that nickname.',
     'setLocalName.exists': 'Another chat has that nickname.',
-    'sendMessage.limit_exceeded': 'This message is too long (about 8,000 letters at most), or too many are waiting to be sent.',
+    'sendMessage.limit_exceeded': 'This message is too long (the limit is 8 KB: about 8,000 English letters, and fewer with accents, emoji or other scripts), or too many are waiting to be sent.',
     'sendMessage.not_found': 'The message that you were answering is gone. Send again to post without the quote.',
     'createLink.limit_exceeded': 'You have too many links. Revoke one first.',
     'acceptRequest.limit_exceeded': 'The group is full, or too much is waiting to be sent.',

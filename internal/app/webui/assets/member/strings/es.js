@@ -421,7 +421,7 @@ export const spanish = {
     'join.wrong_passphrase': 'Usa la contraseña que elegiste en tu primer intento de unirte.',
     'sendRequest.exists': 'Ya estás en este grupo, u otro chat tiene ese apodo.',
     'setLocalName.exists': 'Otro chat ya tiene ese apodo.',
-    'sendMessage.limit_exceeded': 'El mensaje es demasiado largo (unas 8000 letras como máximo) o hay demasiados en cola.',
+    'sendMessage.limit_exceeded': 'El mensaje es demasiado largo (el límite es de 8 KB: unas 8000 letras sin acento, y menos con acentos, emojis u otros alfabetos) o hay demasiados en cola.',
     'sendMessage.not_found': 'El mensaje al que respondías ya no está. Envía de nuevo para publicar sin la cita.',
     'createLink.limit_exceeded': 'Tienes demasiados enlaces. Revoca uno primero.',
     'acceptRequest.limit_exceeded': 'El grupo está lleno o hay demasiados envíos pendientes.',
