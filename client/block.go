@@ -58,13 +58,7 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 		} else if franking.FormatFingerprint(contact.MemberKey) == member {
 			contact.RecoversBeforeBlock = isBlocked && conversation.isListed() && l.profile.RestoredRound != 0 && !l.clock.isExpired(l.profile.RestoredRound)
 			l.conversations.saveConversation(conversation)
-			if isBlocked {
-				l.outbox.cancelTexts(conversation)
-				l.outbox.holdRequests(conversation)
-			} else {
-				if l.profile.Restoration == nil { // Otherwise confirmRestore does it.
-					l.outbox.releaseRequests(conversation)
-				}
+			if !isBlocked {
 				l.contacts.resynchronizeContact(conversation)
 				l.resends.repeatRequest(conversation.ID)
 			}

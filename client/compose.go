@@ -119,7 +119,7 @@ func (c *composer) markEmptyEnvelope(conversation *conversationRecord, id identi
 	database.PutTransient(&c.db, buildScopedKey(conversation.ID, id), c.clock.getCurrentRound(), true)
 }
 
-// sendChangeNotice precedes each proposal. findMailbox holds that back until the notice is stored.
+// sendChangeNotice precedes each proposal. sendGate.mustWait holds that back until the notice is stored.
 func (c *composer) sendChangeNotice(conversation *conversationRecord) {
 	if g := conversation.Group; g.state.IsGuarded() && !c.outbox.hasEntry(conversation, routeNotice) {
 		g.IsChangeExpected = true

@@ -46,33 +46,9 @@ func (h *contactHandshake) requestGroupContact(groupID, member, note string) (Li
 	sealed := append(make([]byte, symmetric.Overhead), hushpb.Marshal(payload)...)
 	symmetric.Seal(key, nil, sealed)
 	envelope := h.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ContactOffer{ContactOffer: sealed}})
-	h.outbox.enqueueEnvelope(conversation, route{Kind: routePost}, envelope, payload).Introduction = &introductionRecord{Member: member, QueuedMs: h.clock.getNetworkTime().UnixMilli()}
+	entry := h.outbox.enqueueEnvelope(conversation, route{Kind: routePost}, envelope, payload)
+	entry.OfferedLinkID, entry.Introduction = link.ID, &introductionRecord{Member: member, QueuedMs: h.clock.getNetworkTime().UnixMilli()}
 	return h.links.presentLink(link), nil
-}
-
-// cancelWithdrawnOffers ends each queued offer whose link is revoked, or whose recipient is blocked. It revokes the latter's link.
-func (h *contactHandshake) cancelWithdrawnOffers() {
-	var offers []*outboxEntry
-	for _, entry := range h.outbox.entries {
-		if entry.Introduction != nil && entry.Introduction.Member != "" {
-			offers = append(offers, entry)
-		}
-	}
-	for _, entry := range offers {
-		member, isOffered := entry.Introduction.Member, false
-		for _, link := range scanByID(h.links.byID) {
-			switch {
-			case link.Offer == nil || link.IsRevoked || franking.FormatFingerprint(link.Offer.MemberKey) != member:
-			case h.profile.isBlocked(link.Offer.MemberKey):
-				h.links.revokeLink(link)
-			default:
-				isOffered = true
-			}
-		}
-		if !isOffered && !entry.isRemoved {
-			h.outbox.abandonEntry(entry, MessageCancelled)
-		}
-	}
 }
 
 func (h *contactHandshake) findOfferRecipient(conversation *conversationRecord, member string) ([32]byte, error) {

@@ -167,6 +167,7 @@ func TestSafetyNumbers(t *testing.T) {
 func TestReplacedNameStaysReportable(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	testutil.PanicOnError(bob.SetDisplayName("An insult"))
+	s.runUntilIdle()
 	testutil.PanicOnError(bob.SetDisplayName("Innocent"))
 	s.runUntilIdle()
 	expectEqual(t, "display name", alice.findConversation(id).DisplayName, "Innocent")

@@ -117,7 +117,7 @@ func (re *groupResender) canResend(conversation *conversationRecord, envelope []
 func (re *groupResender) enqueuePost(conversation *conversationRecord, sent sentEnvelope, envelope []byte) {
 	entry := re.outbox.enqueueEnvelope(conversation, sent.Route, envelope, nil)
 	entry.Seed, entry.Content, entry.IsResend, entry.ResentID = sent.Seed, sent.Content, true, deriveIdentifier(sent.joinFragments())
-	entry.OriginalRound = sent.getOriginalRound()
+	entry.OriginalRound, entry.OfferedLinkID = sent.getOriginalRound(), sent.OfferedLinkID
 }
 
 // holdPost stops claiming that sent is delivered. A retry writes its envelope for the members of that time.

@@ -413,7 +413,7 @@ func (o *modelOracle) isResendPromised(message *modelMessage, recipient *member)
 	if message.conversationID == o.groupID {
 		return !message.isAbandoned && !o.isResendPrevented(recipient)
 	}
-	return !message.isAbandoned && !o.hasBlocked[modelPair{message.author, recipient}]
+	return !message.isAbandoned
 }
 
 // isResendPrevented reports whether recipient's membership may have ended before a post was sent again. If its author

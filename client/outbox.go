@@ -54,7 +54,7 @@ type outboxEntry struct {
 	AbandonedState MessageState `cbor:",omitzero"`
 	// IsResend marks an envelope that the servers had stored and then lost. It has no MessageID.
 	IsResend bool `cbor:",omitzero"`
-	// ResentID is set on such a copy of a post. It identifies the original envelope, which the copy may contain sealed.
+	// ResentID is set on such a copy of a post or a text. It identifies the original envelope, which the copy may contain sealed.
 	ResentID identifier `cbor:",omitzero"`
 	// OriginalRound is set on a copy of a post or of a contact's envelope. It completed the first copy. See splitBacklog.
 	OriginalRound uint64 `cbor:",omitzero"`
@@ -73,6 +73,15 @@ type outboxEntry struct {
 	// Introduction is set on a request or an acceptance, and HasOutdatedName on a held post: see recovery_name.go.
 	Introduction    *introductionRecord `cbor:",omitzero"`
 	HasOutdatedName bool                `cbor:",omitzero"`
+	// Name is this member's display name, if the envelope carries it. HasContactState means that it carries a ContactState.
+	Name            string `cbor:",omitzero"`
+	HasContactState bool   `cbor:",omitzero"`
+	// QuotesResealedPost means that the envelope has the former ID of the post that it replies to.
+	QuotesResealedPost bool `cbor:",omitzero"`
+	// OtherCopyRound is profileRecord.getOtherCopyRound when the envelope was sealed.
+	OtherCopyRound uint64 `cbor:",omitzero"`
+	// OfferedLinkID is set on an offer.
+	OfferedLinkID identifier `cbor:",omitzero"`
 
 	readyRound uint64
 	// refusedRound is 0, or the round of the last attempt since a refusal that no acknowledgement has followed.
@@ -145,6 +154,10 @@ type outbox struct {
 
 	// entries is in order of Number.
 	entries []*outboxEntry
+	// heldConversationIDs includes each conversation for which takeHeldEnvelopes has a result.
+	heldConversationIDs map[identifier]bool
+	// replacementIDs maps the ID of a resealed post to its next one.
+	replacementIDs map[identifier]identifier
 }
 
 // checkSpace counts no resend: those are bounded by the retained envelopes, which may be all of the last 30 days.
@@ -169,6 +182,10 @@ func countUnsentEntries(entries []*outboxEntry) (unsentCount int) {
 func (o *outbox) enqueueEnvelope(conversation *conversationRecord, destination route, envelope []byte, payload *hushpb.Payload) *outboxEntry {
 	entry := o.enqueueFragments(conversation, destination, channel.Split(envelope, o.network.OnionLayout.RecordBodySize, destination.Kind != routePost))
 	entry.Seed, entry.Content = commitPayload(payload)
+	if findPayloadName(payload) == o.profile.Name {
+		entry.Name, entry.HasContactState = o.profile.Name, payload.GetContactState() != nil
+	}
+	entry.OtherCopyRound = o.profile.getOtherCopyRound()
 	return entry
 }
 

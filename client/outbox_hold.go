@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -64,32 +64,56 @@ func (o *outbox) holdEntry(entry *outboxEntry) {
 	o.observer.handleFinishedEntry(entry, MessageHeld)
 }
 
-// holdRequests stops sending the requests, acceptances and names to a blocked member, and keeps them for releaseRequests.
-func (o *outbox) holdRequests(conversation *conversationRecord) {
-	for _, entry := range append(o.listEntries(conversation, routeRequest, routeReminder), o.listNameEntries(conversation)...) {
-		if o.removeEntries(entry); entry.Route.Kind != routeReminder {
-			for o.db.HasKey(buildHeldKey(entry)) { // The outbox reuses the numbers of held entries.
-				entry.Number++
-			}
-			o.db.PutValue(buildHeldKey(entry), entry)
-		}
+// holdEnvelope keeps an entry that is no unsent text until takeHeldEnvelopes. The text of a retransmission is held meanwhile.
+func (o *outbox) holdEnvelope(entry *outboxEntry) {
+	o.removeEntries(entry)
+	held := *entry
+	if held.MessageID = held.ResentID; !held.ResentID.isZero() && o.findEntryMessage(&held) == nil {
+		return // The member has deleted the text.
+	}
+	o.putHeldEntry(&held)
+	o.setMessageState(&held, MessageHeld)
+}
+
+func (o *outbox) putHeldEntry(entry *outboxEntry) {
+	for entry.MessageID.isZero() && o.db.HasKey(buildHeldKey(entry)) { // The outbox reuses the numbers of held entries.
+		entry.Number++
+	}
+	o.db.PutValue(buildHeldKey(entry), entry)
+	o.trackHeldEntry(entry)
+}
+
+// awaitsRetry reports whether only the member releases the held entry e.
+func (e *outboxEntry) awaitsRetry() bool { return !e.MessageID.isZero() && !e.IsResend }
+
+func (o *outbox) trackHeldEntry(entry *outboxEntry) {
+	if !entry.awaitsRetry() {
+		o.heldConversationIDs[entry.ConversationID] = true
 	}
 }
 
-// releaseRequests queues a direct conversation's held envelopes that are not texts.
-func (o *outbox) releaseRequests(conversation *conversationRecord) {
+// takeHeldEnvelopes removes and returns the conversation's held entries that need no retry, in their former order.
+func (o *outbox) takeHeldEnvelopes(conversation *conversationRecord) (entries []*outboxEntry) {
+	delete(o.heldConversationIDs, conversation.ID)
 	for _, entry := range database.ListValues[outboxEntry](&o.db, tableHeld.buildKey(conversation.ID[:])) {
-		if entry.MessageID.isZero() {
+		switch {
+		case entry.awaitsRetry():
+		case !entry.MessageID.isZero() && o.findSentEnvelope(entry) == nil: // The original has expired.
+			entry.IsResend, entry.ResentID, entry.OriginalRound = false, identifier{}, 0
+			o.putHeldEntry(entry)
+		default:
 			o.db.Delete(buildHeldKey(entry))
-			o.appendEntry(entry)
+			o.updateMessage(entry, func(message *messageRecord) { message.State = MessageDelivered })
+			if entry.MessageID, entry.message = (identifier{}), nil; entry.Route.Kind != routePost || conversation.State == ConversationActive {
+				entries = append(entries, entry)
+			}
 		}
 	}
+	slices.SortStableFunc(entries, func(a, b *outboxEntry) int { return cmp.Compare(a.Number, b.Number) })
+	return entries
 }
 
-// listNameEntries returns the entries that tell a contact this member's display name, which also means acceptance.
+// listNameEntries returns the entries for which isNameForContact holds.
 func (o *outbox) listNameEntries(conversation *conversationRecord) []*outboxEntry {
-	return slices.DeleteFunc(o.listEntries(conversation, routeContact), func(entry *outboxEntry) bool {
-		content, err := franking.ParseContent(entry.Content)
-		return err != nil || content.Kind != franking.KindDisplayName
-	})
+	return slices.DeleteFunc(o.listEntries(conversation), func(entry *outboxEntry) bool { return !entry.isNameForContact() })
 }

@@ -25,6 +25,8 @@ type sentEnvelope struct {
 	HintRound uint64 `cbor:",omitzero"`
 	// RenewalRound is when a post's newest renewal was queued, or 0.
 	RenewalRound uint64 `cbor:",omitzero"`
+	// OfferedLinkID is set on an offer.
+	OfferedLinkID identifier `cbor:",omitzero"`
 }
 
 func buildSentEnvelopeKey(conversationID, envelopeID identifier) []byte {
@@ -46,6 +48,7 @@ func (s *sentEnvelope) getOriginalRound() uint64 { return cmp.Or(s.OriginalRound
 
 func newSentEnvelope(entry *outboxEntry) *sentEnvelope {
 	sent := &sentEnvelope{ConversationID: entry.ConversationID, Route: entry.Route, Seed: entry.Seed, Content: entry.Content, OriginalRound: entry.getCompletionRound()}
+	sent.OfferedLinkID = entry.OfferedLinkID
 	for _, fragment := range entry.Fragments {
 		sent.Fragments = append(sent.Fragments, fragment.Fragment)
 	}
@@ -104,13 +107,16 @@ func (o *outbox) resendEnvelope(sent sentEnvelope) {
 	switch {
 	case conversation == nil, sent.Route.Kind == routeRequest && conversation.State != ConversationPending:
 		return
-	case conversation.Contact != nil && (!conversation.isListed() || o.profile.isBlocked(conversation.Contact.MemberKey)):
+	case conversation.Contact != nil && !conversation.isListed():
 		return
 	}
 	entry := o.enqueueFragments(conversation, sent.Route, sent.Fragments)
 	entry.Seed, entry.Content, entry.IsResend = sent.Seed, sent.Content, true
 	if sent.Route.Kind == routeContact {
 		entry.OriginalRound = sent.getOriginalRound()
+		if text := o.messages.findMessage(deriveIdentifier(sent.joinFragments())); text != nil && text.Content.Kind == franking.KindText {
+			entry.ResentID = text.ID
+		}
 	}
 }
 

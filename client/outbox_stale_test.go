@@ -22,7 +22,7 @@ func (s *simulation) expectSameDelivery(message Message, author, recipient *memb
 // markHeadAttempted gives the head of entry a failed attempt in the current mailbox, so that deferHead does not apply.
 func (s *simulation) markHeadAttempted(m *member, entry *outboxEntry) {
 	entry.Fragments[0].AttemptRound = s.round
-	entry.Fragments[0].Mailbox, _ = m.writes.findMailbox(m.conversations.byID[entry.ConversationID], entry, s.round)
+	entry.Fragments[0].Mailbox = m.writes.findMailbox(m.conversations.byID[entry.ConversationID], entry, s.round)
 }
 
 func TestRepeatedlyInterruptedTextHasOneTag(t *testing.T) {

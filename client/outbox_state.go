@@ -12,7 +12,7 @@ import (
 // This file derives a text's state from its outbox entry, and ends entries that must not be sent.
 
 func (o *outbox) cancelMessage(messageID string) (Message, error) {
-	message, err := o.messages.getMessage(messageID)
+	message, err := o.messages.getMessage(o.resolveMessageID(messageID))
 	if err != nil {
 		return Message{}, err
 	}
@@ -22,11 +22,6 @@ func (o *outbox) cancelMessage(messageID string) (Message, error) {
 	}
 	o.abandonEntry(o.entries[index], MessageCancelled)
 	return o.messages.presentMessage(o.messages.findMessage(message.ID)), nil
-}
-
-// cancelTexts is CancelMessage for each unsent text of conversation.
-func (o *outbox) cancelTexts(conversation *conversationRecord) {
-	o.abandonTexts(o.listEntries(conversation), MessageCancelled)
 }
 
 func (o *outbox) abandonTexts(entries []*outboxEntry, state MessageState) {
@@ -57,6 +52,9 @@ func (o *outbox) abandonEntry(entry *outboxEntry, state MessageState) {
 // loadOutbox loads the entries. The outcomes of an earlier process's attempts will never arrive.
 func (o *outbox) loadOutbox() {
 	o.entries = database.ListValues[outboxEntry](&o.db, tableOutbox.buildKey())
+	for _, entry := range database.ListValues[outboxEntry](&o.db, tableHeld.buildKey()) {
+		o.trackHeldEntry(entry)
+	}
 	for _, entry := range slices.Clone(o.entries) {
 		for _, fragment := range entry.Fragments {
 			o.markRetrying(entry, fragment)
@@ -120,7 +118,9 @@ func (o *outbox) setMessageState(entry *outboxEntry, state MessageState) {
 					message.FragmentRounds = append(message.FragmentRounds, fragment.StoredRound)
 				}
 			}
-			o.messages.startTimer(message)
+			if message.ExpiryMs == 0 { // A held text may have been delivered before.
+				o.messages.startTimer(message)
+			}
 			o.messages.recordSentMark(message, 0)
 		case MessageFailed:
 			o.messages.addFailure(message)
@@ -137,7 +137,7 @@ func (o *outbox) findEntryMessage(entry *outboxEntry) *messageRecord {
 }
 
 func (o *outbox) updateMessage(entry *outboxEntry, change func(*messageRecord)) {
-	if message := o.findEntryMessage(entry); message != nil {
+	if message := o.findEntryMessage(entry); message != nil && (message.ExpiryMs == 0 || o.messages.findMessage(message.ID) != nil) {
 		change(message)
 		o.messages.putMessage(message)
 		o.messages.emitMessage(EventMessageState, message)

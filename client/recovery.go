@@ -63,7 +63,6 @@ func (p *profileRecovery) advanceRecovery(round uint64) {
 		return
 	}
 	p.resender.sendResendRequests(round)
-	p.contactRequests.cancelWithdrawnOffers()
 	p.links.eraseRevokedLinks()
 }
 

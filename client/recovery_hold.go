@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"hushmarket.example/hush/client/internal/database"
 )
 
 // The profile log lacks whatever the lost profile did after it was last online. So a restored profile
@@ -44,16 +42,6 @@ func (p *profileRecovery) confirmRestore() error {
 	p.db.SaveRecord(&p.profile)
 	p.links.setLinksPaused(false)
 	p.events.emitEvent(Event{Kind: EventLinks})
-	entries := database.ListValues[outboxEntry](&p.db, tableHeld.buildKey())
-	slices.SortFunc(entries, func(a, b *outboxEntry) int { return cmp.Compare(a.Number, b.Number) })
-	for _, entry := range entries {
-		conversation := p.conversations.byID[entry.ConversationID]
-		if isBlocked := conversation.Contact != nil && p.profile.isBlocked(conversation.Contact.MemberKey); entry.MessageID.isZero() && !isBlocked {
-			if p.db.Delete(buildHeldKey(entry)); entry.Route.Kind != routePost || conversation.State == ConversationActive {
-				p.sender.requeueEntry(entry)
-			}
-		}
-	}
 	p.sender.releaseName()
 	return nil
 }
@@ -84,7 +72,7 @@ func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 		case routeAnnouncement:
 			p.conversations.byID[entry.ConversationID].Group.announcementRecord = announcementRecord{AwaitsAnnouncement: true}
 		default:
-			p.db.PutValue(buildHeldKey(entry), entry)
+			p.outbox.putHeldEntry(entry)
 		}
 	}
 	// An admin's changes were meant for a roster that may have changed since.

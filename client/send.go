@@ -103,7 +103,7 @@ func (s *messageSender) sendHeldMessage(message *messageRecord) (Message, error)
 		if conversation := s.conversations.byID[message.ConversationID]; conversation.Group != nil && (entry.HasOutdatedName || !conversation.isPostValid(entry)) {
 			return s.replaceText(message)
 		}
-		entry.WasHeld = true
+		entry.WasHeld, entry.IsResend, entry.ResentID, entry.OriginalRound = true, false, identifier{}, 0
 		s.requeueEntry(entry)
 		message.State = MessageQueued
 		s.messages.putMessage(message)

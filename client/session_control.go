@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/schedule"
@@ -65,7 +64,7 @@ func (c *sessionControl) finishRun() {
 	c.rounds.AbandonRounds()
 }
 
-// applySuspension fails the unsent texts of a suspended member, so that reinstatement releases none.
+// applySuspension stores a change of the suspension. sendGate then fails the unsent texts, so that reinstatement releases none.
 func (c *sessionControl) applySuspension(state session.State) {
 	isSuspended := state == session.StateSuspended || c.profile.IsSuspended && state != session.StateOnline
 	if isSuspended == c.profile.IsSuspended {
@@ -74,7 +73,6 @@ func (c *sessionControl) applySuspension(state session.State) {
 	c.profile.IsSuspended = isSuspended
 	c.db.SaveRecord(&c.profile)
 	if isSuspended {
-		c.outbox.abandonTexts(slices.Clone(c.outbox.entries), MessageFailed)
 		for _, conversation := range scanByID(c.conversations.byID) {
 			c.consumer.outcomes.failUnwrittenIntents(conversation)
 		}

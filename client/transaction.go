@@ -16,6 +16,9 @@ func (h transactionHooks) BeginTransaction() {
 func (h transactionHooks) PrepareCommit() {
 	if c := h.client; h.isWired() {
 		c.settingImport.resumeSettings()
+		if c.db.HasDirtyRecords() || c.db.HasWrites() {
+			c.gate.applyVerdicts()
+		}
 		c.settings.detectSettingChanges()
 		c.clock.storeProgress()
 	}

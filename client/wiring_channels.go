@@ -30,6 +30,7 @@ func (l *channelLayer) wireComponents(env *environment, s *session.Session, tabl
 		links: &l.links, resends: &tables.resends,
 	}
 	l.outbox = outbox{environment: env, conversations: &tables.conversations, messages: &tables.messages, observer: observer}
+	l.outbox.heldConversationIDs = map[identifier]bool{}
 	l.composer = composer{environment: env, outbox: &l.outbox}
 	l.eraser = conversationEraser{
 		environment: env, conversations: &tables.conversations, messages: &tables.messages, requests: &tables.requests,

@@ -6,6 +6,7 @@ import "hushmarket.example/hush/internal/client/session"
 type slotLayer struct {
 	reminders    linkReminders
 	reads        readScheduler
+	gate         sendGate
 	writes       writeScheduler
 	tokens       priorityTokens
 	reportSender reportSender
@@ -24,8 +25,12 @@ func (l *slotLayer) wireComponents(env *environment, s *session.Session, tables 
 	}
 	l.writes = writeScheduler{
 		environment: env, conversations: &tables.conversations, connection: &channels.connection, verifier: &channels.verifier,
-		groupOrder: &channels.groupOrder, readPolicy: &channels.readPolicy, outbox: &channels.outbox, outcomes: &groups.outcomes,
-		settings: &account.settings, log: &account.log,
+		readPolicy: &channels.readPolicy, outbox: &channels.outbox, outcomes: &groups.outcomes, gate: &l.gate,
+	}
+	l.gate = sendGate{
+		environment: env, conversations: &tables.conversations, connection: &channels.connection, links: &channels.links,
+		groupOrder: &channels.groupOrder, outbox: &channels.outbox, settings: &account.settings, log: &account.log,
+		sender: &account.sender, recovery: &account.recovery,
 	}
 	l.tokens = priorityTokens{environment: env, session: s, reports: &tables.reports}
 	l.reportSender = reportSender{environment: env, reports: &tables.reports, connection: &channels.connection, tokens: &l.tokens}

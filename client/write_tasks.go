@@ -7,6 +7,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/schedule"
+	"hushmarket.example/hush/client/internal/sendpolicy"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -29,12 +30,10 @@ type writeScheduler struct {
 	conversations *conversationTable
 	connection    *connectionState
 	verifier      *contentVerifier
-	groupOrder    *groupOrder
 	readPolicy    *readPolicy
 	outbox        *outbox
 	outcomes      *groupOutcomes
-	settings      *settingTable
-	log           *profileLog
+	gate          *sendGate
 
 	// backlogServedRound is shared by the backlog's flows, so they take one turn together, for the newest copy.
 	backlogServedRound uint64
@@ -43,7 +42,7 @@ type writeScheduler struct {
 }
 
 func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow {
-	if len(s.outbox.entries) == 0 {
+	if s.gate.applyVerdicts(); len(s.outbox.entries) == 0 {
 		return flows
 	}
 	type flowKey struct {
@@ -89,7 +88,11 @@ func (s *writeScheduler) isBulkEntry(entry *outboxEntry) bool {
 
 // startNextFragment returns a write or a query for the first fragment of entries that needs one.
 func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *conversationRecord, entries []*outboxEntry) *schedule.Task {
+entries:
 	for _, entry := range entries {
+		if entry.isRemoved {
+			continue
+		}
 		if entry.refusedRound != 0 && plan.Round < entry.refusedRound+refusalPauseRounds {
 			return nil
 		}
@@ -97,16 +100,24 @@ func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *co
 			if fragment.IsStored || fragment.isInFlight || plan.Round < fragment.retryRound || plan.Round <= fragment.AttemptRound {
 				continue
 			}
-			mailbox, canWrite := s.findMailbox(conversation, entry, plan.Round)
-			if entry.AbandonedState != "" && len(fragment.UnansweredRounds) > 0 && s.clock.IndexRound < max(fragment.AttemptRound, fragment.AbsentRound, s.connection.status.SyncRound) {
-				continue // markUncommittedAttempts must precede the answer.
-			}
-			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && (mailbox != fragment.Mailbox || entry.hasExhaustedWrites(fragment))) {
-				return s.startQuery(plan, entry, fragment)
-			}
-			if canWrite && (index > 0 || !fragment.isAbsent() || !s.outbox.deferHead(entry, plan.Round)) {
-				fragment.Mailbox = mailbox
-				return s.startWrite(plan, entry, index)
+			switch verdict := s.gate.decideSlot(entry, plan.Round); verdict {
+			case sendpolicy.Query:
+				// markUncommittedAttempts must precede the answer.
+				indexRound := max(fragment.AttemptRound, fragment.AbsentRound, s.connection.status.SyncRound)
+				if fragment.AttemptRound != 0 && (len(fragment.UnansweredRounds) == 0 || s.clock.IndexRound >= indexRound) {
+					return s.startQuery(plan, entry, fragment)
+				}
+			case sendpolicy.Write:
+				mailbox := s.findMailbox(conversation, entry, plan.Round)
+				if fragment.AttemptRound != 0 && (mailbox != fragment.Mailbox || entry.hasExhaustedWrites(fragment)) {
+					return s.startQuery(plan, entry, fragment)
+				}
+				if index > 0 || !fragment.isAbsent() || !s.outbox.deferHead(entry, plan.Round) {
+					fragment.Mailbox = mailbox
+					return s.startWrite(plan, entry, index)
+				}
+			default:
+				continue entries
 			}
 		}
 	}
@@ -118,29 +129,10 @@ func (e *outboxEntry) hasExhaustedWrites(fragment *outboxFragment) bool {
 	return fragment.unansweredWriteCount >= maxUnansweredWrites && !e.IsResend && e.LostRounds == roundRange{}
 }
 
-// findMailbox returns the mailbox to which the route of entry leads in round, and false if the write must wait.
-func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *outboxEntry, round uint64) (channel.Mailbox, bool) {
+// findMailbox returns the mailbox to which the route of entry leads in round. The verdict for entry must be sendpolicy.Write.
+func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *outboxEntry, round uint64) channel.Mailbox {
 	destination := entry.Route
-	if s.settings.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !s.groupOrder.isVersionRecent(conversation, round) {
-		return channel.Mailbox{}, false
-	}
-	if s.log.mayMoveNickname(conversation) && entry.isUnattemptedText() || s.log.mayReplaceName(conversation, entry) {
-		return channel.Mailbox{}, false
-	}
-	// The log may hold a membership, whose author key the approval of this request would replace.
-	if destination.Kind == routeRequest && conversation.Group != nil && s.log.mayLackMembership(conversation) {
-		return channel.Mailbox{}, false
-	}
-	if destination.Kind == routeChange && (s.outbox.hasEntry(conversation, routeNotice) || !s.groupOrder.canWriteChange(conversation, round)) {
-		return channel.Mailbox{}, false
-	}
-	if s.outbox.awaitsSnapshot(conversation, entry) {
-		return channel.Mailbox{}, false
-	}
 	if destination.Kind == routePost {
-		if !s.groupOrder.canPost(conversation, entry, round) || !s.groupOrder.hasReadChanges(conversation, s.connection.status.SyncRound) || s.log.mayHaveEndedMembership(conversation) {
-			return channel.Mailbox{}, false
-		}
 		destination.Key = conversation.Group.state.Key
 	}
 	// A contact who has not yet accepted ignores our hints, and will find daily mailboxes by probing.
@@ -151,7 +143,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 		mailbox.Guard = conversation.Group.findGuard(destination.Key)
 		mailbox.Guard.IsGuarded = mailbox.Guard.IsGuarded || destination.Kind == routeAbandoned
 	}
-	return mailbox, true
+	return mailbox
 }
 
 func (s *writeScheduler) startOperation(plan *schedule.Plan, entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind) *schedule.Task {

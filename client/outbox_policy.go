@@ -1,0 +1,166 @@
+package client
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/sendpolicy"
+	"hushmarket.example/hush/franking"
+)
+
+// sendGate applies sendpolicy.Decide to the outbox. An action only changes the facts: no action searches the outbox.
+type sendGate struct {
+	*environment
+	conversations *conversationTable
+	connection    *connectionState
+	links         *linkTable
+	groupOrder    *groupOrder
+	outbox        *outbox
+	settings      *settingTable
+	log           *profileLog
+	sender        *messageSender
+	recovery      *profileRecovery
+}
+
+// applyVerdicts ends, holds, reseals and releases entries. It precedes each commit that writes, and the slots of each round.
+func (g *sendGate) applyVerdicts() {
+	for id := range scanByID(g.outbox.heldConversationIDs) {
+		if conversation := g.conversations.byID[id]; conversation == nil {
+			delete(g.outbox.heldConversationIDs, id)
+		} else if sendpolicy.Decide(g.collectHeldFacts(conversation)) != sendpolicy.Hold {
+			for _, entry := range g.outbox.takeHeldEnvelopes(conversation) {
+				g.sender.requeueEntry(entry)
+			}
+		}
+	}
+	for _, entry := range slices.Clone(g.outbox.entries) {
+		if !entry.isRemoved {
+			g.applyVerdict(entry, sendpolicy.Decide(g.collectFacts(entry)))
+		}
+	}
+}
+
+// decideSlot returns the verdict for entry in round, after applying it. Its facts include those that are too costly for each commit.
+func (g *sendGate) decideSlot(entry *outboxEntry, round uint64) sendpolicy.Verdict {
+	facts := g.collectFacts(entry)
+	facts.MustWait = g.mustWait(g.conversations.byID[entry.ConversationID], entry, round)
+	if entry.OriginalRound != 0 && !entry.ResentID.isZero() && !g.db.HasKey(buildSentEnvelopeKey(entry.ConversationID, entry.ResentID)) {
+		facts.IsWithdrawn = true
+	}
+	verdict := sendpolicy.Decide(facts)
+	g.applyVerdict(entry, verdict)
+	return verdict
+}
+
+func (g *sendGate) applyVerdict(entry *outboxEntry, verdict sendpolicy.Verdict) {
+	switch verdict {
+	case sendpolicy.Write, sendpolicy.Wait, sendpolicy.Query:
+	case sendpolicy.Hold:
+		g.outbox.holdEnvelope(entry)
+	case sendpolicy.Reseal:
+		g.resealEntry(g.conversations.byID[entry.ConversationID], entry)
+	case sendpolicy.Cancel:
+		if link := g.findOfferedLink(entry); link != nil && g.profile.isBlocked(link.Offer.MemberKey) {
+			g.links.revokeLink(link)
+		}
+		g.outbox.abandonEntry(entry, MessageCancelled)
+	case sendpolicy.Fail:
+		g.outbox.abandonEntry(entry, MessageFailed)
+	}
+}
+
+// collectHeldFacts returns the facts that the held envelopes of conversation have in common.
+func (g *sendGate) collectHeldFacts(conversation *conversationRecord) sendpolicy.Facts {
+	isBlocked := g.profile.isContactBlocked(conversation)
+	return sendpolicy.Facts{Kind: sendpolicy.KindIntroduction, IsRecipientBlocked: isBlocked, IsUnconfirmed: g.profile.Restoration != nil}
+}
+
+func (g *sendGate) collectFacts(entry *outboxEntry) sendpolicy.Facts {
+	conversation := g.conversations.byID[entry.ConversationID]
+	facts := sendpolicy.Facts{
+		Kind: entry.getKind(), IsAbandoned: entry.AbandonedState != "",
+		IsSuspended: g.profile.IsSuspended, IsRecipientBlocked: g.profile.isContactBlocked(conversation),
+	}
+	if entry.isOffer() {
+		link := g.findOfferedLink(entry)
+		facts.IsWithdrawn = link == nil || g.profile.isBlocked(link.Offer.MemberKey)
+	}
+	if entry.isOutdated(g.profile.Name) {
+		facts.HasReplacedName, facts.MayLackSettings = true, g.log.mayLackSettings() || g.profile.isNameHeld()
+		facts.Progress = entry.getProgress(g.profile.getOtherCopyRound())
+	}
+	return facts
+}
+
+// mustWait reports whether a record that this member has yet to read or to write must precede entry.
+func (g *sendGate) mustWait(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
+	if g.settings.isUnlogged(conversation) || g.log.mayReplaceName(conversation, entry) || g.outbox.awaitsSnapshot(conversation, entry) ||
+		g.log.mayMoveNickname(conversation) && entry.isUnattemptedText() {
+		return true
+	}
+	switch entry.Route.Kind {
+	case routeAnnouncement:
+		return !g.groupOrder.isVersionRecent(conversation, round)
+	case routeRequest: // The log may hold a membership, whose author key the approval of this request would replace.
+		return conversation.Group != nil && g.log.mayLackMembership(conversation)
+	case routeChange:
+		return g.outbox.hasEntry(conversation, routeNotice) || !g.groupOrder.canWriteChange(conversation, round)
+	case routePost:
+		return !g.groupOrder.canPost(conversation, entry, round) || g.log.mayHaveEndedMembership(conversation) ||
+			!g.groupOrder.hasReadChanges(conversation, g.connection.status.SyncRound) || g.outbox.quotesOutdatedPost(entry)
+	default:
+		return false
+	}
+}
+
+// findOfferedLink returns nil unless entry is an offer whose link is valid.
+func (g *sendGate) findOfferedLink(entry *outboxEntry) *linkRecord {
+	link := g.links.byID[entry.OfferedLinkID]
+	if entry.OfferedLinkID.isZero() && entry.isOffer() { // An earlier release stored only the recipient.
+		for _, other := range scanByID(g.links.byID) {
+			if other.Offer != nil && !other.IsRevoked && franking.FormatFingerprint(other.Offer.MemberKey) == entry.Introduction.Member {
+				link = other
+			}
+		}
+	}
+	if link == nil || link.IsRevoked || link.Offer == nil {
+		return nil
+	}
+	return link
+}
+
+func (e *outboxEntry) isOffer() bool {
+	return !e.OfferedLinkID.isZero() || e.Introduction != nil && e.Introduction.Member != ""
+}
+
+func (e *outboxEntry) getKind() sendpolicy.Kind {
+	switch {
+	case e.IsResend:
+		return sendpolicy.KindRetransmission
+	case !e.MessageID.isZero():
+		return sendpolicy.KindText
+	case e.Route.Kind == routeReminder:
+		return sendpolicy.KindReminder
+	case e.Route.Kind == routeRequest || e.isNameForContact():
+		return sendpolicy.KindIntroduction
+	}
+	return sendpolicy.KindControl
+}
+
+// getProgress takes profileRecord.getOtherCopyRound.
+func (e *outboxEntry) getProgress(otherCopyRound uint64) sendpolicy.Progress {
+	mayBeRead := slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.IsStored || fragment.MayBeRead })
+	switch {
+	case mayBeRead || e.WasHeld || e.HasStaleCopies || e.LostRounds != roundRange{} || e.OtherCopyRound != otherCopyRound:
+		return sendpolicy.MayBeRead
+	case e.isAttempted():
+		return sendpolicy.Unanswered
+	}
+	return sendpolicy.Unsent
+}
+
+// getOtherCopyRound changes whenever the profile learns that another copy may have sent what it has queued.
+func (p *profileRecord) getOtherCopyRound() uint64 { return max(p.OtherCopyRound, p.RestoredRound) }
+
+func (p *profileRecord) isContactBlocked(conversation *conversationRecord) bool {
+	return conversation.Contact != nil && p.isBlocked(conversation.Contact.MemberKey)
+}
