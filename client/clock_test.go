@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ type simulatedDevice struct {
 	wallError, sleepDuration time.Duration
 	// sampleRound is the first round in which the session knows the entry's time.
 	sampleRound uint64
+	// sleepRound is 0, or the round in which the monotonic clock has stopped.
+	sleepRound uint64
 }
 
 // buildTimeSources starts a process of m, which learns the entry's time with its first round.
@@ -19,9 +22,11 @@ func (s *simulation) buildTimeSources(m *member) timeSources {
 	m.device.sampleRound = s.round + 1
 	getTrueTime := func() time.Time { return s.network.CloseTime(s.round) }
 	return timeSources{
-		getLocalTime:     func() time.Time { return getTrueTime().Add(m.device.wallError) },
-		getMonotonicTime: func() time.Duration { return getTrueTime().Sub(s.network.OpenTime(0)) - m.device.sleepDuration },
-		getEntryTime:     func() (time.Time, bool) { return getTrueTime(), !m.isOffline && s.round >= m.device.sampleRound },
+		getLocalTime: func() time.Time { return getTrueTime().Add(m.device.wallError) },
+		getMonotonicTime: func() time.Duration {
+			return time.Duration(cmp.Or(m.device.sleepRound, s.round))*s.network.RoundInterval - m.device.sleepDuration
+		},
+		getEntryTime: func() (time.Time, bool) { return getTrueTime(), !m.isOffline && s.round >= m.device.sampleRound },
 	}
 }
 
@@ -31,11 +36,14 @@ func (s *simulation) setClockError(m *member, wallError time.Duration) {
 
 // suspendMember runs whileAsleep with the monotonic clock of m stopped. m is offline afterwards.
 func (s *simulation) suspendMember(m *member, whileAsleep func()) {
-	firstRound := s.round
-	m.isOffline = true
+	m.isOffline, m.device.sleepRound = true, s.round
 	whileAsleep()
-	m.device.sleepDuration += s.network.CloseTime(s.round).Sub(s.network.CloseTime(firstRound))
-	m.device.sampleRound = s.round + 1
+	s.wakeMember(m)
+}
+
+func (s *simulation) wakeMember(m *member) {
+	m.device.sleepDuration += time.Duration(s.round-m.device.sleepRound) * s.network.RoundInterval
+	m.device.sleepRound, m.device.sampleRound = 0, s.round+1
 }
 
 // forEachClockFault calls test with functions that take a member offline for the duration of whileAway, with a wrong time afterwards.

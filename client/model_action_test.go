@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,10 +76,22 @@ func (w *modelWorld) recordCall(err error, format string, arguments ...any) bool
 	return err == nil
 }
 
+// modelNetworkActions have no actor, and so wake no device.
+var modelNetworkActions = []string{
+	"run", "settle", "settleAll", "skip", "absence", "outage", "toggleLoss", "copyServers", "rollBackServers", "acceptLoss",
+}
+
 func (w *modelWorld) applyAction(action modelAction) {
 	actor, target, o := w.members[action.actor], w.members[action.target], w.oracle
 	chatID, fingerprint := o.chatIDs[modelPair{actor, target}], target.GetProfile().Member
+	if !slices.Contains(modelNetworkActions, action.kind) && action.kind != "suspend" && action.kind != "stepClock" {
+		w.resumeDevice(actor)
+	}
 	switch action.kind {
+	case "suspend":
+		w.suspendDevice(actor, action.parameter)
+	case "stepClock":
+		w.stepClock(actor, action.parameter)
 	case "run":
 		roundCount := []int{1, 1, 2, 3, 6}[action.parameter%5]
 		w.recordCall(nil, "run %d rounds", roundCount)
@@ -272,6 +285,7 @@ func (w *modelWorld) advanceUntilIdle() {
 func (w *modelWorld) settleAllMembers() {
 	w.recordCall(nil, "everyone is online")
 	for _, m := range w.members {
+		w.resumeDevice(m)
 		m.isOffline = false
 	}
 	w.settleMembers()

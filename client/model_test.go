@@ -15,6 +15,7 @@ import (
 //	model_test.go         draws a schedule, runs it, and minimizes it after a violation
 //	model_process_test.go runs each schedule in a process whose random numbers follow from the seed
 //	model_action_test.go  applies each kind of action
+//	model_device_test.go  suspends a device within a round, and steps its clock
 //	model_record_test.go  tracks which records the mailboxes hold, and so which losses a client can detect
 //	model_oracle_test.go  decides what each member must and must not see, from the exported API alone
 
@@ -47,6 +48,7 @@ var modelMixes = func() map[string]map[string]int {
 	rollbacks := map[string]int{"copyServers": 3, "rollBackServers": 3}
 	commands := map[string]int{"oneShot": 10, "absence": 1, "backlog": 1, "joinThroughAll": 4, "answerAll": 4}
 	losses := map[string]int{"copyServers": 3, "acceptLoss": 3}
+	suspensions, clocks := map[string]int{"suspend": 12}, map[string]int{"stepClock": 6}
 	send, post := map[string]int{"send": 20}, map[string]int{"post": 20}
 	mergeWeights := func(parts ...map[string]int) map[string]int {
 		weights := map[string]int{}
@@ -72,6 +74,9 @@ var modelMixes = func() map[string]map[string]int {
 		"groupRollbacks":       mergeWeights(post, groups, rollbacks),
 		"groupLosses":          mergeWeights(post, groups, losses),
 		"commands":             mergeWeights(send, post, groups, commands),
+		"suspensions":          mergeWeights(send, post, faults, contacts, groups, suspensions),
+		"suspendedLosses":      mergeWeights(send, post, restores, rollbacks, suspensions),
+		"clocks":               mergeWeights(send, post, contacts, groups, suspensions, clocks),
 		"restoresAndRollbacks": mergeWeights(send, post, restores, rollbacks),
 	}
 }()
