@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/crypto/kernels"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/net/webpki"
 	"hushmarket.example/hush/internal/node/clock"
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/node/outlier"
@@ -46,6 +47,9 @@ type Config struct {
 	// ListenAddress and PublicListenAddress default to the node's addresses in the topology, and so do their ports.
 	ListenAddress       string
 	PublicListenAddress string
+	// WebSocketListenAddress defaults to the port of the node's WebSocket URL. WebSocketCertificate needs no CacheDirectory.
+	WebSocketListenAddress string
+	WebSocketCertificate   webpki.Source
 	// Listen defaults to net.Listen.
 	Listen func(network, address string) (net.Listener, error)
 	// BuildRoles constructs the roles that the topology assigns to the node.
@@ -170,13 +174,8 @@ func (n *Node) runGeneration(ctx context.Context) error {
 		IdentityKey:   config.IdentityKey,
 		Certificate:   config.Certificate,
 		DataDirectory: config.DataDirectory,
-		ListenPublic: func() (net.Listener, error) {
-			address := n.getPublicListenAddress(topology)
-			if address == "" {
-				return nil, fmt.Errorf("node %s needs a public address", config.Name)
-			}
-			return config.Listen("tcp", address)
-		},
+		ListenPublic:  func() (net.Listener, error) { return n.listenPublic(topology) },
+
 		Network: config.Store.Network,
 		Store:   config.Store,
 		Clock:   n.Clock,
@@ -245,5 +244,6 @@ func (n *Node) getPublicListenAddress(topology *directory.Topology) string {
 func haveSameRoles(a, b *directory.Topology, nodeName string) bool {
 	return slices.Equal(role.ListGroups(a, nodeName), role.ListGroups(b, nodeName)) &&
 		a.FindNode(nodeName).GetAddress() == b.FindNode(nodeName).GetAddress() &&
+		a.FindNode(nodeName).GetWebsocketUrl() == b.FindNode(nodeName).GetWebsocketUrl() &&
 		(a.FindNode(nodeName).GetPublicAddress() == "") == (b.FindNode(nodeName).GetPublicAddress() == "")
 }

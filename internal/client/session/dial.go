@@ -99,9 +99,13 @@ func (d *dialer) offerConnection(ctx context.Context, address string, opened cha
 }
 
 func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, error) {
+	target, err := d.shared.resolveAddress(address)
+	if err != nil {
+		return nil, err
+	}
 	dialContext, cancelDial := context.WithTimeout(ctx, time.Duration(countDialRoundTrips())*ioTimeout)
 	defer cancelDial()
-	raw, err := d.shared.Dial(dialContext, address)
+	raw, err := d.shared.Dial(dialContext, target)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 
 	"hushmarket.example/hush/internal/net/proxydial"
+	"hushmarket.example/hush/internal/protocol/invite"
 )
 
 // dialReplica uses the member's proxy, if there is one.
@@ -21,3 +22,7 @@ func countDialRoundTrips() int {
 	}
 	return 1
 }
+
+func listJoinAddresses(code invite.Code) ([]string, error) { return code.Addresses, nil }
+
+func (*Shared) resolveAddress(address string) (string, error) { return address, nil }

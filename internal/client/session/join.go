@@ -17,6 +17,9 @@ import (
 // ErrJoinRefused is wrapped by the error for an invite that moderation does not accept.
 var ErrJoinRefused = errors.New("the invite was refused")
 
+// ErrNoBrowserAccess is the error, in a browser, for an invite code that has no WebSocket URL.
+var ErrNoBrowserAccess = errors.New("this invite code has no address for browsers: ask a moderator for a new one")
+
 // Membership is the public data that a member keeps from joining. Its fields are plain data, so
 // any encoding can store it. They may be shared between members, and must not be modified.
 type Membership struct {
@@ -50,6 +53,9 @@ func (m Membership) loadDocuments(shared *Shared) (*directory.Store, *hushpb.Sig
 func Join(ctx context.Context, shared *Shared, inviteCode string, memberKey ed25519.PrivateKey) (Membership, error) {
 	code, err := invite.ParseCode(inviteCode)
 	if err != nil {
+		return Membership{}, err
+	}
+	if code.Addresses, err = listJoinAddresses(code); err != nil {
 		return Membership{}, err
 	}
 	return joinWithCode(ctx, shared, code, memberKey)

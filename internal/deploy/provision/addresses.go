@@ -67,6 +67,9 @@ func AssignAddresses(topology *hushpb.Topology, allocate Allocator) (err error) 
 			if node.PublicAddress, err = allocate(node); err != nil {
 				return err
 			}
+			if err := assignLoopbackWebSocket(topology, node); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

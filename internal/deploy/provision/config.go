@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"hushmarket.example/hush/internal/net/identitytls"
+	"hushmarket.example/hush/internal/net/webpki"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -40,6 +41,17 @@ type NodeConfig struct {
 	LogLevel            slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	ListenAddress       string     `toml:"listen_address" comment:"Addresses to bind, such as ':7400'. Empty means the address in the topology, and ':' its port on all interfaces."`
 	PublicListenAddress string     `toml:"public_listen_address"`
+
+	// These apply to an entry node whose topology gives it a websocket_url.
+	WebSocketListenAddress   string `toml:"websocket_listen_address,omitempty"`
+	WebSocketCertificateFile string `toml:"websocket_certificate_file,omitempty"`
+	WebSocketKeyFile         string `toml:"websocket_key_file,omitempty"`
+	ACMEDirectoryURL         string `toml:"acme_directory_url,omitempty"`
+}
+
+// GetWebSocketCertificate returns where the node gets the certificate for browsers.
+func (c *NodeConfig) GetWebSocketCertificate() webpki.Source {
+	return webpki.Source{CertificateFile: c.WebSocketCertificateFile, KeyFile: c.WebSocketKeyFile, ACMEDirectoryURL: c.ACMEDirectoryURL}
 }
 
 func parseNodeConfig(data []byte) (*NodeConfig, error) {
@@ -60,7 +72,10 @@ func (c *NodeConfig) validate() error {
 			problems = append(problems, fmt.Errorf("key %q is required", required.key))
 		}
 	}
-	for _, optional := range []setting{{"listen_address", c.ListenAddress}, {"public_listen_address", c.PublicListenAddress}} {
+	for _, optional := range []setting{
+		{"listen_address", c.ListenAddress}, {"public_listen_address", c.PublicListenAddress},
+		{"websocket_listen_address", c.WebSocketListenAddress},
+	} {
 		if _, port, err := net.SplitHostPort(optional.value); optional.value != "" && (err != nil || port != "") {
 			problems = append(problems, validateAddress(optional.key, optional.value, false))
 		}
@@ -74,7 +89,10 @@ func LoadNodeConfig(path string) (*NodeConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, field := range []*string{&config.NetworkDirectory, &config.CertificateFile, &config.IdentityKeyFile, &config.DataDirectory} {
+	for _, field := range []*string{
+		&config.NetworkDirectory, &config.CertificateFile, &config.IdentityKeyFile, &config.DataDirectory,
+		&config.WebSocketCertificateFile, &config.WebSocketKeyFile,
+	} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
@@ -156,6 +174,11 @@ func (c *NodeConfig) LoadFiles() (files NodeFiles, err error) {
 	if c.IdentityKeyFile != "" {
 		if files.IdentityKey, err = loadIdentityKey(c.IdentityKeyFile, network, operator); err != nil {
 			return files, fmt.Errorf("identity_key_file: %w", err)
+		}
+	}
+	if source := c.GetWebSocketCertificate(); source != (webpki.Source{}) {
+		if _, err := source.NewTLSConfig(""); err != nil {
+			return files, fmt.Errorf("websocket_certificate_file, websocket_key_file and acme_directory_url: %w", err)
 		}
 	}
 	return files, c.ValidateRoles(files.Topology)

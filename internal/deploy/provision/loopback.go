@@ -57,6 +57,17 @@ func NewLoopbackAllocator(sites []string) Allocator {
 	}
 }
 
+// assignLoopbackWebSocket gives a WebSocket URL to an entry node whose public address came from AllocateLoopback.
+// Any other node needs a certificate for one, so its operator adds the URL.
+func assignLoopbackWebSocket(topology *hushpb.Topology, node *hushpb.Node) error {
+	if _, isLocal := allocatedAddresses.Load(node.PublicAddress); !isLocal || topology.Operator != directory.Entry {
+		return nil
+	}
+	address, err := AllocateLoopback(node)
+	node.WebsocketUrl = "ws://" + address
+	return err
+}
+
 func canListen(address string) bool {
 	listener, err := net.Listen("tcp", address)
 	return err == nil && listener.Close() == nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -38,6 +39,7 @@ type nodeEntry struct {
 	Name          string `toml:"name"`
 	Address       string `toml:"address"`
 	PublicAddress string `toml:"public_address,omitempty"`
+	WebSocketURL  string `toml:"websocket_url,omitempty"`
 	Site          string `toml:"site,omitempty"`
 }
 
@@ -51,7 +53,7 @@ func encodeTopology(t *hushpb.Topology) ([]byte, error) {
 		file.Shards = append(file.Shards, shardEntry{shard.Number, shard.Replicas, shard.Draining})
 	}
 	for _, node := range t.Nodes {
-		file.Nodes = append(file.Nodes, nodeEntry{node.Name, node.Address, node.PublicAddress, node.Site})
+		file.Nodes = append(file.Nodes, nodeEntry{node.Name, node.Address, node.PublicAddress, node.WebsocketUrl, node.Site})
 	}
 	return toml.Marshal(file)
 }
@@ -71,7 +73,10 @@ func parseTopology(data []byte) (*hushpb.Topology, error) {
 		t.Shards = append(t.Shards, &hushpb.Shard{Number: shard.Number, Replicas: shard.Replicas, Draining: shard.Draining})
 	}
 	for _, node := range file.Nodes {
-		t.Nodes = append(t.Nodes, &hushpb.Node{Name: node.Name, Address: node.Address, PublicAddress: node.PublicAddress, Site: normalizeSite(node.Site)})
+		t.Nodes = append(t.Nodes, &hushpb.Node{
+			Name: node.Name, Address: node.Address, PublicAddress: node.PublicAddress, Site: normalizeSite(node.Site),
+			WebsocketUrl: strings.ToLower(strings.TrimSpace(node.WebSocketURL)),
+		})
 	}
 	if err := errors.Join(validateFormat(file.Format), err); err != nil {
 		return nil, err
@@ -117,6 +122,15 @@ func validateNodeAddresses(t *hushpb.Topology) error {
 		checkAddress("address of node "+node.Name, node.Address)
 		if node.PublicAddress != "" || needsPublicAddress(t, node.Name) {
 			checkAddress("public_address of node "+node.Name, node.PublicAddress)
+		}
+		switch endpoint, err := directory.ParseWebSocketURL(node.WebsocketUrl); {
+		case node.WebsocketUrl == "":
+		case t.Operator != directory.Entry || node.PublicAddress == "":
+			problems = append(problems, fmt.Errorf("websocket_url of node %s applies only to an entry node with a public_address", node.Name))
+		case err != nil:
+			problems = append(problems, fmt.Errorf("websocket_url of node %s: %w", node.Name, err))
+		default:
+			checkAddress("websocket_url of node "+node.Name, endpoint.GetAddress())
 		}
 	}
 	return errors.Join(problems...)

@@ -53,6 +53,7 @@ func Run(ctx context.Context, config *provision.NodeConfig, options Options) err
 	d.node, err = node.New(node.Config{
 		Name: config.Name, Store: files.Store, IdentityKey: files.IdentityKey, Certificate: files.Certificate,
 		DataDirectory: config.DataDirectory, ListenAddress: config.ListenAddress, PublicListenAddress: config.PublicListenAddress,
+		WebSocketListenAddress: config.WebSocketListenAddress, WebSocketCertificate: config.GetWebSocketCertificate(),
 		BuildRoles: d.buildRoles, Logger: logger,
 	})
 	if err != nil {

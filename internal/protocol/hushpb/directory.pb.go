@@ -493,7 +493,9 @@ type Node struct {
 	PublicAddress string `protobuf:"bytes,3,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// Optional. Nodes with one site are close to each other and may fail together. Operators that
 	// use the same name mean the same location.
-	Site          string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	// Optional, for entry nodes with a public_address: wss://HOST[:PORT], at which browsers reach the same service.
+	WebsocketUrl  string `protobuf:"bytes,5,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *Node) GetPublicAddress() string {
 func (x *Node) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *Node) GetWebsocketUrl() string {
+	if x != nil {
+		return x.WebsocketUrl
 	}
 	return ""
 }
@@ -1026,12 +1035,13 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x10disk_reserve_mib\x18\x14 \x01(\rR\x0ediskReserveMib\x12#\n" +
 	"\rshare_workers\x18\x15 \x03(\tR\fshareWorkers\x12\x16\n" +
 	"\x06fronts\x18\x16 \x03(\tR\x06fronts\x12%\n" +
-	"\x0eremoved_shards\x18\x17 \x03(\rR\rremovedShards\"o\n" +
+	"\x0eremoved_shards\x18\x17 \x03(\rR\rremovedShards\"\x94\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x03 \x01(\tR\rpublicAddress\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site\"W\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\x12#\n" +
+	"\rwebsocket_url\x18\x05 \x01(\tR\fwebsocketUrl\"W\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x1a\n" +

@@ -18,7 +18,7 @@ import (
 )
 
 func TestParseCode(t *testing.T) {
-	code := Code{[32]byte{1}, bytes.Repeat([]byte{2}, 32), Secret([]byte("an invite secret")), []string{"entry.example:443", "[::1]:7000"}}
+	code := Code{[32]byte{1}, bytes.Repeat([]byte{2}, 32), Secret([]byte("an invite secret")), []string{"entry.example:443", "[::1]:7000"}, nil}
 	if parsed, err := ParseCode(" " + strings.ToUpper(code.Encode()) + "\r\n"); err != nil || !reflect.DeepEqual(parsed, code) {
 		t.Fatalf("ParseCode = %v, %v; expected %v", parsed, err, code)
 	}
