@@ -3,6 +3,7 @@ package main
 
 import (
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/app/cli/membercli"
 	"hushmarket.example/hush/internal/app/cli/modcli"
 	"hushmarket.example/hush/internal/app/cli/operatorcli"
+	"hushmarket.example/hush/internal/app/cli/webcli"
 	"hushmarket.example/hush/internal/base/version"
 )
 
@@ -27,7 +29,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddGroup(&cobra.Group{ID: "member", Title: "For members:"}, &cobra.Group{ID: "staff", Title: "For moderators and operators:"})
 	membercli.AddCommands(root, "member")
-	for _, command := range append([]*cobra.Command{modcli.NewCommand()}, operatorcli.NewCommands()...) {
+	staffCommands := slices.Concat([]*cobra.Command{modcli.NewCommand()}, operatorcli.NewCommands(), []*cobra.Command{webcli.NewCommand()})
+	for _, command := range staffCommands {
 		command.GroupID = "staff"
 		root.AddCommand(command)
 	}

@@ -72,23 +72,30 @@ func findBrowser(t *testing.T) string {
 // openTab serves a page until the test ends, and opens it.
 func openTab(t *testing.T, served webui.Page, api http.Handler) *tab {
 	server := testutil.RequireValue(webui.Listen(0, served, api))
+	b := startBrowser(t, server.URL(), server.Serve)
+	b.runActions(chromedp.EmulateViewport(desktopWidth, desktopHeight), chromedp.Navigate(b.url))
+	return b
+}
+
+// startBrowser returns a blank tab that may open url. It runs serve until the browser closes.
+func startBrowser(t *testing.T, url string, serve func(context.Context) error, extraOptions ...chromedp.ExecAllocatorOption) *tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(t)), chromedp.StartTimeout(stepTimeout),
 		chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("accept-lang", "en-US"),
 		chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
-		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	var background sync.WaitGroup
-	b := &tab{t: t, ctx: ctx, downloadDirectory: t.TempDir(), url: server.URL()}
+	b := &tab{t: t, ctx: ctx, downloadDirectory: t.TempDir(), url: url}
 	b.closeBrowser = sync.OnceFunc(func() {
 		closeTab()
 		stopBrowser()
 		background.Wait()
 	})
 	t.Cleanup(b.closeBrowser)
-	background.Go(func() { testutil.PanicOnError(server.Serve(ctx)) })
+	background.Go(func() { testutil.PanicOnError(serve(ctx)) })
 
-	origin, _, _ := strings.Cut(server.URL(), "#")
+	origin, _, _ := strings.Cut(url, "#")
 	testutil.PanicOnError(chromedp.Listen(ctx, func(event any) {
 		if sent, isRequest := event.(*network.EventRequestWillBeSent); isRequest {
 			path, isSameOrigin := strings.CutPrefix(sent.Request.URL, origin)
@@ -109,7 +116,6 @@ func openTab(t *testing.T, served webui.Page, api http.Handler) *tab {
 	callCommand(b, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: locateScript})
 	callCommand(b, emulation.SetFocusEmulationEnabled, emulation.SetFocusEmulationEnabledParams{Enabled: true})
 	callCommand(b, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloadDirectory})
-	b.runActions(chromedp.EmulateViewport(desktopWidth, desktopHeight), chromedp.Navigate(server.URL()))
 	return b
 }
 

@@ -1,14 +1,14 @@
 package memberapi
 
 import (
-	"net/http"
+	"context"
 	"time"
-
-	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
 
 	"hushmarket.example/hush/client"
 )
+
+// EventStreamName is the name by which the page asks for FollowEvents.
+const EventStreamName = "watchEvents"
 
 const (
 	// eventCapacity is how far a page may fall behind before its stream ends, and it reloads its state.
@@ -17,41 +17,34 @@ const (
 	heartbeatInterval = 2 * time.Second
 )
 
-// eventBatch is one message of the stream. A heartbeat is empty.
-type eventBatch struct {
+// EventBatch is one message of the stream. A heartbeat is empty.
+type EventBatch struct {
 	Events           []client.Event `json:"events,omitempty"`
 	HasDraftChange   bool           `json:"has_draft_change,omitempty"`
 	HasProfileChange bool           `json:"has_profile_change,omitempty"`
 }
 
-// streamEvents serves a WebSocket of eventBatch messages. The first has the status, and follows the
-// subscription, so a page that loads its state after that message misses no change.
-func (a *API) streamEvents(writer http.ResponseWriter, request *http.Request, page *pageState) {
+// FollowEvents calls send until that fails, ctx ends, or the page falls behind. The first batch has the status, and follows the
+// subscription, so a page that loads its state after that batch misses no change. It returns at once if the profile is not open.
+func (a *API) FollowEvents(ctx context.Context, send func(EventBatch) error) {
 	member := a.member.Load()
 	if member == nil {
-		http.Error(writer, errNotOpen.Error(), http.StatusConflict)
 		return
 	}
-	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: request.Header.Values("Sec-WebSocket-Protocol")})
-	if err != nil {
-		return // Accept has sent the error.
-	}
-	defer socket.Close(websocket.StatusGoingAway, "")
-	ctx := socket.CloseRead(request.Context())
 	events, unsubscribe := member.Subscribe(eventCapacity)
 	defer unsubscribe()
-	draftChanged, profileChanged := page.draftSignal.Changed(), page.profileSignal.Changed()
-	batch := eventBatch{Events: []client.Event{{Kind: client.EventStatus, Status: new(member.GetStatus())}}, HasDraftChange: true}
-	for wsjson.Write(ctx, socket, batch) == nil {
-		batch = eventBatch{}
+	draftChanged, profileChanged := a.page.draftSignal.Changed(), a.page.profileSignal.Changed()
+	batch := EventBatch{Events: []client.Event{{Kind: client.EventStatus, Status: new(member.GetStatus())}}, HasDraftChange: true}
+	for send(batch) == nil {
+		batch = EventBatch{}
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(heartbeatInterval):
 		case <-draftChanged:
-			draftChanged, batch.HasDraftChange = page.draftSignal.Changed(), true
+			draftChanged, batch.HasDraftChange = a.page.draftSignal.Changed(), true
 		case <-profileChanged:
-			profileChanged, batch.HasProfileChange = page.profileSignal.Changed(), true
+			profileChanged, batch.HasProfileChange = a.page.profileSignal.Changed(), true
 		case event, isOpen := <-events:
 			if !isOpen {
 				return

@@ -1,19 +1,21 @@
 // Package memberapi is the API of the member's page. Keys stay in this process.
 //
-// Each method is "POST /api/NAME" with JSON arguments; assets/member/api.js in package webui declares
-// their types. Only the methods setDataUsage and boost change the slot schedule.
+// Each method has a name and JSON arguments, whose types assets/member/api.js in package webui declares. The calls arrive
+// over HTTP, or in the web app from cmd/hush-worker. Only the methods setDataUsage and boost change the slot schedule.
 package memberapi
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net/http"
+	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/apicall"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -24,10 +26,13 @@ var errorCodes = []struct {
 	err  error
 	code string
 }{
+	{syscall.ENOSPC, "device_full"},
 	{client.ErrDraftChanged, "draft_changed"},
 	{client.ErrOwnLink, "own_link"},
 	{client.ErrOtherNetwork, "other_network"},
 	{client.ErrMalformedLink, "malformed_link"},
+	{session.ErrNoBrowserAccess, "no_browser_access"},
+	{client.ErrUnfinishedJoin, "unfinished_join"},
 	{session.ErrJoinRefused, "invite_refused"},
 	{client.ErrWrongPassphrase, "wrong_passphrase"},
 	{client.ErrNoProfile, "no_profile"},
@@ -43,10 +48,13 @@ var errorCodes = []struct {
 	{errNotOpen, "not_allowed"},
 }
 
-// API is the handler for webui.Listen.
+type method func(ctx context.Context, body io.Reader) (any, error)
+
+// API answers the calls of one profile's page.
 type API struct {
-	http.ServeMux
-	home string
+	home    string
+	page    *pageState
+	methods map[string]method
 	// openMutex serializes the attempts to open the profile. member is set once, and then opened is closed.
 	openMutex sync.Mutex
 	member    atomic.Pointer[client.Client]
@@ -56,47 +64,54 @@ type API struct {
 // New returns the API of the profile in the directory home. If member is nil, the page offers to
 // join, restore or unlock. The caller runs and closes the client: see WaitMember.
 func New(home string, member *client.Client) *API {
-	a := &API{home: home, opened: make(chan struct{})}
+	a := &API{home: home, page: newPageState(), opened: make(chan struct{})}
 	if member != nil {
 		a.setMember(member)
 	}
-	a.addMethod("getSession", a.getSession)
-	a.addMethod("setPreferences", decodeArguments(a.setPreferences))
-	a.addMethod("join", decodeArguments(a.joinNetwork))
-	a.addMethod("unlock", decodeArguments(a.unlockProfile))
-	a.addMethod("restore", a.restoreProfile)
-	a.addMethod("changePassphrase", decodeArguments(a.changePassphrase))
-	page := newPageState()
-	for name, method := range memberMethods {
-		a.addMethod(name, decodeArguments(func(ctx context.Context, arguments call) (any, error) {
-			if arguments.ctx, arguments.page, arguments.Client = ctx, page, a.member.Load(); arguments.Client == nil {
+	a.methods = map[string]method{
+		"getSession":       a.getSession,
+		"setPreferences":   decodeArguments(a.setPreferences),
+		"join":             decodeArguments(a.joinNetwork),
+		"unlock":           decodeArguments(a.unlockProfile),
+		"restore":          a.restoreProfile,
+		"changePassphrase": decodeArguments(a.changePassphrase),
+	}
+	for name, memberMethod := range memberMethods {
+		a.methods[name] = decodeArguments(func(ctx context.Context, arguments call) (any, error) {
+			if arguments.ctx, arguments.page, arguments.Client = ctx, a.page, a.member.Load(); arguments.Client == nil {
 				return nil, errNotOpen
 			}
-			return method(arguments)
-		}))
+			return memberMethod(arguments)
+		})
 	}
-	a.HandleFunc("GET /api/watchEvents", func(writer http.ResponseWriter, request *http.Request) { a.streamEvents(writer, request, page) })
 	return a
 }
 
-func (a *API) addMethod(name string, method webui.Method) {
-	a.Handle("POST /api/"+name, webui.Method(func(request *http.Request) (any, error) {
-		result, err := method(request)
-		for _, known := range errorCodes {
-			if errors.Is(err, known.err) {
-				return nil, webui.NewError(known.code, err)
-			}
-		}
-		return result, err
-	}))
+// CallMethod reads a bounded part of body. Package apicall encodes its result and its error.
+func (a *API) CallMethod(ctx context.Context, name string, body io.Reader) (any, error) {
+	if a.methods[name] == nil {
+		return nil, fmt.Errorf("the method %q does not exist", name)
+	}
+	result, err := a.methods[name](ctx, body)
+	return result, AttachCode(err)
 }
 
-func decodeArguments[Arguments any](method func(context.Context, Arguments) (any, error)) webui.Method {
-	return func(request *http.Request) (any, error) {
+// AttachCode returns err as an apicall.Error, if the page has a text for it.
+func AttachCode(err error) error {
+	for _, known := range errorCodes {
+		if errors.Is(err, known.err) {
+			return apicall.NewError(known.code, err)
+		}
+	}
+	return err
+}
+
+func decodeArguments[Arguments any](decoded func(context.Context, Arguments) (any, error)) method {
+	return func(ctx context.Context, body io.Reader) (any, error) {
 		var arguments Arguments
-		if err := webui.ReadArguments(request, func(body []byte) error { return json.Unmarshal(body, &arguments) }); err != nil {
+		if err := apicall.ReadArguments(body, func(encoded []byte) error { return json.Unmarshal(encoded, &arguments) }); err != nil {
 			return nil, err
 		}
-		return method(request.Context(), arguments)
+		return decoded(ctx, arguments)
 	}
 }

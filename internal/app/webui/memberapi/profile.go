@@ -5,13 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/apicall"
 	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/protocol/invite"
 )
@@ -53,7 +52,7 @@ func (a *API) setMember(member *client.Client) {
 	close(a.opened)
 }
 
-func (a *API) getSession(*http.Request) (any, error) {
+func (a *API) getSession(context.Context, io.Reader) (any, error) {
 	phase := "new"
 	if a.member.Load() != nil {
 		phase = "open"
@@ -79,7 +78,7 @@ func (a *API) openProfile(passphrase string, open func(client.Options) (*client.
 	a.openMutex.Lock()
 	defer a.openMutex.Unlock()
 	if a.member.Load() != nil {
-		return webui.NewError("already_open", errors.New("the profile is already open"))
+		return apicall.NewError("already_open", errors.New("the profile is already open"))
 	}
 	member, err := open(client.Options{Directory: a.home, Passphrase: passphrase})
 	if err == nil {
@@ -98,7 +97,7 @@ func (a *API) changePassphrase(_ context.Context, given credentials) (any, error
 
 func (a *API) joinNetwork(ctx context.Context, given credentials) (any, error) {
 	if _, err := invite.ParseCode(given.InviteCode); err != nil {
-		return nil, webui.NewError("malformed_invite", err)
+		return nil, apicall.NewError("malformed_invite", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
 	defer cancel()
@@ -108,13 +107,13 @@ func (a *API) joinNetwork(ctx context.Context, given credentials) (any, error) {
 }
 
 // restoreProfile reads credentials in JSON, followed by the backup. The backup's passphrase becomes the profile's.
-func (a *API) restoreProfile(request *http.Request) (any, error) {
-	body := http.MaxBytesReader(nil, request.Body, maxBackupSize)
+func (a *API) restoreProfile(_ context.Context, body io.Reader) (any, error) {
+	body = io.LimitReader(body, maxBackupSize)
 	defer func() { _, _ = io.Copy(io.Discard, body) }() // A browser reads no response until its upload ends.
 	var given credentials
 	decoder := json.NewDecoder(io.LimitReader(body, maxCredentialsSize))
 	if err := decoder.Decode(&given); err != nil {
-		return nil, webui.NewError("invalid_argument", err)
+		return nil, apicall.NewError("invalid_argument", err)
 	}
 	return nil, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
 		return client.Restore(options, io.MultiReader(decoder.Buffered(), body), given.Passphrase)

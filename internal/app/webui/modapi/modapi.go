@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/app/reportfile"
 	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/apicall"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
@@ -66,7 +67,7 @@ func forwardCall[Request, Response proto.Message](call func(context.Context, Req
 	return newMethod(func(ctx context.Context, request *http.Request) (proto.Message, error) {
 		var arguments Request
 		arguments = arguments.ProtoReflect().New().Interface().(Request)
-		if err := webui.ReadArguments(request, func(body []byte) error { return protojson.Unmarshal(body, arguments) }); err != nil {
+		if err := apicall.ReadArguments(request.Body, func(body []byte) error { return protojson.Unmarshal(body, arguments) }); err != nil {
 			return nil, err
 		}
 		return call(ctx, arguments, modclient.FailFast{})
@@ -79,7 +80,7 @@ func newMethod(call func(context.Context, *http.Request) (proto.Message, error))
 		if refusal, isStatus := status.FromError(err); !isStatus {
 			return nil, err
 		} else if err != nil {
-			return nil, webui.NewError(refusal.Code().String(), err)
+			return nil, apicall.NewError(refusal.Code().String(), err)
 		}
 		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(response)
 		return json.RawMessage(encoded), err

@@ -2,7 +2,7 @@
 // the entry would see that a message had arrived.
 
 import { announceText, renderPage, showToast } from '../shared/page.js';
-import { CallError, followStream, waitMilliseconds } from '../shared/rpc.js';
+import { CallError, followStream, isTransportCode, waitMilliseconds } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { loadDrafts, saveDrafts } from './drafts.js';
@@ -30,7 +30,7 @@ export async function loadSession() {
 
 /** @param {unknown} error */
 export function showDisconnection(error) {
-  state.disconnection = error instanceof CallError && error.code === 'unauthorized' ? error.code : 'disconnected';
+  state.disconnection = error instanceof CallError && isTransportCode(error.code) ? error.code : 'disconnected';
   renderPage();
 }
 

@@ -24,7 +24,7 @@ export const state = {
   session: /** @type {Session | null} */ (null),
   status: /** @type {Status | null} */ (null),
   /** Why the page has no connection to the hush process. */
-  disconnection: /** @type {'' | 'disconnected' | 'unauthorized'} */ (''),
+  disconnection: /** @type {'' | import('../shared/transport.js').TransportCode} */ (''),
   isLoaded: false,
   overview: createEmptyOverview(),
   view: /** @type {View} */ ('home'),

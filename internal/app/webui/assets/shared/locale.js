@@ -52,6 +52,10 @@ export const sharedStrings = selectCatalog({
     blankCharacters: (/** @type {number} */ count) => `${count} blank characters`,
     longText: (/** @type {number} */ count) => `This text has ${count} characters. Read it to its end.`,
     unauthorized: 'Hush is running, but this tab lacks its secret address. Open the whole address that the program printed, or duplicate a tab that works.',
+    other_tab: 'Hush is open in another tab or window. Use that one, or close it and reload this page.',
+    device_full: 'This device has no room left for Hush. What was saved is safe. Free some space, and then open Hush again.',
+    unsupported_browser: 'This browser cannot store a Hush profile. Leave private browsing, or update the browser.',
+    stopped: 'Hush has stopped, or could not load. Check your connection, and reload this page.',
     disconnected: 'This page cannot reach the Hush program on your computer. Start it again, and open the address that it prints.',
   },
   es: {
@@ -67,6 +71,10 @@ export const sharedStrings = selectCatalog({
     longText: (/** @type {number} */ count) => `Este texto tiene ${count} caracteres. Léelo hasta el final.`,
     hiddenCharacter: 'Carácter invisible',
     unauthorized: 'Hush está en marcha, pero esta pestaña no tiene su dirección secreta. Abre la dirección completa que mostró el programa, o duplica una pestaña que funcione.',
+    other_tab: 'Hush está abierto en otra pestaña o ventana. Usa esa, o ciérrala y recarga esta página.',
+    device_full: 'Este dispositivo no tiene más espacio para Hush. Lo guardado está a salvo. Libera espacio y abre Hush de nuevo.',
+    unsupported_browser: 'Este navegador no puede guardar un perfil de Hush. Sal de la navegación privada o actualiza el navegador.',
+    stopped: 'Hush se detuvo o no pudo cargarse. Revisa tu conexión y recarga esta página.',
     disconnected: 'Esta página no encuentra el programa Hush en tu equipo. Inícialo de nuevo y abre la dirección que muestra.',
   },
 });

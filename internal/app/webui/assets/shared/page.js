@@ -4,7 +4,7 @@ import { captureControlPositions, guardClick } from './click_guard.js';
 import { focusElement, html, renderInto } from './dom.js';
 import { renderIcon } from './icons.js';
 import { sharedStrings } from './locale.js';
-import { CallError } from './rpc.js';
+import { CallError, isTransportCode } from './rpc.js';
 /** @import { Content } from './dom.js' */
 
 /**
@@ -38,7 +38,7 @@ export function startPage(definition) {
 
 /** @param {CallError} error */
 export function describeError(error) {
-  return error.code === 'disconnected' || error.code === 'unauthorized' ? sharedStrings[error.code] : page.describeError(error);
+  return isTransportCode(error.code) ? sharedStrings[error.code] : page.describeError(error);
 }
 
 /** Makes the document match the state. */

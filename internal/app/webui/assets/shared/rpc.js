@@ -1,55 +1,15 @@
-// Calls the local hush process.
+// Calls the page's client: the local hush process or, in the web app, a worker.
 
-/** Three of package memberapi's heartbeat intervals. */
-const streamTimeoutMs = 6000;
+import { createHttpTransport } from './http_transport.js';
+import { CallError } from './transport.js';
+import { createWorkerTransport } from './worker_transport.js';
 
-/** A failed call. The code "disconnected" means that the process did not answer, and "unauthorized" that it refused this tab's token. */
-export class CallError extends Error {
-  /**
-   * @param {string} method
-   * @param {string} code
-   * @param {string} message
-   */
-  constructor(method, code, message) {
-    super(message);
-    this.method = method;
-    this.code = code;
-  }
-}
+export { CallError, isTransportCode } from './transport.js';
 
-const getUrlToken = () => new URLSearchParams(location.hash.slice(1)).get('token');
+/** scripts/build-web adds this element to the page. */
+const workerURL = document.querySelector('meta[name=hush-worker]')?.getAttribute('content');
 
-/** Moves the token from the address bar to this tab's storage, and reports whether there was one. */
-function adoptToken() {
-  const token = getUrlToken();
-  if (!token) return false;
-  sessionStorage.setItem('token', token);
-  history.replaceState(null, '', '/');
-  return true;
-}
-
-adoptToken();
-/** It stays if the user cancels the reload, so the page repeats no call to a restarted process. */
-const pageToken = sessionStorage.getItem('token');
-addEventListener('hashchange', () => adoptToken() && location.reload());
-// A URL with a token is no route, so the open view stays if the user cancels the reload. This listener precedes those of the pages.
-addEventListener('popstate', (event) => getUrlToken() && event.stopImmediatePropagation());
-
-/**
- * @param {string} method
- * @param {BodyInit} body
- * @returns {Promise<Response>}
- */
-export async function postRequest(method, body) {
-  const headers = { Authorization: `Bearer ${pageToken}` };
-  const response = await fetch(`/api/${method}`, { method: 'POST', headers, body }).catch(() => null);
-  if (response?.ok) return response;
-  if (response?.status === 401) throw new CallError(method, 'unauthorized', 'missing or wrong token');
-  if (response?.headers.get('Content-Type') !== 'application/json') throw new CallError(method, 'disconnected', 'no answer from hush');
-  /** @type {{code: string, message: string}} */
-  const { code, message } = await response.json();
-  throw new CallError(method, code, message);
-}
+export const { postRequest, followStream } = workerURL ? createWorkerTransport(workerURL) : createHttpTransport();
 
 /**
  * @param {string} method
@@ -59,30 +19,6 @@ export async function postRequest(method, body) {
 export async function postJSON(method, parameters) {
   return (await postRequest(method, JSON.stringify(parameters))).json().catch(() => {
     throw new CallError(method, 'disconnected', 'incomplete answer from hush');
-  });
-}
-
-/**
- * Follows a stream of JSON messages. It is a WebSocket, because all tabs share six HTTP connections.
- * @param {string} method
- * @param {(message: unknown) => void} onMessage
- * @returns {Promise<void>} Resolves when the stream closes, or has been silent for streamTimeoutMs.
- */
-export function followStream(method, onMessage) {
-  const socket = new WebSocket(`ws://${location.host}/api/${method}`, `bearer.${pageToken}`);
-  return new Promise((resolve) => {
-    const closeStream = () => {
-      socket.onmessage = null;
-      socket.close();
-      resolve();
-    };
-    let timer = setTimeout(closeStream, streamTimeoutMs);
-    socket.onclose = closeStream;
-    socket.onmessage = ({ data }) => {
-      clearTimeout(timer);
-      timer = setTimeout(closeStream, streamTimeoutMs);
-      onMessage(JSON.parse(data));
-    };
   });
 }
 

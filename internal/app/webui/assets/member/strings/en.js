@@ -415,6 +415,8 @@ export const english = {
     wrong_passphrase: 'That passphrase is not correct.',
     damaged_profile: 'Your profile’s file is damaged. Restore a backup. Hush keeps the damaged file.',
     damaged_backup: 'That file is damaged, incomplete or not a Hush backup.',
+    no_browser_access: 'This invite code does not work in a browser. Ask a moderator for a new one.',
+    unfinished_join: 'That invite was refused. An earlier attempt here may have used it: join again with the passphrase that you chose then.',
     in_use: 'Hush is already running with this profile. Stop the other copy first.',
     already_open: 'Hush is already unlocked. Reload this page.',
     timeout: 'The network did not answer. Check your connection and try again.',

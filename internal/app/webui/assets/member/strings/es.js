@@ -410,6 +410,8 @@ export const spanish = {
     wrong_passphrase: 'La contraseña no es correcta.',
     damaged_profile: 'El archivo de tu perfil está dañado. Restaura una copia de seguridad. Hush conserva el archivo dañado.',
     damaged_backup: 'Ese archivo está dañado o incompleto, o no es una copia de Hush.',
+    no_browser_access: 'Este código de invitación no funciona en un navegador. Pide uno nuevo a quien modera.',
+    unfinished_join: 'La invitación fue rechazada. Quizá la usó un intento anterior: únete de nuevo con la frase que elegiste entonces.',
     in_use: 'Hush ya está abierto con este perfil. Cierra primero la otra copia.',
     already_open: 'Hush ya está desbloqueado. Recarga esta página.',
     timeout: 'La red no respondió. Revisa tu conexión e inténtalo de nuevo.',

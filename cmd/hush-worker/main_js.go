@@ -1,0 +1,66 @@
+// Command hush-worker is the web app's client: a WebAssembly module that answers the member's page from a dedicated worker.
+//
+// internal/app/webui/assets/shared/worker_transport.js declares the messages, and internal/app/webui/worker starts the module.
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"syscall/js"
+
+	"hushmarket.example/hush/internal/app/webui/apicall"
+	"hushmarket.example/hush/internal/app/webui/memberapi"
+)
+
+// profileDirectory is in the origin private file system.
+const profileDirectory = "/profile"
+
+type message = map[string]any
+
+func postMessage(posted message) { js.Global().Call("postMessage", posted) }
+
+func postError(kind string, callID int, err error) {
+	failure := apicall.ConvertError(memberapi.AttachCode(err))
+	postMessage(message{"kind": kind, "id": callID, "code": failure.Code, "message": failure.Message})
+}
+
+func main() {
+	ctx, api := context.Background(), memberapi.New(profileDirectory, nil)
+	js.Global().Set("onmessage", js.FuncOf(func(_ js.Value, events []js.Value) any {
+		request := events[0].Get("data")
+		body := make([]byte, request.Get("body").Length())
+		js.CopyBytesToGo(body, request.Get("body"))
+		go answerCall(ctx, api, request.Get("id").Int(), request.Get("method").String(), body)
+		return nil
+	}))
+	postMessage(message{"kind": "ready"})
+	member := api.WaitMember(ctx)
+	postError("failure", 0, errors.Join(member.Run(ctx), member.Close()))
+	select {} // The page terminates the worker. Until then, a callback into an exited module would throw.
+}
+
+func answerCall(ctx context.Context, api *memberapi.API, callID int, method string, body []byte) {
+	var result any
+	var err error
+	if method == memberapi.EventStreamName {
+		api.FollowEvents(ctx, func(batch memberapi.EventBatch) error {
+			encoded, err := json.Marshal(batch)
+			if err == nil {
+				postMessage(message{"kind": "event", "id": callID, "text": string(encoded)})
+			}
+			return err
+		})
+	} else {
+		result, err = api.CallMethod(ctx, method, bytes.NewReader(body))
+	}
+	encoded, contentType, encodingErr := apicall.EncodeResult(result)
+	if err = errors.Join(err, encodingErr); err != nil {
+		postError("error", callID, err)
+		return
+	}
+	array := js.Global().Get("Uint8Array").New(len(encoded))
+	js.CopyBytesToJS(array, encoded)
+	postMessage(message{"kind": "result", "id": callID, "contentType": contentType, "body": array})
+}

@@ -1,0 +1,216 @@
+package browsertest
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/storage"
+	"github.com/chromedp/cdproto/systeminfo"
+	"github.com/chromedp/chromedp"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/website"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+const webAppWidth, webAppHeight = 390, 844
+
+var (
+	killCount = flag.Int("kills", 3, "kill the web app this many `times` during writes")
+
+	residentSizePattern = regexp.MustCompile(`Vm(HWM|RSS):\s+\d+ kB`)
+)
+
+// phone is a browser profile that outlives its browser, and the site that it opens.
+type phone struct {
+	*tab
+	t                         *testing.T
+	siteURL, browserDirectory string
+}
+
+func serveWebApp(t *testing.T) (siteURL string) {
+	outputDirectory := t.TempDir()
+	if output, err := exec.Command("../../../../scripts/build-web", outputDirectory).CombinedOutput(); err != nil {
+		t.Fatalf("build-web: %v\n%s", err, output)
+	}
+	server := httptest.NewServer(testutil.RequireValue(website.Load(os.DirFS(outputDirectory))))
+	t.Cleanup(server.Close)
+	return server.URL + "/"
+}
+
+func (p *phone) startBrowser() {
+	p.tab = startBrowser(p.t, p.siteURL, func(context.Context) error { return nil }, chromedp.UserDataDir(p.browserDirectory))
+	p.runActions(chromedp.EmulateViewport(webAppWidth, webAppHeight, chromedp.EmulateMobile, chromedp.EmulateTouch))
+	startTime := time.Now()
+	p.runActions(chromedp.Navigate(p.siteURL))
+	p.waitUntil("document.querySelector('main.setup')")
+	p.t.Logf("navigation to the first form: %v", time.Since(startTime).Round(time.Millisecond))
+}
+
+func (p *phone) unlockProfile() {
+	p.fillField("Passphrase", passphrase)
+	startTime := time.Now()
+	p.clickControls("Unlock")
+	p.waitUntil("findControl('New chat')")
+	p.t.Logf("unlock to the chat list: %v", time.Since(startTime).Round(time.Millisecond))
+}
+
+func (p *phone) listRenderers() (processIDs []int) {
+	for _, process := range testutil.RequireValue(chromedp.CallBrowser(p.ctx, systeminfo.GetProcessInfo, cdp.Empty{})).ProcessInfo {
+		if process.Type == "renderer" {
+			processIDs = append(processIDs, int(process.ID))
+		}
+	}
+	return processIDs
+}
+
+// logMemory prints the peak and the current resident size of each renderer, on Linux.
+func (p *phone) logMemory(step string) {
+	for _, processID := range p.listRenderers() {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+		p.t.Logf("renderer after %s: %s", step, residentSizePattern.FindAll(status, -1))
+	}
+}
+
+// runCall returns the result of a JavaScript expression in which call(method, parameters) reaches the client.
+func runCall[T any](p *phone, format string, arguments ...any) T {
+	p.t.Helper()
+	return evaluateScript[T](p.tab, "import('/shared/rpc.js').then(async ({postJSON: call}) => "+fmt.Sprintf(format, arguments...)+")")
+}
+
+// startWrites keeps raising the number in a draft, and window.savedNumber with each confirmation.
+func (p *phone) startWrites(conversationID string) {
+	runCall[bool](p, `{
+		let text = (await call('listDrafts', {}))[%[1]q]?.text ?? '';
+		window.savedNumber = window.firstNumber = parseInt(text) || 0;
+		(async () => {
+			for (;;) {
+				const next = String(savedNumber + 1).padEnd(9000, ' ' + Math.random());
+				await call('saveDraft', {conversation_id: %[1]q, text: next, previous_text: text});
+				[text, savedNumber] = [next, savedNumber + 1];
+			}
+		})().catch((error) => { window.writeError = error.code; });
+		return true;
+	}`, conversationID)
+}
+
+func (p *phone) checkSavedNumber(conversationID string, confirmed int) {
+	p.t.Helper()
+	if saved := runCall[int](p, "parseInt((await call('listDrafts', {}))[%q].text)", conversationID); saved < confirmed {
+		p.t.Errorf("the draft has number %d, expected at least the confirmed %d", saved, confirmed)
+	}
+}
+
+func (p *phone) killDuringWrites(conversationID string) {
+	processIDs := append(p.listRenderers(), chromedp.FromContext(p.ctx).Browser.Process().Pid)
+	p.startWrites(conversationID)
+	p.waitUntil("savedNumber > firstNumber + 3")
+	time.Sleep(rand.N(50 * time.Millisecond))
+	confirmed := evaluateScript[int](p.tab, "savedNumber")
+	for _, processID := range processIDs {
+		_ = testutil.RequireValue(os.FindProcess(processID)).Kill() // A spare renderer may have exited.
+	}
+	p.closeBrowser()
+	p.startBrowser()
+	p.unlockProfile()
+	p.checkSavedNumber(conversationID, confirmed)
+}
+
+func (p *phone) checkSecondTab() {
+	ctx, closeTab := chromedp.NewContext(p.ctx)
+	defer closeTab()
+	second := &tab{t: p.t, ctx: ctx}
+	callCommand(second, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: locateScript})
+	second.runActions(chromedp.Navigate(p.siteURL))
+	second.waitForText(".banners", "Hush is open in another tab")
+}
+
+func (p *phone) checkFullQuota(conversationID string) {
+	origin := evaluateScript[string](p.tab, "location.origin")
+	p.startWrites(conversationID)
+	p.waitUntil("savedNumber > firstNumber")
+	callCommand(p.tab, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: origin, QuotaSize: new(1.0)})
+	confirmed := evaluateScript[int](p.tab, "savedNumber")
+	// The browser reserves space for an open file, so only a reopened one meets the new quota at once.
+	p.runActions(chromedp.Reload())
+	p.fillField("Passphrase", passphrase)
+	p.clickControls("Unlock")
+	p.waitForText("body", "This device has no room left for Hush")
+	callCommand(p.tab, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: origin})
+	p.runActions(chromedp.Reload())
+	p.unlockProfile()
+	p.checkSavedNumber(conversationID, confirmed)
+}
+
+func (p *phone) exchangeMessages(contact *client.Client, conversationID, label string) {
+	p.t.Helper()
+	testutil.RequireValue(contact.Send(conversationID, "To the phone, "+label))
+	p.waitForText(".message.in", "To the phone, "+label)
+	p.fillField("Write a message", "From the phone, "+label)
+	p.clickControls("Send")
+	isReceived := testutil.PollUntil(stepTimeout, pollInterval, func() bool {
+		messages := testutil.RequireValue(contact.ListMessages(conversationID, client.Page{}))
+		return slices.ContainsFunc(messages, func(message client.Message) bool { return message.Text == "From the phone, "+label })
+	})
+	if !isReceived {
+		p.t.Fatalf("the contact did not receive the text %q", label)
+	}
+}
+
+// TestWebApp runs the built app, with its client as WebAssembly, against the entry's WebSockets. With -v, it logs times and memory.
+func TestWebApp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the WebAssembly module")
+	}
+	findBrowser(t)
+	p := &phone{t: t, siteURL: serveWebApp(t), browserDirectory: filepath.Join(t.TempDir(), "browser")}
+	_, console := startNetwork(t)
+	contact := joinMember(t, console, "Steward")
+	runMember(t, func() *client.Client { return contact })
+
+	p.startBrowser()
+	p.joinNetwork(testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code, "Tenant")
+	p.fillRequest(testutil.RequireValue(contact.CreateLink(client.LinkOptions{})).Code, "From 4B")
+	p.submitDialog("Send request")
+	p.logMemory("the join")
+	var requests []client.Request
+	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool { requests, _ = contact.ListRequests(); return len(requests) > 0 }) {
+		t.Fatal("the contact received no request")
+	}
+	conversationID := testutil.RequireValue(contact.AcceptRequest(requests[0].ID, "")).ID
+	p.exchangeMessages(contact, conversationID, "first")
+	p.checkSecondTab()
+	p.exchangeMessages(contact, conversationID, "after a second tab")
+
+	testutil.RequireNoError(t, chromedp.Cancel(p.ctx))
+	p.closeBrowser()
+	testutil.RequireValue(contact.Send(conversationID, "While the browser was closed"))
+	p.startBrowser()
+	p.fillField("Passphrase", "another passphrase")
+	p.clickControls("Unlock")
+	p.waitForText(".form-error", "passphrase")
+	p.unlockProfile()
+	p.openChat("Steward")
+	p.waitUntil("hasText('.message.out', 'From the phone, first') && hasText('.message.in', 'While the browser was closed')")
+	p.logMemory("an unlock")
+
+	for range *killCount {
+		p.killDuringWrites(conversationID)
+	}
+	p.checkFullQuota(conversationID)
+	p.openChat("Steward")
+	p.exchangeMessages(contact, conversationID, "last")
+}
