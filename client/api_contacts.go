@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/database"
 )
 
@@ -17,9 +18,6 @@ func (c *Client) AddContact(link, localName, note string) (Conversation, error) 
 		conversation, err := c.contactRequests.requestContact(link, localName, note)
 		if err == nil {
 			c.notices.removeNotice(NoticeRequestUnproven, conversation.ID)
-		}
-		if err == nil && isSameName(conversation.Name, localName) {
-			c.log.recordChoice(settingLocalName.buildKey(conversation.ID[:]))
 		}
 		return conversation, err
 	})
@@ -46,9 +44,7 @@ func (c *Client) GetSafetyNumber(conversationID string) (safetyNumber string, er
 // SetVerified records whether the safety number was compared.
 func (c *Client) SetVerified(conversationID string, isVerified bool) error {
 	return c.updateContact(conversationID, func(conversation *conversationRecord) error {
-		conversation.Contact.IsVerified = isVerified
-		c.log.recordContactChoice(conversation, &conversation.Contact.VerifiedChosenMs)
-		c.conversations.saveConversation(conversation)
+		c.account.writeChoice(conversation.ID.buildRegisterKey(account.KindVerification), isVerified)
 		return nil
 	})
 }
@@ -63,7 +59,10 @@ func (c *Client) SetTimer(conversationID string, timer time.Duration) error {
 	return c.updateContact(conversationID, func(conversation *conversationRecord) error {
 		err := c.contacts.setTimer(conversation, timer)
 		if err == nil {
-			c.log.recordContactChoice(conversation, &conversation.Contact.TimerChosenMs)
+			round := getSequenceRound(conversation.Sequence)
+			c.account.appendChoice(conversation.ID.buildRegisterKey(account.KindTimer), account.TimerChange{
+				Seconds: uint32(timer / time.Second), Round: round, FirstRound: max(round, conversation.Contact.PeerTimerRound+1),
+			})
 		}
 		return err
 	})
@@ -73,7 +72,7 @@ func (c *Client) SetTimer(conversationID string, timer time.Duration) error {
 // group posts that a member sends while blocked are never shown. Earlier messages stay reportable.
 func (c *Client) SetBlocked(member string, isBlocked bool) error {
 	member = normalizeFingerprint(member)
-	return c.db.Run(func() error { return c.blocks.changeBlock(member, isBlocked, c.log.mayBeOutdated()) })
+	return c.db.Run(func() error { return c.blocks.changeBlock(member, isBlocked) })
 }
 
 // ListBlocked returns the fingerprints of the blocked members.

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"fmt"
-
 	"hushmarket.example/hush/client/internal/database"
 )
 
@@ -23,9 +21,7 @@ func (c *Client) SetLocalName(conversationID, name string) error {
 	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
 		name, err := c.conversations.normalizeLocalName(name, conversation.ID)
 		if err == nil {
-			conversation.Name = name
-			c.log.recordChoice(settingLocalName.buildKey(conversation.ID[:]))
-			c.conversations.saveConversation(conversation)
+			c.conversations.setNickname(conversation.ID, name)
 		}
 		return err
 	})
@@ -44,23 +40,9 @@ func (c *Client) SetPinned(conversationID string, isPinned bool) error {
 // told. A group must be left first, and its departure is still sent. Reports that were already made continue. A contact's keys stay, so
 // that the contact's next message arrives as a request. Block the contact to prevent that. So do those of
 // a pending group's requests: the member leaves the group if an admin accepts one.
+// A restore repeats the deletion, once the profile has been online.
 func (c *Client) DeleteConversation(conversationID string) error {
-	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
-		switch g := conversation.Group; {
-		case c.outbox.mayBeAccepted(conversation):
-			c.versions.withdrawRequests(conversation)
-		case g == nil || g.state == nil:
-			c.contacts.eraseConversation(conversation)
-		case g.isReadingBacklog():
-			c.versions.closeGroup(conversation, ConversationLeft)
-			c.contacts.eraseConversation(conversation)
-		case conversation.State == ConversationLeft || g.hasIntent(intentLeave):
-			c.versions.hideGroup(conversation)
-		default:
-			return fmt.Errorf("%w: leave the group first", ErrNotAllowed)
-		}
-		return nil
-	})
+	return c.updateConversation(conversationID, c.applier.deleteChat)
 }
 
 // ListRequests returns the unanswered contact and group requests of unblocked members, oldest first.

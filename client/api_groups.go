@@ -21,6 +21,7 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 		conversation, err := c.joins.joinGroup(link, localName, note)
 		if err == nil {
 			c.notices.removeNotice(NoticeRequestUnproven, conversation.ID)
+			c.conversations.setOptionalNickname(conversation, localName)
 			requests := c.outbox.listEntries(conversation, routeRequest)
 			requests[len(requests)-1].Introduction = &introductionRecord{Link: link, QueuedMs: c.clock.getNetworkTime().UnixMilli()}
 		}

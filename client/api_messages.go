@@ -100,7 +100,7 @@ func (c *Client) MarkRead(conversationID, lastMessageID string) error {
 	return c.pages.markRead(conversationID, lastMessageID)
 }
 
-// DeleteMessage erases a text and its evidence from this profile only.
+// DeleteMessage erases a text and its evidence from this profile only. A restore does not bring it back, once the profile has been online.
 func (c *Client) DeleteMessage(messageID string) error {
-	return c.db.Run(func() error { return c.inbox.deleteText(messageID) })
+	return c.db.Run(func() error { return c.applier.deleteText(messageID) })
 }

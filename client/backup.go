@@ -115,6 +115,7 @@ func (c *Client) importBackup(items []backupItem, shared *session.Shared) error 
 	for _, item := range items {
 		c.db.Put(item.Key, item.Value)
 	}
+	c.account.isFromBackup = true
 	if err := c.loadProfile(shared); err != nil {
 		return err
 	}

@@ -3,13 +3,15 @@ package client
 import (
 	"encoding/base32"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/franking"
 )
 
-// blockList starts and ends blocks. The profileRecord holds them.
+// blockList starts and ends blocks. The registers hold them.
 type blockList struct {
 	*environment
 	conversations *conversationTable
@@ -18,27 +20,40 @@ type blockList struct {
 	contacts      *contactSync
 }
 
-// changeBlock applies the member's choice. If mayBeOutdated holds, the log may have the opposite of the current state.
-// A choice of that state is then recorded as two changes in one round, which mergeBlockIntervals keeps.
-func (l *blockList) changeBlock(member string, isBlocked, mayBeOutdated bool) error {
+// changeBlock is Client.SetBlocked.
+func (l *blockList) changeBlock(member string, isBlocked bool) error {
 	ownFingerprint := franking.FormatFingerprint(l.profile.MemberKey)
 	if _, err := base32.StdEncoding.DecodeString(strings.ToUpper(member)); err != nil || len(member) != len(ownFingerprint) || member == ownFingerprint {
 		return fmt.Errorf("%w: %.40q is not the fingerprint of another member", ErrInvalidArgument, member)
 	}
-	round := l.clock.getOpenRound()
-	if slices.Contains(l.profile.BlockedMembers, member) != isBlocked {
-		l.setBlocked(member, isBlocked, round)
-	} else if mayBeOutdated {
-		for _, isStart := range []bool{!isBlocked, isBlocked} {
-			l.profile.BlockHistory.recordChange(member, isStart, round, l.clock.getFirstLiveRound(l.clock.IndexRound))
-		}
-		l.db.SaveRecord(&l.profile)
-	}
+	l.account.appendChoice(account.Key{Kind: account.KindBlock, Subject: member}, isBlocked)
 	return nil
 }
 
-// setBlocked starts or ends the block of the member with the given fingerprint in round.
-func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
+// applyBlocks makes the profile match the registers of the member with the given fingerprint.
+func (l *blockList) applyBlocks(member string) {
+	var intervals []blockInterval
+	for _, block := range l.account.ListBlocks(member) {
+		interval := blockInterval{l.account.getRound(block.First), openEndRound}
+		if block.End != account.OpenEnd {
+			interval.EndRound = l.account.getRound(block.End)
+		}
+		intervals = append(intervals, interval)
+	}
+	if l.profile.BlockHistory == nil {
+		l.profile.BlockHistory = blockHistory{}
+	}
+	l.profile.BlockHistory[member] = intervals
+	firstLiveRound := l.clock.getFirstLiveRound(l.clock.IndexRound)
+	maps.DeleteFunc(l.profile.BlockHistory, func(_ string, other []blockInterval) bool {
+		return len(other) == 0 || other[len(other)-1].EndRound < firstLiveRound
+	})
+	l.db.SaveRecord(&l.profile)
+	l.setBlocked(member, len(intervals) > 0 && intervals[len(intervals)-1].EndRound == openEndRound)
+}
+
+// setBlocked starts or ends the effects of a block.
+func (l *blockList) setBlocked(member string, isBlocked bool) {
 	if slices.Contains(l.profile.BlockedMembers, member) == isBlocked {
 		return
 	}
@@ -46,8 +61,6 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 	if isBlocked {
 		l.profile.BlockedMembers = append(l.profile.BlockedMembers, member)
 	}
-	l.profile.BlockHistory.recordChange(member, isBlocked, round, l.clock.getFirstLiveRound(l.clock.IndexRound))
-	l.db.SaveRecord(&l.profile)
 	for _, conversation := range scanByID(l.conversations.byID) {
 		if contact := conversation.Contact; contact == nil {
 			if !isBlocked {

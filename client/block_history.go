@@ -1,7 +1,6 @@
 package client
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -18,44 +17,6 @@ const openEndRound = math.MaxUint64
 
 // blockHistory maps a fingerprint to its intervals, oldest first.
 type blockHistory map[string][]blockInterval
-
-// recordChange also drops the intervals that ended before firstLiveRound.
-func (h *blockHistory) recordChange(member string, isBlocked bool, round, firstLiveRound uint64) {
-	if *h == nil {
-		*h = blockHistory{}
-	}
-	maps.DeleteFunc(*h, func(_ string, intervals []blockInterval) bool {
-		return intervals[len(intervals)-1].EndRound < firstLiveRound
-	})
-	intervals := slices.DeleteFunc((*h)[member], func(interval blockInterval) bool { return interval.EndRound < firstLiveRound })
-	switch last := len(intervals) - 1; {
-	case isBlocked:
-		intervals = append(intervals, blockInterval{round, openEndRound})
-	case last >= 0 && intervals[last].EndRound == openEndRound:
-		intervals[last].EndRound = round
-	default:
-		intervals = append(intervals, blockInterval{0, round}) // The block is older than BlockHistory.
-	}
-	(*h)[member] = intervals
-}
-
-// mergeBlockIntervals returns other, which another copy last changed in round, followed by this copy's later changes in own.
-// Neither may be empty.
-func mergeBlockIntervals(other, own []blockInterval, round uint64) []blockInterval {
-	merged := slices.Clone(other)
-	for _, interval := range own {
-		if interval.FirstRound >= round && !slices.ContainsFunc(other, func(logged blockInterval) bool { return logged.FirstRound == interval.FirstRound }) {
-			merged = append(merged, interval)
-		}
-	}
-	switch last, newest := &merged[len(other)-1], own[len(own)-1]; {
-	case len(merged) > len(other):
-		last.EndRound = min(last.EndRound, merged[len(other)].FirstRound)
-	case last.EndRound == openEndRound || newest.EndRound == openEndRound:
-		last.EndRound = newest.EndRound
-	}
-	return merged
-}
 
 func (p *profileRecord) isBlocked(memberKey [32]byte) bool {
 	return len(p.BlockedMembers) > 0 && slices.Contains(p.BlockedMembers, franking.FormatFingerprint(memberKey))

@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/networktime"
 )
@@ -24,7 +25,7 @@ func (c *Client) advanceTime() {
 // redateRecords applies correction to every stored result of getNetworkTime or getOpenRound.
 func (c *Client) redateRecords(correction *networktime.Correction) {
 	c.messages.redateTimers(correction)
-	c.redateAccount(correction)
+	c.applier.redateAccount(correction)
 	for _, conversation := range scanByID(c.conversations.byID) {
 		c.redateConversation(correction, conversation)
 	}
@@ -50,41 +51,12 @@ func redateTime(correction *networktime.Correction, estimate time.Time) time.Tim
 	return estimate.Add(time.Duration(correction.Apply(estimate.UnixMilli())-estimate.UnixMilli()) * time.Millisecond)
 }
 
-func (c *Client) redateAccount(correction *networktime.Correction) {
-	redateRound := func(round *uint64) { *round = c.clock.redateRound(correction, *round) }
-	for _, intervals := range c.profile.BlockHistory {
-		for index := range intervals {
-			redateRound(&intervals[index].FirstRound)
-			redateRound(&intervals[index].EndRound)
-		}
-	}
-	redateRound(&c.profile.FirstProofRound)
-	if redateRound(&c.profile.RestoredRound); c.profile.Replay != nil {
-		redateRound(&c.profile.Replay.NoticeRound)
-	}
-	c.db.SaveRecord(&c.profile)
-	for _, link := range scanByID(c.links.byID) {
-		if link.CreatedMs = correction.Apply(link.CreatedMs); link.IsRevoked {
-			link.RevokedRound = c.clock.redateRound(correction, link.RevokedRound+1) - 1
-		}
-		c.db.SaveRecord(link)
-	}
-	for key := range c.settings.unloggedKeys {
-		if stored := c.settings.byKey[key]; stored != nil {
-			stored.Setting.ChangedMs = correction.Apply(stored.Setting.ChangedMs)
-			c.db.SaveRecord(stored)
-		}
-	}
-}
-
 func (c *Client) redateConversation(correction *networktime.Correction, conversation *conversationRecord) {
 	// A sealed sequence number cannot change, so the later ones must exceed it.
 	if round, openRound := getSequenceRound(conversation.Sequence)+1, c.clock.getOpenRound(); round > openRound+clockToleranceRounds {
-		c.clock.raiseSequenceLead(2*round - openRound)
+		c.account.writeChoice(account.Key{Kind: account.KindSequenceLead, ChangeID: max(2*round-openRound, c.clock.SequenceLead)}, true)
 	}
-	if contact := conversation.Contact; contact != nil {
-		contact.TimerChosenMs, contact.VerifiedChosenMs = correction.Apply(contact.TimerChosenMs), correction.Apply(contact.VerifiedChosenMs)
-	} else {
+	if conversation.Group != nil {
 		for _, joining := range conversation.Group.listJoinings() {
 			joining.RequestRound = c.clock.redateRound(correction, joining.RequestRound)
 		}

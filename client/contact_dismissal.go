@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -17,6 +18,7 @@ func (s *contactSync) dismissContact(conversation *conversationRecord) {
 	}
 	conversation.State = conversationDismissed
 	s.conversations.saveConversation(conversation)
+	s.conversations.recordContact(conversation)
 	s.readers.updateReaders(conversation)
 }
 
@@ -27,7 +29,7 @@ func (s *contactSync) isKnownToContact(conversation *conversationRecord) bool {
 	// queued may have been sent after these files were copied.
 	isUnsent := conversation.State == ConversationPending && len(contact.Sessions) == 1 && len(requests) == 1 && requests[0] == contact.requestEntry &&
 		!slices.ContainsFunc(requests[0].Fragments, func(fragment *outboxFragment) bool { return fragment.AttemptRound != 0 })
-	return contact.IsFormerContact || conversation.isListed() && !isUnsent
+	return contact.IsFormerContact || conversation.isListed() && (!isUnsent || s.profile.Replay != nil)
 }
 
 // eraseContact is deleteConversation for a member who may think that the two are contacts. It keeps the keys, the
@@ -69,7 +71,7 @@ func (s *contactSync) dismissDeclinedTexts() {
 		return message != nil && !s.messages.isDeclinedText(message) && !s.requests.isRequestAnswered(id)
 	}
 	for id, conversation := range scanByID(s.conversations.byID) {
-		if _, isMarked := s.profile.DeclinedMarks[id]; !isMarked || conversation.State != ConversationRequested {
+		if conversation.State != ConversationRequested || len(s.account.ListSeries(id.buildRegisterKey(account.KindDeclinedMark))) == 0 {
 			continue
 		}
 		request := s.requests.findRequest(id, conversation.Contact.MemberKey)

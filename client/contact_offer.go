@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/deniable"
@@ -40,7 +41,7 @@ func (h *contactHandshake) requestGroupContact(groupID, member, note string) (Li
 		}
 	}
 	link.Offer = &offerRecord{MemberKey: memberKey, Name: h.authors.loadAuthor(conversation.ID, memberKey).Name, Note: note, Round: h.clock.getCurrentRound()}
-	h.links.saveLink(link)
+	h.links.recordLink(link)
 
 	payload.Control = &hushpb.Payload_OfferedLink{OfferedLink: h.links.encodeLink(link)}
 	sealed := append(make([]byte, symmetric.Overhead), hushpb.Marshal(payload)...)
@@ -114,7 +115,12 @@ func (h *contactHandshake) receiveOffer(groupConversation *conversationRecord, s
 	if !wasListed {
 		h.requests.putRequest(message, requestRecord{FirstRound: message.Round, OfferedLink: link})
 	} else if len(h.outbox.listEntries(conversation, routeRequest)) == 0 {
+		// Another copy may have answered a replayed offer. The member then has the chat, and need not answer again.
+		staysActive := conversation.State == ConversationActive && message.Round <= h.profile.RestoredRound
 		_, _ = h.requestContact(link, "", "") // We have already added this member. If we cannot send, the member can ask again.
+		if staysActive {
+			h.contacts.activateContact(conversation, math.MaxUint64)
+		}
 	}
 	return true
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 
 	"hushmarket.example/hush/client/internal/store"
@@ -92,16 +91,12 @@ func TestReplayedOfferLeavesAnActiveContactActive(t *testing.T) {
 	s.runUntilIdle()
 	alice.isOffline = true
 	bob = s.replaceProfile(bob, backup)
-	var err error
-	if state := bob.findConversation(id).State; state != ConversationActive {
-		err = fmt.Errorf("the state is %s, expected %s", state, ConversationActive)
-	}
+	expectEqual(t, "state", bob.findConversation(id).State, ConversationActive)
 	texts := s.exchangeTexts(id, "text ", 1, bob)
 	alice.isOffline = false
 	s.runUntilIdle()
 	s.expectTexts(alice, id, texts...)
 	expectEqual(t, "state after the contact's answer", bob.findConversation(id).State, ConversationActive)
-	testutil.ExpectFailure(t, "a restore can make a chat pending until its contact is online", err)
 }
 
 func TestRestoredProfileAnswersAnOfferThatItsLostCopyMissed(t *testing.T) {

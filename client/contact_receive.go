@@ -79,7 +79,10 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 	if payload.GetContactState().GetIsReplyRequested() { // The contact may have missed this member's envelopes.
 		d.resends.repeatRequest(conversation.ID)
 	}
-	contact.Sessions, contact.AwaitsProof = decryption.Sessions, false
+	if contact.Sessions = decryption.Sessions; contact.AwaitsProof {
+		contact.AwaitsProof = false
+		d.contacts.conversations.recordContact(conversation)
+	}
 	contact.ReadsPairs = contact.ReadsPairs || payload.IsPaired || payload.ReadsPairs
 	if payload.Sequence > contact.PeerSequence {
 		contact.OwesProof = !ratchet.IsAnswered(envelope.data)

@@ -59,7 +59,6 @@ type contactRecord struct {
 	// RecoversBeforeBlock is set from a restore until the end of a block that began after the backup: see recovery_block.go.
 	RecoversBeforeBlock bool `cbor:",omitzero"`
 	timerHistory
-	choiceTimes
 
 	// stateEntry and requestEntry carry the newest ContactState and the newest request that this process has queued.
 	stateEntry, requestEntry *outboxEntry

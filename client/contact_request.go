@@ -70,7 +70,7 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 		return nil, err
 	}
 
-	*conversation.Contact, conversation.Name = contact, cmp.Or(localName, conversation.Name)
+	*conversation.Contact = contact
 	h.conversations.trackConversation(conversation)
 	conversation.markOpened(h.clock.getCurrentRound())
 	h.contacts.prepareContactChannel(conversation)
@@ -85,6 +85,8 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 		}
 	}
 	h.readers.addConversation(conversation)
+	h.conversations.recordContact(conversation)
+	h.conversations.setOptionalNickname(conversation, localName)
 	if request != nil && request.OfferedLink != "" { // Texts may have followed a request through a link, even one that never arrived.
 		conversation.Contact.OfferedRound = request.FirstRound
 		h.readers.probeChannel(h.readers.findReader(conversation.ID, contact.ReceivingKey), request.FirstRound, h.clock.IndexRound)
@@ -161,6 +163,7 @@ func (h *contactHandshake) receiveContactRequest(link *linkRecord, envelope *rec
 	conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = false, true
 	conversation.Contact.ReadsPairs = conversation.Contact.ReadsPairs || payload.ReadsPairs
 	h.applyContactRequest(conversation, message, request, envelope.completionRound)
+	h.conversations.recordContact(conversation)
 	if conversation.State == ConversationRequested && h.links.findOfferLink(message.Author) != nil && !h.profile.isBlocked(message.Author) {
 		h.contacts.acceptContact(conversation, h.requests.takeRequest(conversation.ID, conversation.Contact.MemberKey).FirstRound) // This member asked first.
 	}

@@ -125,6 +125,7 @@ func (s *contactSync) activateContact(conversation *conversationRecord, firstRou
 		s.messages.markDeclinedTextsUnread(conversation)
 	}
 	s.conversations.saveConversation(conversation)
+	s.conversations.recordContact(conversation)
 	s.readers.updateReaders(conversation)
 	s.completeOffer(conversation)
 	if firstRound <= s.clock.getCurrentRound() {

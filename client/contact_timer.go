@@ -40,32 +40,6 @@ func (h *timerHistory) recordOwnChange(previousSeconds uint32, round, firstLiveR
 	h.OwnTimerRound = max(round, h.PeerTimerRound+1) // A change that follows the contact's is the newer one.
 }
 
-// replaceOwnTimer ends this member's timer with a change to seconds in round, unless that is the same change.
-func (r *contactRecord) replaceOwnTimer(seconds uint32, round uint64) {
-	if r.OwnTimerSeconds != 0 && (r.OwnTimerSeconds != seconds || r.OwnTimerRound < round) {
-		r.EndedTimers = append(r.EndedTimers, endedTimer{Seconds: r.OwnTimerSeconds, FirstRound: r.OwnTimerRound, EndRound: round})
-	}
-	r.OwnTimerSeconds, r.OwnTimerRound = seconds, round
-}
-
-// insertOwnChange adds another copy's change to seconds in round, which precedes this copy's choice in chosenRound.
-func (r *contactRecord) insertOwnChange(seconds uint32, round, chosenRound uint64) {
-	if r.OwnTimerRound < round { // The choice repeated this copy's outdated timer, and so began no interval.
-		r.replaceOwnTimer(r.OwnTimerSeconds, max(chosenRound, round))
-	}
-	endRound := r.OwnTimerRound
-	for index, ended := range r.EndedTimers {
-		if ended.FirstRound >= round {
-			endRound = min(endRound, ended.FirstRound)
-		} else {
-			r.EndedTimers[index].EndRound = min(ended.EndRound, round)
-		}
-	}
-	if seconds != 0 && round < endRound {
-		r.EndedTimers = append(r.EndedTimers, endedTimer{Seconds: seconds, FirstRound: round, EndRound: endRound})
-	}
-}
-
 // getSequenceRound returns the round in which a payload with sequence was made, by its author's clock.
 func getSequenceRound(sequence uint64) uint64 { return sequence / directory.MaxSlotsPerRound }
 

@@ -19,6 +19,7 @@ type conversationEraser struct {
 func (e *conversationEraser) deleteContent(conversation *conversationRecord) {
 	id := conversation.ID
 	e.resends.deleteResend(id)
+	e.resends.notices.removeNotice(NoticeTextsReturned, id)
 	for _, list := range []table{tableHistory, tableNames} {
 		for _, message := range database.ListValues[messageRecord](&e.db, list.buildKey(id[:])) {
 			e.messages.deleteMessage(message)

@@ -185,16 +185,3 @@ func TestLostWelcomeOfAnEarlierReleaseIsWrittenAgain(t *testing.T) {
 	expectEqual(t, "state after another request", requester.findConversation(id).State, ConversationActive)
 	expectGroupIssue(t, "a lost welcome from before the admin's upgrade is not written again", state, ConversationActive)
 }
-
-func TestBackupRecoversTheExpiredEndOfADeletedGroup(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin")
-	admin := s.members[0]
-	backup := admin.takeBackup()
-	testutil.PanicOnError(admin.LeaveGroup(id))
-	s.runUntilIdle()
-	testutil.PanicOnError(admin.DeleteConversation(id))
-	s.runUntilIdle()
-	s.skipDaysWithExpiry(17)
-	s.skipDaysWithExpiry(17)
-	expectGroupIssue(t, "a backup misses the end of a membership whose chat was deleted over 30 days ago", s.replaceProfile(admin, backup).findConversation(id).State, ConversationLeft)
-}

@@ -176,6 +176,11 @@ func (p *groupPosts) applyText(conversation *conversationRecord, message *messag
 		if name := message.pairedName; name != nil && name.Author != p.profile.MemberKey {
 			p.messages.insertPairedName(conversation, name)
 		}
+		if p.messages.isDeletedText(conversation, message) {
+			message.ConversationID = conversation.ID
+			p.messages.erasePostFragments(message)
+			return
+		}
 		p.messages.insertText(conversation, message)
 	case p.messages.prefersCopy(stored, message.Round):
 		p.messages.replaceEvidence(stored, message)

@@ -71,10 +71,12 @@ func TestBackupFromAMembershipRecoversItsLoggedEnd(t *testing.T) {
 		testutil.PanicOnError(admin.LeaveGroup(id))
 		s.runUntilIdle()
 		expectEqual(t, "state before the restore", admin.findConversation(id).State, ConversationLeft)
+		expected := ConversationLeft
 		if isChatDeleted {
 			testutil.PanicOnError(admin.DeleteConversation(id))
+			expected = ""
 		}
-		expectEqual(t, "state", s.replaceProfile(admin, backup).findConversation(id).State, ConversationLeft)
+		expectEqual(t, "state", findModelConversation(s.replaceProfile(admin, backup), id).State, expected)
 	}
 }
 

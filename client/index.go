@@ -133,6 +133,7 @@ func (f *indexFollower) sweepTransients() {
 	f.versions.expireRemovalChecks()
 	f.db.DeleteTransients(store.Span{Start: tableIdleCursors.buildKey(), End: tableEnd.buildKey()}, round-min(round, f.network.CountRounds(directory.ReportWindow)))
 	f.contacts.sweepDismissed()
+	f.account.evictExpiredRegisters()
 	f.clock.SweepRound = round
 	f.clock.saveProgress()
 }

@@ -42,6 +42,7 @@ func introduce(first, second *Client) (conversationID string, err error) {
 			}
 			conversation.State = ConversationActive
 			c.readers.addConversation(conversation)
+			c.conversations.recordContact(conversation)
 			return nil
 		}); err != nil {
 			return "", err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/ratchet"
@@ -31,7 +32,7 @@ type linkRecord struct {
 	SealingKey, PreKey ratchet.KeyPair
 	CreatedMs          int64
 	RequestCount       int
-	// RevokedRound is the last round whose requests are shown, if this copy revoked the link.
+	// RevokedRound is the last round whose requests are shown, or 0 if only the logged requests are.
 	RevokedRound uint64 `cbor:",omitzero"`
 	// Offer is set if only one member may use the link.
 	Offer *offerRecord `cbor:",omitempty"`
@@ -95,9 +96,58 @@ func (t *linkTable) addLink(options LinkOptions) (_ *linkRecord, err error) {
 		ID: generateIdentifier(), GroupID: parseIdentifier(options.GroupID), Label: options.Label, IsSingleUse: options.IsSingleUse,
 		SealingKey: ratchet.GenerateKeyPair(), PreKey: ratchet.GenerateKeyPair(), CreatedMs: t.clock.getNetworkTime().UnixMilli(),
 	}
-	t.watchLink(link)
-	t.saveLink(link)
-	return link, nil
+	t.recordLink(link)
+	return t.byID[link.ID], nil
+}
+
+// exportLink returns the value of the link's register.
+func (r *linkRecord) exportLink() linkRecord {
+	return linkRecord{
+		ID: r.ID, GroupID: r.GroupID, Label: r.Label, IsSingleUse: r.IsSingleUse,
+		SealingKey: r.SealingKey, PreKey: r.PreKey, CreatedMs: r.CreatedMs, Offer: r.Offer,
+	}
+}
+
+// recordLink follows the member's choice of a new link, or of a link's offer.
+func (t *linkTable) recordLink(link *linkRecord) {
+	t.account.writeChoice(link.ID.buildRegisterKey(account.KindLink), link.exportLink())
+}
+
+// applyLink adds, changes or revokes a link. A revoked link stays until the requests before its revocation have been read.
+func (a *accountApplier) applyLink(id identifier) (isApplied bool) {
+	record := a.account.Find(id.buildRegisterKey(account.KindLink))
+	value, ok := account.Decode[linkRecord](record)
+	link := a.links.byID[id]
+	switch {
+	case !ok || value.ID != id:
+		return true
+	case link != nil:
+	case record.IsUnapplied && a.awaitGroup(value.GroupID, record.LoggedRound):
+		return false
+	case !value.GroupID.isZero() && a.conversations.byID[value.GroupID] == nil:
+		a.account.Evict(record.Key)
+		return true
+	default:
+		link = &value
+		link.IsPaused = record.IsForeign && a.profile.Restoration != nil
+		a.links.watchLink(link)
+	}
+	link.Offer = value.Offer
+	if revocations := a.account.ListSeries(id.buildRegisterKey(account.KindRevocation)); len(revocations) > 0 {
+		link.IsRevoked, link.RevokedRound = true, 0
+		if first, _ := account.Decode[account.Revocation](revocations[0]); first.KeepsEarlierRequests {
+			link.RevokedRound = max(a.account.getRound(revocations[0].Timestamp), 1) - 1
+		}
+		a.links.setLinkPaused(link, false)
+	}
+	a.links.saveLink(link)
+	return true
+}
+
+// probeLink reads the requests from firstRound on, for a link of another copy.
+func (t *linkTable) probeLink(link *linkRecord, firstRound uint64) {
+	firstRound = max(firstRound, t.network.RoundAt(time.UnixMilli(link.CreatedMs)))
+	t.readers.probeChannel(t.readers.findLinkReader(link), firstRound, t.clock.IndexRound)
 }
 
 func (t *linkTable) listLinks() ([]Link, error) {
@@ -116,15 +166,11 @@ func (t *linkTable) requestRevocation(linkID string) error {
 	if link == nil || link.IsRevoked {
 		return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)
 	}
-	t.setLinkPaused(link, false)
-	// The client may have been offline since requests were stored.
-	round := max(t.clock.getCurrentRound(), t.network.RoundAt(t.clock.getNetworkTime())-1)
-	if len(t.readers.findLinkReader(link).cursors) == 0 && t.clock.IndexRound >= round || link.Offer != nil {
+	if link.Offer != nil {
 		t.revokeLink(link)
-		return nil
+	} else { // The client may have been offline since requests were stored.
+		t.account.appendChoice(link.ID.buildRegisterKey(account.KindRevocation), account.Revocation{KeepsEarlierRequests: true})
 	}
-	link.IsRevoked, link.RevokedRound = true, round
-	t.saveLink(link)
 	return nil
 }
 
@@ -133,7 +179,12 @@ func (t *linkTable) watchLink(link *linkRecord) {
 	t.readers.setWatches(link.ID, watch{channelLink, link.deriveChannelKey()})
 }
 
+// revokeLink erases link at once.
 func (t *linkTable) revokeLink(link *linkRecord) {
+	if key := link.ID.buildRegisterKey(account.KindRevocation); len(t.account.ListSeries(key)) == 0 {
+		t.account.recordFact(key, account.Revocation{})
+	}
+	t.account.Evict(link.ID.buildRegisterKey(account.KindLink))
 	delete(t.byID, link.ID)
 	t.readers.setWatches(link.ID)
 	t.db.DeleteRecord(link)
@@ -156,10 +207,10 @@ func (t *linkTable) presentLink(link *linkRecord) Link {
 	return presented
 }
 
-// setLinksPaused sets IsPaused on every link.
+// setLinksPaused sets IsPaused on every unrevoked link.
 func (t *linkTable) setLinksPaused(isPaused bool) {
 	for _, link := range scanByID(t.byID) {
-		t.setLinkPaused(link, isPaused)
+		t.setLinkPaused(link, isPaused && !link.IsRevoked)
 		t.db.SaveRecord(link)
 	}
 }

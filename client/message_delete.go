@@ -7,15 +7,13 @@ import (
 	"hushmarket.example/hush/client/internal/database"
 )
 
-// deleteText is messageTable.deleteText, and also erases a post's fragments, or removes a former contact's text from its request.
-func (ri *requestInbox) deleteText(messageID string) error {
-	message := ri.messages.findMessage(parseIdentifier(messageID))
-	_, request, requestErr := ri.requests.getRequest(messageID)
-	err := ri.messages.deleteText(messageID)
-	if err == nil && ri.conversations.byID[message.ConversationID].Group != nil {
+// eraseText is messageTable.deleteMessage, and also erases a post's fragments, or removes a former contact's text from its request.
+func (ri *requestInbox) eraseText(message *messageRecord) {
+	_, request, requestErr := ri.requests.getRequest(message.ID.String())
+	if ri.messages.deleteMessage(message); ri.conversations.byID[message.ConversationID].Group != nil {
 		ri.messages.erasePostFragments(message)
 	}
-	if err == nil && requestErr == nil {
+	if requestErr == nil {
 		ri.requests.takeRequest(message.ConversationID, message.Author)
 		ids := append(slices.Clone(request.EarlierIDs), request.MessageID)
 		request.EarlierIDs = nil
@@ -28,7 +26,6 @@ func (ri *requestInbox) deleteText(messageID string) error {
 			ri.contacts.dismissContact(ri.conversations.byID[message.ConversationID])
 		}
 	}
-	return err
 }
 
 // postFragments names the fragments that remain in tableFragments after a post's assembly.

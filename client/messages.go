@@ -247,18 +247,6 @@ func (t *messageTable) settleHeldMessage(message *messageRecord, round uint64) {
 	}
 }
 
-func (t *messageTable) deleteText(messageID string) error {
-	message, err := t.getMessage(messageID)
-	if err != nil {
-		return err
-	}
-	if !message.State.IsFinal() || message.Content.Kind != franking.KindText {
-		return fmt.Errorf("%w: only a delivered, failed or cancelled text can be deleted", ErrNotAllowed)
-	}
-	t.deleteMessage(message)
-	return nil
-}
-
 // listUnacceptedMessages returns what the conversation holds from members who are not, or not yet, part of it.
 func (t *messageTable) listUnacceptedMessages(conversation *conversationRecord) []*messageRecord {
 	g, id := conversation.Group, conversation.ID[:]

@@ -148,7 +148,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "deleteChat":
 		isUnknown := findModelConversation(actor, chatID).State == ConversationPending && findModelConversation(target, chatID).ID == ""
 		if w.recordCall(actor.DeleteConversation(chatID), "%v deletes the chat with %v", getModelName(actor), getModelName(target)) {
-			if o.recordDeletion(actor, chatID); isUnknown {
+			if o.recordChatDeletion(actor, chatID); isUnknown {
 				o.recordWithdrawal(actor, target)
 			}
 		}

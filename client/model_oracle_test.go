@@ -50,6 +50,8 @@ type modelMessage struct {
 	isUnlogged bool
 	// isAtAuthor means that no deletion or restore in the schedule has taken the message from its author, or that it has returned.
 	isAtAuthor bool
+	// deleters holds the members who have deleted the chat since the message was sent. A restore repeats that.
+	deleters []*member
 	// authorRestore is the author's last restore since the message was sent, or nil.
 	authorRestore *modelRestore
 	// runNumber is that of the author's process when it sent the message.
@@ -192,6 +194,16 @@ func (o *modelOracle) recordDeletion(m *member, conversationID string) {
 	}
 }
 
+// recordChatDeletion is recordDeletion for a deleted chat.
+func (o *modelOracle) recordChatDeletion(m *member, conversationID string) {
+	for _, message := range o.messages {
+		if message.conversationID == conversationID {
+			message.deleters = append(message.deleters, m)
+		}
+	}
+	o.recordDeletion(m, conversationID)
+}
+
 // recordWithdrawal follows the deletion of a pending chat that the recipient lacks. The author knew that its
 // texts were not accepted, and no longer has them. The recipient may accept only a later request.
 func (o *modelOracle) recordWithdrawal(author, recipient *member) {
@@ -272,7 +284,8 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMes
 		isInHistory := slices.ContainsFunc(history, func(shown Message) bool { return shown.Text == message.text })
 		delivery := message.deliveries[m]
 		if message.isExposed = true; delivery == nil {
-			message.isAtAuthor, message.authorRestore = slices.Contains(copiedMessages, message), restore
+			message.isAtAuthor = slices.Contains(copiedMessages, message) && !slices.Contains(message.deleters, m)
+			message.authorRestore = restore
 			for _, other := range message.deliveries {
 				other.restores = append(other.restores, restore)
 			}
@@ -568,6 +581,8 @@ func (o *modelOracle) checkHistories(m *member) {
 		history, key := histories[message.conversationID], authorKey{message.conversationID, message.author}
 		isMatch := func(shown Message) bool { return shown.Text == message.text }
 		switch index := slices.IndexFunc(history, isMatch); {
+		case index < 0 && o.hasRestored[m] && slices.Contains(message.deleters, m):
+			delivery.isShown, delivery.isOwed = false, false
 		case index < 0:
 			reportModelViolation("vanished_message", "%s saw %s, but its history lacks it", getModelName(m), message.label)
 		case slices.ContainsFunc(history[index+1:], isMatch):

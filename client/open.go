@@ -79,7 +79,10 @@ func (c *Client) completeProfile(membership session.Membership, shared *session.
 	c.db.PutValue(priority.GetKey(), priority)
 	membership.PriorityCredential = nil
 	c.saveMembership(membership)
-	return c.createSession(shared)
+	if err := c.createSession(shared); err != nil {
+		return err
+	}
+	return c.recovery.loadRecoveryState()
 }
 
 // saveMembership stores the network's documents unencoded, so the memory stores of a process share one copy.

@@ -15,7 +15,6 @@ type sendGate struct {
 	links         *linkTable
 	groupOrder    *groupOrder
 	outbox        *outbox
-	settings      *settingTable
 	log           *profileLog
 	sender        *messageSender
 	recovery      *profileRecovery
@@ -93,19 +92,16 @@ func (g *sendGate) collectFacts(entry *outboxEntry) sendpolicy.Facts {
 
 // mustWait reports whether a record that this member has yet to read or to write must precede entry.
 func (g *sendGate) mustWait(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
-	if g.settings.isUnlogged(conversation) || g.log.mayReplaceName(conversation, entry) || g.outbox.awaitsSnapshot(conversation, entry) ||
-		g.log.mayMoveNickname(conversation) && entry.isUnattemptedText() {
+	if g.log.mustHoldEntry(conversation, entry) || g.outbox.awaitsSnapshot(conversation, entry) {
 		return true
 	}
 	switch entry.Route.Kind {
 	case routeAnnouncement:
 		return !g.groupOrder.isVersionRecent(conversation, round)
-	case routeRequest: // The log may hold a membership, whose author key the approval of this request would replace.
-		return conversation.Group != nil && g.log.mayLackMembership(conversation)
 	case routeChange:
 		return g.outbox.hasEntry(conversation, routeNotice) || !g.groupOrder.canWriteChange(conversation, round)
 	case routePost:
-		return !g.groupOrder.canPost(conversation, entry, round) || g.log.mayHaveEndedMembership(conversation) ||
+		return !g.groupOrder.canPost(conversation, entry, round) ||
 			!g.groupOrder.hasReadChanges(conversation, g.connection.status.SyncRound) || g.outbox.quotesOutdatedPost(entry)
 	default:
 		return false

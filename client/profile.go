@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/textfold"
@@ -29,7 +30,7 @@ type profileRecord struct {
 	BucketValue uint32
 	// Membership is nil until Join has succeeded. It lacks the fields that are in tableDocuments.
 	Membership *session.Membership
-	// BlockedMembers holds fingerprints.
+	// BlockedMembers holds fingerprints. It and BlockHistory are computed from the registers, as Name is.
 	BlockedMembers []string
 	BlockHistory   blockHistory `cbor:",omitempty"`
 	WarnedUnixMs   uint64
@@ -45,15 +46,13 @@ type profileRecord struct {
 	// OtherCopyRound stored the newest log entry of another copy that a replay has read, or is 0.
 	OtherCopyRound uint64 `cbor:",omitzero"`
 	// LogKey starts as zeros in a profile that is older than the profile log, and otherwise at random.
-	LogKey logKey
+	LogKey account.LogKey
 	HasLog bool
 	// Replay and Restoration are normally nil.
 	Replay      *replayRecord
 	Restoration *restorationRecord
-	// ReadMarks is what this copy has read, and OtherReadMarks what the log shows of other copies.
-	ReadMarks, OtherReadMarks readMarks `cbor:",omitempty"`
-	// DeclinedMarks covers the texts of former contacts that any copy has declined.
-	DeclinedMarks readMarks `cbor:",omitempty"`
+	// OtherReadMarks is set only in a profile of the third release, until importProfile.
+	OtherReadMarks map[identifier]account.Mark `cbor:",omitempty"`
 	// HasReportCopies is false until the reports of a release that copied none are queued.
 	HasReportCopies bool `cbor:",omitzero"`
 	// ReportSeriesRounds holds the rounds in which any copy began a series, in ascending order: see report_copy.go.

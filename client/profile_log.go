@@ -2,14 +2,13 @@ package client
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schedule"
-	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -17,7 +16,7 @@ import (
 )
 
 // The profile log is a channel that only the copies of one profile can read. A client writes an entry when
-// it first goes online after being opened, and whenever a setting (settings.go) changes. An entry that it
+// it first goes online after being opened, and whenever a register (account_table.go) changes. An entry that it
 // did not write proves that its state is old, or that another copy runs.
 
 // replayTimeout is the time after which a replay writes another entry, because the mailbox has lost the first.
@@ -25,16 +24,10 @@ const replayTimeout = time.Minute
 
 const (
 	labelLogChannel = "hush/v1/log/channel\x00"
-	labelLogNextKey = "hush/v1/log/next-key\x00"
 
-	logVersion = 1
-	// An envelope is version || day (8) || Seal(that day's key, version || day, logEntry).
-	logHeaderSize = 1 + 8
-	// maxLogEntrySize is the size at which an entry takes no further setting.
-	maxLogEntrySize = 4 << 10
 	// logActivityInterval is the length of a lease: see recovery_lease.go.
 	logActivityInterval = 10 * time.Minute
-	// logRefreshInterval is the age at which the permanent settings are logged again. They thus outlive
+	// logRefreshInterval is the age at which the permanent registers are logged again. They thus outlive
 	// a profile's last time online by directory.MessageLifetime less this interval.
 	logRefreshInterval = 24 * time.Hour
 )
@@ -42,55 +35,35 @@ const (
 // logOwnerID owns the log's reader.
 var logOwnerID = deriveIdentifier([]byte(labelLogChannel))
 
-type logEntry struct {
-	_ struct{} `cbor:",toarray"`
-	// RunID is drawn when the profile is opened, and Nonce for each entry.
-	RunID, Nonce identifier
-	Settings     []setting
-}
-
-// logKey is a link of a hash chain with one key for each day. A profile erases the keys of the days
-// that it has read, so its thief learns no earlier entry. A backup holds the key of its day.
-type logKey struct {
-	Day uint64
-	Key [32]byte
-}
-
-func (k logKey) advanceTo(day uint64) logKey {
-	for ; k.Day < day; k.Day++ {
-		k.Key = symmetric.ComputeMAC(k.Key[:], []byte(labelLogNextKey))
-	}
-	return k
-}
-
 // profileLog writes the log. Its state is that of this run.
 type profileLog struct {
 	*environment
 	conversations *conversationTable
 	readers       *readerTable
 	outbox        *outbox
-	settings      *settingTable
+	applier       *accountApplier
 
-	runID identifier
-	// needsEntry makes the next entry due even if no setting has changed.
+	// needsEntry makes the next entry due even if no register has changed.
 	needsEntry bool
 	// firstRound is the round of this run's first entry, once that has been read back.
 	firstRound uint64
 	// openRound is the first round that this run filled. hasReadEarlierRuns holds once the entries before it have been read.
 	openRound          uint64
 	hasReadEarlierRuns bool
-	// write is the entry that is being written, or nil. After a crash, a new entry repeats its settings.
+	// write is the entry that is being written, or nil. After a crash, a new entry repeats its registers.
 	write       *logWrite
 	servedRound uint64
 	// storedRound is that of the newest entry of this run.
 	storedRound uint64
-	// refreshes holds the unfinished entries that repeat the permanent settings, which are next examined in refreshRound.
+	// refreshes holds the unfinished entries that repeat the permanent registers, which are next examined in refreshRound.
 	refreshes                        []*logWrite
 	refreshRound, refreshServedRound uint64
+	// checkpointRound is when the groups are next examined for a due checkpoint.
+	checkpointRound uint64
 }
 
 type logWrite struct {
-	settings []setting
+	registers []account.Register
 	// unsent holds the fragments that are neither stored nor in flight.
 	unsent        []channel.Fragment
 	inFlightCount int
@@ -103,8 +76,8 @@ func (l *profileLog) enableProfileLog() error {
 		l.db.SaveRecord(&l.profile)
 		key := channel.Key(symmetric.ComputeMAC(l.profile.Identity.Private[:], []byte(labelLogChannel), l.network.ID[:]))
 		l.readers.watchLog(key)
-		l.runID, l.needsEntry = generateIdentifier(), true
-		l.settings.loadSettings()
+		l.needsEntry = true
+		l.applier.recordFacts()
 	}
 	return nil
 }
@@ -128,23 +101,21 @@ func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedu
 		l.hasReadEarlierRuns = l.firstRound != 0 || l.clock.IndexRound+1 >= l.openRound && !l.readers.logReader.hasPendingRecord(l.openRound-1)
 	}
 	if day := l.clock.findDay(l.clock.IndexRound); day > l.profile.LogKey.Day+1 && len(l.readers.logReader.cursors) == 0 && l.write == nil {
-		l.profile.LogKey = l.profile.LogKey.advanceTo(day - 1)
+		l.profile.LogKey = l.profile.LogKey.AdvanceTo(day - 1)
 		l.db.SaveRecord(&l.profile)
-		l.settings.deleteExpiredSettings()
 	}
 	if l.mayHaveLostRunEntry(round) {
 		l.repeatRunEntry()
 	}
-	if l.write == nil && (l.needsEntry || len(l.settings.unloggedKeys) > 0) {
-		if unlogged := l.listUnloggedSettings(); l.needsEntry || len(unlogged) > 0 {
-			l.write, l.needsEntry = l.buildLogWrite(round, unlogged), false
-		}
+	if l.write == nil && (l.needsEntry || l.account.HasUnlogged(false)) {
+		l.write, _ = l.buildLogWrite(round, slices.DeleteFunc(l.account.ListUnlogged(), isCheckpoint))
+		l.needsEntry = false
 	}
 	if flows = l.appendRefreshFlow(flows, round); l.write == nil {
 		return flows
 	}
 	isAwaited := slices.ContainsFunc(l.outbox.entries, func(entry *outboxEntry) bool {
-		return l.settings.isUnlogged(l.conversations.byID[entry.ConversationID])
+		return l.isUnlogged(l.conversations.byID[entry.ConversationID])
 	})
 	return append(flows, schedule.Flow{IsBulk: l.profile.Replay == nil && l.storedRound != 0 && !isAwaited, ServedRound: &l.servedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
 		return l.startLogWrite(plan, l.write)
@@ -153,11 +124,19 @@ func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedu
 
 // appendRefreshFlow starts in the first round of a run, and waits for no other entry, so that a short run completes it too.
 func (l *profileLog) appendRefreshFlow(flows []schedule.Flow, round uint64) []schedule.Flow {
-	if len(l.refreshes) == 0 && round >= l.refreshRound && l.profile.Replay == nil {
+	if round >= l.checkpointRound && !l.mayBeOutdated() && l.applier.hasReadGroups(l.firstRound) {
+		l.checkpointRound = round + l.network.CountRounds(logActivityInterval)
+		l.applier.recordCheckpoints()
+	}
+	lacksOnlyCheckpoints := l.account.HasUnlogged(true) && !l.account.HasUnlogged(false)
+	if len(l.refreshes) == 0 && (round >= l.refreshRound || lacksOnlyCheckpoints) && l.profile.Replay == nil {
 		l.refreshRound = round + l.network.CountRounds(logActivityInterval)
-		for due := l.settings.listDueSettings(round - min(round, l.network.CountRounds(logRefreshInterval))); len(due) > 0; {
-			write := l.buildLogWrite(round, due)
-			l.refreshes, due = append(l.refreshes, write), due[len(write.settings):]
+		due := l.account.ListRefreshes(round - min(round, l.network.CountRounds(logRefreshInterval)))
+		due = append(due, slices.DeleteFunc(l.account.ListUnlogged(), func(record *account.Record) bool { return !isCheckpoint(record) })...)
+		for len(due) > 0 {
+			var write *logWrite
+			write, due = l.buildLogWrite(round, due)
+			l.refreshes = append(l.refreshes, write)
 		}
 	}
 	if len(l.refreshes) == 0 {
@@ -173,20 +152,15 @@ func (l *profileLog) appendRefreshFlow(flows []schedule.Flow, round uint64) []sc
 	}})
 }
 
-// buildLogWrite returns an entry with the longest prefix of settings that maxLogEntrySize allows.
-func (l *profileLog) buildLogWrite(round uint64, settings []setting) *logWrite {
-	size := 0
-	entry := logEntry{RunID: l.runID, Nonce: generateIdentifier()}
-	for _, logged := range settings {
-		if size < maxLogEntrySize {
-			entry.Settings, size = append(entry.Settings, logged), size+len(logged.Key)+len(logged.Value)
-		}
-	}
-	key := l.profile.LogKey.advanceTo(l.clock.findDay(round))
-	envelope := slices.Concat([]byte{logVersion}, encodeUint64(key.Day), make([]byte, symmetric.Overhead), store.Encode(entry))
-	symmetric.Seal(key.Key, envelope[:logHeaderSize], envelope[logHeaderSize:])
+func isCheckpoint(record *account.Record) bool { return record.Key.Kind == account.KindCheckpoint }
+
+// buildLogWrite returns an entry with a prefix of records, and the other records.
+func (l *profileLog) buildLogWrite(round uint64, records []*account.Record) (*logWrite, []*account.Record) {
+	entry := account.Entry{RunID: l.account.runID, Nonce: generateIdentifier()}
+	records = entry.AddRecords(records)
+	envelope := l.profile.LogKey.AdvanceTo(l.clock.findDay(round)).SealEntry(entry)
 	database.PutTransient(&l.db, buildScopedKey(logOwnerID, deriveIdentifier(envelope)), round, true)
-	return &logWrite{settings: entry.Settings, unsent: channel.Split(envelope, l.network.OnionLayout.RecordBodySize, true)}
+	return &logWrite{registers: entry.Registers, unsent: channel.Split(envelope, l.network.OnionLayout.RecordBodySize, true)}, records
 }
 
 // startLogWrite may store a fragment twice, in two periods. Readers drop the repeated entry.
@@ -210,25 +184,36 @@ func (l *profileLog) startLogWrite(plan *schedule.Plan, write *logWrite) *schedu
 				l.write, l.storedRound = nil, result.Round
 			}
 			l.refreshes = slices.DeleteFunc(l.refreshes, func(other *logWrite) bool { return other == write })
-			l.settings.markSettingsLogged(write.settings, result.Round)
+			for _, register := range write.registers {
+				l.account.MarkLogged(register, result.Round)
+			}
 		}
 	}}
 }
 
-func (l *profileLog) openLogEntry(envelope *receivedEnvelope) (entry logEntry, ok bool) {
-	data := slices.Clone(envelope.data)
-	if len(data) < logHeaderSize || data[0] != logVersion {
-		return entry, false
+// isUnlogged reports whether the log lacks the conversation's keys or timer, so that its envelopes must wait.
+// The other side would otherwise write to a conversation that no older copy of the profile can recover.
+func (l *profileLog) isUnlogged(conversation *conversationRecord) bool {
+	if !l.profile.HasLog || !l.account.HasUnlogged(false) {
+		return false
 	}
-	day := binary.BigEndian.Uint64(data[1:])
-	if day > l.clock.findDay(envelope.completionRound) {
-		return entry, false
+	if conversation.Group != nil {
+		id := getMembershipID(conversation)
+		return l.account.IsUnlogged(id.buildRegisterKey(account.KindMembershipStart)) ||
+			l.account.IsUnlogged(id.buildRegisterKey(account.KindMembershipEnd))
 	}
-	plaintext, ok := symmetric.Open(l.profile.LogKey.advanceTo(day).Key, data[:logHeaderSize], data[logHeaderSize:])
-	return entry, ok && store.Decode(plaintext, &entry) == nil
+	return l.account.IsUnlogged(conversation.ID.buildRegisterKey(account.KindContact)) ||
+		slices.ContainsFunc(l.account.ListSeries(conversation.ID.buildRegisterKey(account.KindTimer)), func(change *account.Record) bool {
+			return change.LoggedRound == 0
+		})
 }
 
-// requestEntry makes the next entry due, even if no setting has changed.
+// mayBeOutdated reports whether the log may hold another copy's writes that this run has not applied.
+func (l *profileLog) mayBeOutdated() bool {
+	return l.profile.HasLog && (l.firstRound == 0 || l.profile.Replay != nil)
+}
+
+// requestEntry makes the next entry due, even if no register has changed.
 func (l *profileLog) requestEntry() { l.needsEntry = true }
 
 // retryLostEntry writes another entry if a replay has waited for replayTimeout.
@@ -239,8 +224,8 @@ func (l *profileLog) retryLostEntry() {
 }
 
 // markRunRead takes an entry of this profile that round stored, and reports whether it is the first of this run.
-func (l *profileLog) markRunRead(entry logEntry, round uint64) (isFirst bool) {
-	if isFirst = entry.RunID == l.runID && l.firstRound == 0; isFirst {
+func (l *profileLog) markRunRead(entry account.Entry, round uint64) (isFirst bool) {
+	if isFirst = entry.RunID == l.account.runID && l.firstRound == 0; isFirst {
 		l.firstRound = round
 	}
 	return isFirst

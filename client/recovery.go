@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 )
@@ -17,7 +18,7 @@ type replayRecord struct {
 	FirstRound uint64
 	// NoticeRound is the newest round that the replay's notice covers.
 	NoticeRound uint64 `cbor:",omitzero"`
-	// HasReadName is set once an entry of another copy has held the display name. See listDueSettings.
+	// HasReadName is set once an entry of another copy has held the display name. See account.State.ListRefreshes.
 	HasReadName bool `cbor:",omitzero"`
 }
 
@@ -35,8 +36,7 @@ type profileRecovery struct {
 	outbox          *outbox
 	contacts        *contactSync
 	resender        *resender
-	settings        *settingTable
-	settingImport   *settingImporter
+	applier         *accountApplier
 	log             *profileLog
 	sender          *messageSender
 	contactRequests *contactHandshake
@@ -48,7 +48,8 @@ type profileRecovery struct {
 
 func (p *profileRecovery) loadRecoveryState() error {
 	p.openedIndexRound = p.clock.IndexRound
-	if !p.profile.HasLog {
+	p.account.loadRegisters()
+	if p.applier.importProfile(); !p.profile.HasLog {
 		return nil
 	}
 	p.recoverLeasedTexts()
@@ -82,7 +83,7 @@ func (p *profileRecovery) noteOtherCopy(runID identifier, round uint64) {
 		return
 	}
 	p.notices.addNotice(NoticeOtherCopy, identifier{}, p.network.CloseTime(round))
-	p.settingImport.applySettings(p.log.firstRound)
+	p.applier.applyForeignRegisters(p.log.firstRound)
 	// One answer to each run tells that copy of this one, and ends the exchange.
 	if !p.db.HasKey(runKey) {
 		database.PutTransient(&p.db, runKey, round, true)
@@ -104,7 +105,7 @@ func (p *profileRecovery) finishReplay(round uint64) {
 	})
 	p.profile.RestoredRound = round
 	previousName, previousNicknames := p.profile.Name, p.listOutboxNicknames()
-	p.settingImport.applySettings(firstRound)
+	p.applier.applyForeignRegisters(firstRound)
 	p.holdRenamedTexts(previousNicknames)
 	for _, conversation := range scanByID(p.conversations.byID) {
 		// This copy may have queued its earlier name before it read the log.
@@ -166,7 +167,7 @@ func (p *profileRecovery) markRestored(firstRound, lastRound uint64) {
 
 func (p *profileRecovery) receiveLogEntry(envelope *receivedEnvelope) bool {
 	round := envelope.completionRound
-	entry, ok := p.log.openLogEntry(envelope)
+	entry, ok := p.profile.LogKey.OpenEntry(envelope.data, p.network, round, p.clock.findDay(round))
 	if !ok {
 		return false
 	}
@@ -177,9 +178,11 @@ func (p *profileRecovery) receiveLogEntry(envelope *receivedEnvelope) bool {
 		}
 		return true
 	}
-	p.settings.mergeSettings(entry.Settings, round)
+	for _, register := range entry.Registers {
+		p.account.Merge(account.Record{Register: register, LoggedRound: max(round, 1), IsForeign: true, IsUnapplied: true})
+	}
 	if p.noteOtherCopy(entry.RunID, round); p.profile.Replay != nil {
-		hasName := slices.ContainsFunc(entry.Settings, func(logged setting) bool { return logged.Key == settingName.buildKey() })
+		hasName := slices.ContainsFunc(entry.Registers, func(logged account.Register) bool { return logged.Key.Kind == account.KindName })
 		p.profile.Replay.HasReadName, p.profile.OtherCopyRound = p.profile.Replay.HasReadName || hasName, round
 		p.db.SaveRecord(&p.profile)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // The profile log lacks whatever the lost profile did after it was last online. So a restored profile
@@ -85,20 +84,19 @@ func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 	return firstRound
 }
 
+// mustHoldEntry reports whether entry must wait until the log has been written or read.
+func (l *profileLog) mustHoldEntry(conversation *conversationRecord, entry *outboxEntry) bool {
+	if l.isUnlogged(conversation) || l.mayReplaceName(conversation, entry) || l.mayMoveNickname(conversation) && entry.isUnattemptedText() {
+		return true
+	}
+	// The log may hold a membership, whose author key the approval of a request would replace.
+	return entry.Route.Kind == routeRequest && conversation.Group != nil && l.mayLackMembership(conversation) ||
+		entry.Route.Kind == routePost && l.mayHaveEndedMembership(conversation)
+}
+
 // mayMoveNickname reports whether the unread log may show that the nickname of conversation no longer names it.
 func (l *profileLog) mayMoveNickname(conversation *conversationRecord) bool {
 	return conversation.Name != "" && l.mayLackSettings()
-}
-
-// mayLackMembership reports whether the log may hold a membership of the group that is unread, or that deferSetting delays.
-func (l *profileLog) mayLackMembership(conversation *conversationRecord) bool {
-	prefix := settingGroup.buildKey(conversation.ID[:])
-	for key, stored := range l.settings.byKey {
-		if stored.IsUnapplied && strings.HasPrefix(key, prefix) {
-			return true
-		}
-	}
-	return l.mayLackSettings()
 }
 
 // mayLackSettings reports whether the log may hold an earlier run's settings that this copy has not applied.

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/textcode"
 )
@@ -37,7 +38,7 @@ func (p *profileRecovery) markNameOwed(conversation *conversationRecord) {
 
 // replaceQueuedName follows a replay that has changed the display name.
 func (p *profileRecovery) replaceQueuedName() {
-	renamedMs := p.settings.byKey[settingName.buildKey()].Setting.ChangedMs
+	renamedMs := p.account.Find(account.Key{Kind: account.KindName}).Timestamp.Time().UnixMilli()
 	for _, entry := range slices.Clone(p.outbox.entries) {
 		switch message := p.outbox.findEntryMessage(entry); {
 		case entry.isRemoved || entry.isAttempted():

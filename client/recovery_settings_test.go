@@ -57,7 +57,7 @@ func TestRestoreRecoversMovedLocalNames(t *testing.T) {
 			}
 			s.runUntilIdle()
 			expectEqual(t, "steward", bob.findConversation("steward").ID, currentID)
-			expectEqual(t, "the other has its name", bob.findConversation(formerID).Name == "treasurer", variant != "deleted")
+			expectEqual(t, "the other has its name", findModelConversation(bob, formerID).Name == "treasurer", variant != "deleted")
 		})
 	}
 }

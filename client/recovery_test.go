@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -353,17 +354,24 @@ func FuzzResend(f *testing.F) {
 	text := &hushpb.ResentText{Id: id, Payload: &hushpb.Payload{Seed: key}}
 	f.Add(hushpb.Marshal(&hushpb.ResendRequest{SealingKey: key, EnvelopeIds: [][]byte{id, nil}, LastRound: 1 << 63}))
 	f.Add(hushpb.Marshal(&hushpb.ResendAnswer{Texts: []*hushpb.ResentText{text, {}}, ReturnedTexts: []*hushpb.ResentText{text, {}}, LostIds: [][]byte{nil}, WrittenRounds: []uint64{0, 1 << 63}}))
-	f.Add(store.Encode([]setting{{}, {Key: "\x02x"}, {Key: "\x04x", Value: encodedTrue}, {Key: "\x05"}, {Key: "\x06", Value: store.Encode(linkRecord{}), ChangedMs: 1}}))
+	for kind := range account.KindSequenceLead + 1 {
+		f.Add(store.Encode([]account.Register{
+			account.NewRegister(account.Key{Kind: kind}, nil, 1<<60), account.NewRegister(account.NewKey(kind, id), linkRecord{}, 1<<60),
+			account.NewRegister(account.NewKey(kind, key), true, 1<<60),
+		}))
+	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		s, alice, bob, id := newContactPair(t)
 		encoded = encoded[:min(len(encoded), maxAnswerSize)]
 		bob.takeBackup()
 		testutil.PanicOnError(bob.updateContact(id, func(conversation *conversationRecord) error {
 			bob.resends.requestHistory(conversation, 1, s.round)
-			var settings []setting
-			_ = store.Decode(encoded, &settings)
-			bob.settings.mergeSettings(settings, s.round)
-			bob.settingImport.applySettings(1)
+			var registers []account.Register
+			_ = store.Decode(encoded, &registers)
+			for _, register := range registers {
+				bob.account.Merge(account.Record{Register: register, LoggedRound: 1, IsForeign: true, IsUnapplied: true})
+			}
+			bob.applier.applyForeignRegisters(1)
 			bob.recovery.receiveLogEntry(&receivedEnvelope{data: encoded})
 			return nil
 		}))
@@ -391,7 +399,7 @@ func TestChangeDuringReplayWins(t *testing.T) {
 			*slot = session.Slot{}
 		}
 	}
-	s.runUntil(func() bool { return bob.settings.byKey[settingName.buildKey()].IsUnapplied })
+	s.runUntil(func() bool { return bob.account.isUnapplied(account.Key{Kind: account.KindName}) })
 	testutil.PanicOnError(bob.SetDisplayName("Later"))
 	s.alterSlot = nil
 	s.runUntilIdle()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schedule"
@@ -185,8 +186,7 @@ func (c *reportCopies) repeatLostCopies(lost roundRange) {
 func (c *reportCopies) beginSeries(round uint64) {
 	if round > c.seriesEndRound {
 		c.seriesEndRound = channel.FindPeriod(c.network, round, true).LastRound
-		c.profile.addReportSeries(c.network, round, c.clock.getFirstLiveRound(c.clock.IndexRound))
-		c.db.SaveRecord(&c.profile)
+		c.account.writeChoice(account.Key{Kind: account.KindReportSeries, ChangeID: round}, true)
 	}
 }
 

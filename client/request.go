@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 )
@@ -48,11 +49,6 @@ type requestTable struct {
 
 func (t *requestTable) loadRequestCount() { t.count = len(t.db.ListKeys(tableRequests.buildKey())) }
 
-// isRequestUnanswered reports whether the log shows that another copy received the request and left it open.
-func (t *requestTable) isRequestUnanswered(id identifier) bool {
-	return t.db.HasKey(buildScopedKey(logOwnerID, id))
-}
-
 // findRequest returns the member's unanswered request, or nil.
 func (t *requestTable) findRequest(conversationID identifier, memberKey [32]byte) *requestRecord {
 	if request := new(requestRecord); t.db.LoadValue(buildRequestKey(conversationID, memberKey), request) {
@@ -85,6 +81,7 @@ func (t *requestTable) putRequest(message *messageRecord, request requestRecord)
 	request.MessageID = message.ID
 	t.db.PutValue(buildRequestKey(message.ConversationID, message.Author), request)
 	t.count++
+	t.recordAnswer(&request, false)
 }
 
 // takeRequest deletes and returns the member's unanswered request, or returns nil.
@@ -93,6 +90,7 @@ func (t *requestTable) takeRequest(conversationID identifier, memberKey [32]byte
 	if request != nil {
 		t.db.Delete(buildRequestKey(conversationID, memberKey))
 		t.count--
+		t.recordAnswer(request, true)
 	}
 	return request
 }
@@ -103,22 +101,27 @@ func (t *requestTable) takeRequests(conversationID identifier) []*requestRecord 
 	requests := database.ListValues[requestRecord](&t.db, prefix)
 	t.db.DeletePrefix(prefix)
 	t.count -= len(requests)
+	for _, request := range requests {
+		t.recordAnswer(request, true)
+	}
 	return requests
 }
 
-func (t *requestTable) markRequestUnanswered(id identifier) {
-	database.PutTransient(&t.db, buildScopedKey(logOwnerID, id), t.clock.getCurrentRound(), true)
+// recordAnswer logs whether request is answered. A declined mark holds the answer to a text.
+func (t *requestTable) recordAnswer(request *requestRecord, isAnswered bool) {
+	if !request.IsText {
+		t.account.recordFact(request.MessageID.buildRegisterKey(account.KindRequest), isAnswered)
+	}
 }
 
-func buildAnsweredRequestKey(id identifier) []byte {
-	return buildScopedKey(logOwnerID, deriveIdentifier(append([]byte("answered request\x00"), id[:]...)))
+// isRequestLogged reports whether any copy of the profile has received the request.
+func (t *requestTable) isRequestLogged(id identifier) bool {
+	return t.account.Find(id.buildRegisterKey(account.KindRequest)) != nil
 }
 
 // isRequestAnswered reports whether the log shows that another copy accepted or declined the request.
 func (t *requestTable) isRequestAnswered(id identifier) bool {
-	return t.db.HasKey(buildAnsweredRequestKey(id))
-}
-
-func (t *requestTable) markRequestAnswered(id identifier) {
-	database.PutTransient(&t.db, buildAnsweredRequestKey(id), t.clock.getCurrentRound(), true)
+	record := t.account.Find(id.buildRegisterKey(account.KindRequest))
+	isAnswered, _ := account.Decode[bool](record)
+	return isAnswered && record.IsForeign
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
@@ -34,7 +35,7 @@ func (ri *requestInbox) receiveRequest(link *linkRecord, envelope *receivedEnvel
 		ri.links.recordSkippedRequest(link, envelope.head.Round)
 		return false
 	}
-	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !ri.requests.isRequestUnanswered(envelope.id) && !ri.requests.isRequestAnswered(envelope.id) {
+	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !ri.requests.isRequestLogged(envelope.id) {
 		return false
 	}
 	receive := ri.contactRequests.receiveContactRequest
@@ -83,8 +84,8 @@ func (ri *requestInbox) acceptRequest(requestID, localName string) (*conversatio
 		_, err = ri.contactRequests.requestContact(request.OfferedLink, localName, "")
 	default:
 		if localName, err = ri.conversations.normalizeLocalName(localName, conversation.ID); err == nil {
-			conversation.Name = localName
 			ri.contacts.acceptContact(conversation, request.FirstRound)
+			ri.conversations.setOptionalNickname(conversation, localName)
 		}
 	}
 	if err != nil {
@@ -100,29 +101,28 @@ func (ri *requestInbox) declineRequest(requestID string) error {
 	if err != nil {
 		return err
 	}
-	ri.requests.takeRequest(message.ConversationID, message.Author)
-	if conversation := ri.conversations.byID[message.ConversationID]; conversation.Contact != nil {
-		ri.messages.recordDeclinedMark(request)
-		ri.messages.markDeclinedTextsRead(conversation)
-		ri.contacts.dismissContact(conversation)
-	} else {
-		ri.conversations.saveConversation(conversation)
+	for _, id := range append(slices.Clone(request.EarlierIDs), request.MessageID) {
+		if text := ri.messages.findMessage(id); text != nil && text.Content.Kind == franking.KindText {
+			ri.account.raiseMark(text.ConversationID.buildRegisterKey(account.KindDeclinedMark), text.getMark())
+		}
 	}
+	ri.closeRequest(message)
 	return nil
 }
 
-// recordDeclinedMark tells the profile log that the texts of request are declined.
-func (t *messageTable) recordDeclinedMark(request requestRecord) {
-	for _, id := range append(slices.Clone(request.EarlierIDs), request.MessageID) {
-		if message := t.findMessage(id); message != nil && message.Content.Kind == franking.KindText {
-			t.profile.DeclinedMarks.raiseMark(message.ConversationID, readMark{Sequence: message.Sequence, Round: message.Round}, t.clock.getFirstLiveRound(t.clock.IndexRound))
-			t.db.SaveRecord(&t.profile)
-		}
+// closeRequest ends the unanswered request of message, and dismisses a requester who is not a contact.
+func (ri *requestInbox) closeRequest(message *messageRecord) {
+	conversation := ri.conversations.byID[message.ConversationID]
+	ri.requests.takeRequest(message.ConversationID, message.Author)
+	if ri.conversations.saveConversation(conversation); conversation.State == ConversationRequested {
+		ri.messages.markDeclinedTextsRead(conversation)
+		ri.contacts.dismissContact(conversation)
 	}
 }
 
 func (t *messageTable) isDeclinedText(message *messageRecord) bool {
-	return message.Content.Kind == franking.KindText && t.profile.DeclinedMarks[message.ConversationID].coversMessage(message)
+	mark, _ := t.account.FindMark(message.ConversationID.buildRegisterKey(account.KindDeclinedMark), false)
+	return message.Content.Kind == franking.KindText && mark.Covers(message.Sequence, message.Round)
 }
 
 func (t *messageTable) markDeclinedTextsRead(conversation *conversationRecord) {

@@ -159,6 +159,9 @@ func (re *resender) applyReturnedText(conversation *conversationRecord, text *hu
 		ID: id, Sequence: payload.Sequence, Author: re.profile.MemberKey, Content: content, State: MessageDelivered,
 		TimeMs: re.network.CloseTime(text.Round).UnixMilli(), Round: text.Round, Tag: tag[:], Seed: payload.Seed, IsPaired: payload.IsPaired, IsRecovered: true,
 	}
+	if re.messages.isDeletedText(conversation, message) {
+		return
+	}
 	copy(message.ReplyTo[:], payload.ReplyTo)
 	if text.Round > re.profile.RestoredRound { // No replay of the log has covered it.
 		re.notices.addNotice(NoticeOutdated, identifier{}, re.network.CloseTime(text.Round))

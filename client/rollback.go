@@ -34,7 +34,6 @@ type rollbackDetector struct {
 	resender      *resender
 	postResender  *groupResender
 	groupChecks   *groupChecks
-	settings      *settingTable
 	log           *profileLog
 	reports       *reportTable
 
@@ -118,7 +117,7 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 	}
 	d.groupChecks.recoverGroups(roundRange{firstRound, lastRound})
 	d.log.repeatRunEntry()
-	d.settings.relogSettings(roundRange{firstRound, lastRound})
+	d.account.MarkLost(firstRound, lastRound)
 	d.reports.recoverReports(lastRound)
 	d.reports.copies.repeatLostCopies(roundRange{firstRound, lastRound})
 	d.notices.extendNotice(NoticeRollback, d.network.OpenTime(firstRound))

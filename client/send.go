@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/franking"
 )
 
@@ -124,12 +125,10 @@ func (s *messageSender) setDisplayName(name string) error {
 	if err = cmp.Or(err, s.outbox.checkSpace()); err != nil || name == s.profile.Name && !s.profile.isNameHeld() && !s.log.mayBeOutdated() {
 		return err
 	}
-	s.log.recordChoice(settingName.buildKey())
 	if restoration := s.profile.Restoration; restoration != nil {
 		restoration.IsNameConfirmed = true
 	}
-	s.profile.Name = name
-	s.db.SaveRecord(&s.profile)
+	s.account.writeChoice(account.Key{Kind: account.KindName}, name)
 	for _, conversation := range scanByID(s.conversations.byID) {
 		if conversation.Group != nil {
 			s.announcer.announceRename(conversation)

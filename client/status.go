@@ -22,7 +22,6 @@ type statusTracker struct {
 	readPolicy    *readPolicy
 	outbox        *outbox
 	resender      *resender
-	settings      *settingTable
 	consumer      *recordConsumer
 
 	// published is the Status of the last commit. Its writer holds both locks, and a reader either.
@@ -128,7 +127,7 @@ func (t *statusTracker) hasRecoveryWork() bool {
 			return true
 		}
 	}
-	return t.settings.hasLoggableSetting() || t.reports.copies.hasDueCopy()
+	return t.profile.HasLog && t.account.HasUnlogged(false) || t.reports.copies.hasDueCopy()
 }
 
 // hasContactRepair reports whether there is recovery work, or an unsent envelope to a contact that is not a text.

@@ -36,9 +36,10 @@ const (
 	tableUnreadable       table = 40 // conversation, envelope -> unreadableRecord
 	tableResends          table = 41 // conversation -> resendRecord
 	tableGaps             table = 42 // conversation, period, kind -> gapRecord
-	tableSettings         table = 43 // setting.Key -> settingRecord
+	tableSettings         table = 43 // setting -> account.LegacyRecord, until importProfile
 	tableHeld             table = 44 // conversation, message or number -> outboxEntry
 	tableReportCopies     table = 45 // copy -> reportCopyRecord
+	tableRegisters        table = 46 // account.Key -> account.Record
 	tableTextOrder        table = 60 // conversation, author, sequence, message -> position of a text
 	tableExpiredTexts     table = 90 // conversation, message -> expiredText
 	tableDrafts           table = 80 // conversation -> Draft

@@ -15,11 +15,11 @@ func (h transactionHooks) BeginTransaction() {
 
 func (h transactionHooks) PrepareCommit() {
 	if c := h.client; h.isWired() {
-		c.settingImport.resumeSettings()
+		c.applier.resumeReplay()
 		if c.db.HasDirtyRecords() || c.db.HasWrites() {
 			c.gate.applyVerdicts()
 		}
-		c.settings.detectSettingChanges()
+		c.applier.finishTransaction()
 		c.clock.storeProgress()
 	}
 }

@@ -20,6 +20,12 @@ const (
 	// NoticeSettingsExpired means that the profile log has expired, so a restore may lack the name, the contacts
 	// and the blocks that changed after Notice.Time.
 	NoticeSettingsExpired NoticeKind = "settings_expired"
+	// NoticeGroupNotRestored means that the profile log no longer has the keys of a group that the member joined at
+	// Notice.Time, after the backup. The member needs a new link.
+	NoticeGroupNotRestored NoticeKind = "group_not_restored"
+	// NoticeTextsReturned means that a restore has recovered disappearing texts of the conversation as unread.
+	// The member may have read them after the lost profile was last online.
+	NoticeTextsReturned NoticeKind = "texts_returned"
 	// NoticeOutdated means that another copy of the profile went online at Notice.Time, or that this one
 	// comes from files that were copied before then. The client recovers as it does after [Restore].
 	NoticeOutdated NoticeKind = "outdated"

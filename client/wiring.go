@@ -19,6 +19,7 @@ type environment struct {
 	documents *directory.Store
 	clock     roundClock
 	profile   profileRecord
+	account   accountTable
 }
 
 // wireComponents follows the creation of the session, and precedes every use of a component.

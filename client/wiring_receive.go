@@ -26,7 +26,7 @@ func (l *receiveLayer) wireComponents(env *environment, tables *tableLayer, chan
 	}
 	l.rollback = rollbackDetector{
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, readers: &channels.readers, outbox: &channels.outbox,
-		postResender: &groups.postResender, groupChecks: &groups.groupChecks, settings: &account.settings, log: &account.log, reports: &tables.reports,
+		postResender: &groups.postResender, groupChecks: &groups.groupChecks, log: &account.log, reports: &tables.reports,
 		resends: &tables.resends, resender: &direct.resender,
 	}
 	l.liveReceiver = liveReceiver{

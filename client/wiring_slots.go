@@ -29,7 +29,7 @@ func (l *slotLayer) wireComponents(env *environment, s *session.Session, tables 
 	}
 	l.gate = sendGate{
 		environment: env, conversations: &tables.conversations, connection: &channels.connection, links: &channels.links,
-		groupOrder: &channels.groupOrder, outbox: &channels.outbox, settings: &account.settings, log: &account.log,
+		groupOrder: &channels.groupOrder, outbox: &channels.outbox, log: &account.log,
 		sender: &account.sender, recovery: &account.recovery,
 	}
 	l.tokens = priorityTokens{environment: env, session: s, reports: &tables.reports}

@@ -14,7 +14,7 @@ func (l *viewLayer) wireComponents(env *environment, s *session.Session, tables 
 	l.status = statusTracker{
 		environment: env, conversations: &tables.conversations, resends: &tables.resends, reports: &tables.reports,
 		connection: &channels.connection, live: &channels.live, readers: &channels.readers, readPolicy: &channels.readPolicy,
-		outbox: &channels.outbox, resender: &direct.resender, settings: &account.settings, consumer: &receiving.consumer,
+		outbox: &channels.outbox, resender: &direct.resender, consumer: &receiving.consumer,
 	}
 	l.control = sessionControl{
 		environment: env, session: s, notices: &tables.notices, conversations: &tables.conversations, connection: &channels.connection,

@@ -32,7 +32,12 @@ var noticeTexts = map[client.NoticeKind]string{
 	client.NoticeUndecryptable:   "A contact's message could not be decrypted, and they no longer have it. 'hush read' marks the gap.",
 	client.NoticeAwaitingResend:  "A contact's message could not be decrypted. It appears once they are online.",
 	client.NoticeRestored: "This profile was restored from a backup of that time. Later messages, contacts, groups, blocks and revocations are recovered " +
-		"as far as the network (30 days) and your contacts still have them. Disappearing messages that you had read or sent, and unsent changes to groups, are not.",
+		"as far as the network (30 days) and your contacts still have them. Disappearing messages that you had read or sent, and unsent changes to groups, are not. " +
+		"What you deleted stays deleted, unless you deleted it after you were last online.",
+	client.NoticeGroupNotRestored: "A group that you joined at this time could not be restored, because the network no longer has its keys. " +
+		"Ask an admin for a new link.",
+	client.NoticeTextsReturned: "The restore recovered disappearing messages as unread. You may have read them while offline. " +
+		"They disappear once you read them again.",
 	client.NoticeSettingsExpired: "This profile was last online too long ago to recover your name, contacts and blocks from after this time. " +
 		"Check them, and add missing contacts again: until then, their messages do not reach you.",
 	client.NoticeOutdated:  "Another copy of this profile was in use, or this one was restored from copied files. Hush recovers what it can. Use only one copy. " + stolenProfileHint,

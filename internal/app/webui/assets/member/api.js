@@ -30,7 +30,7 @@ import { postJSON } from '../shared/rpc.js';
  * }} Conversation
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean}} Request */
-/** @typedef {{id: string, kind: GroupNoticeKind | 'missed_messages' | 'request_unproven' | 'settings_expired' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string, warning?: Sanction}} Notice */
+/** @typedef {{id: string, kind: GroupNoticeKind | 'missed_messages' | 'request_unproven' | 'settings_expired' | 'group_not_restored' | 'texts_returned' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string, warning?: Sanction}} Notice */
 /** @typedef {{reason?: 'threat' | 'harassment' | 'spam', contact?: string}} Sanction */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
 /** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number, member?: string, member_name?: string, is_paused?: boolean}} Link */

@@ -1,0 +1,75 @@
+package account
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A mailbox keeps a log entry for 30 days. So the registers that a backup of any age needs are logged again daily.
+
+// MaxPermanentDeletionCount bounds the deleted texts, the deleted chats and the ended memberships that are logged daily.
+// It applies to each of the three. The older ones expire as other registers do.
+const MaxPermanentDeletionCount = 256
+
+// listPermanent returns the records that the log must always hold.
+func (s *State) listPermanent() (permanent []*Record) {
+	for _, kind := range []Kind{
+		KindName, KindBlockList, KindBlock, KindChatDeletion, KindTextDeletion, KindContact, KindVerification, KindTimer,
+		KindMembership, KindMembershipStart, KindMembershipEnd, KindNickname, KindSequenceLead,
+	} {
+		records := slices.DeleteFunc(s.ListKind(kind), func(record *Record) bool {
+			switch key := record.Key; kind {
+			case KindChatDeletion: // The profile must forget a deleted group's ID. MembershipEnd stands for that deletion.
+				return s.Find(Key{Kind: KindContact, Subject: key.Subject}) == nil
+			case KindMembership:
+				_, hasEnded := Decode[MembershipEnd](s.Find(Key{Kind: KindMembershipEnd, Subject: key.Subject}))
+				return hasEnded
+			}
+			return record.IsDeleted()
+		})
+		if kind == KindChatDeletion || kind == KindTextDeletion || kind == KindMembershipEnd {
+			records = records[max(len(records)-MaxPermanentDeletionCount, 0):]
+		}
+		permanent = append(permanent, records...)
+	}
+	return permanent
+}
+
+// ListRefreshes returns all logged permanent records if one was last logged before dueRound. The name is first, and
+// so the first to expire. The others follow by LoggedRound, so that short runs reach all of them in turn.
+func (s *State) ListRefreshes(dueRound uint64) []*Record {
+	records := slices.DeleteFunc(s.listPermanent(), func(record *Record) bool { return record.LoggedRound == 0 || record.IsUnapplied })
+	if !slices.ContainsFunc(records, func(record *Record) bool { return record.LoggedRound < dueRound }) {
+		return nil
+	}
+	slices.SortStableFunc(records[1:], func(a, b *Record) int { return cmp.Compare(a.LoggedRound, b.LoggedRound) })
+	return records
+}
+
+// EvictExpired drops the records that decide nothing from firstLive on, which is when the mailboxes' oldest round began.
+// hasLog is false for a profile that logs nothing.
+func (s *State) EvictExpired(firstLive Timestamp, hasLog bool) {
+	isPermanent := map[*Record]bool{}
+	for _, record := range s.listPermanent() {
+		isPermanent[record] = true
+	}
+	for _, record := range s.ListRecords() {
+		key := record.Key
+		isExpired := record.Timestamp < firstLive && !record.IsUnapplied && (record.LoggedRound != 0 || !hasLog)
+		switch key.Kind {
+		case KindBlock, KindTimer, KindSequenceLead: // A change counts until the next.
+			isExpired = slices.ContainsFunc(s.ListSeries(key), func(next *Record) bool {
+				return compareRecords(record, next) < 0 && next.Timestamp < firstLive && next.Timestamp.IsTimed() && !next.IsUnapplied
+			})
+		case KindMembership, KindLink: // The client evicts these with their chat or link.
+			isExpired = false
+		case KindRevocation:
+			isExpired = isExpired && s.Find(Key{Kind: KindLink, Subject: key.Subject}) == nil
+		default:
+			isExpired = isExpired && !isPermanent[record]
+		}
+		if isExpired {
+			s.Evict(key)
+		}
+	}
+}
