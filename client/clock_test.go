@@ -219,3 +219,19 @@ func TestTextOfAClockThatWasResetOfflineIsNotShownAfterABlock(t *testing.T) {
 	s.runUntilIdle()
 	testutil.ExpectFailure(t, "a block hides an undated text only if it is stored during the block", alice.compareTexts(id))
 }
+
+func TestOneTextUnderAFastClockDoesNotOutrankARestoredProfile(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	s.setClockError(bob, 5*time.Hour)
+	s.restartMember(bob)
+	texts := s.exchangeTexts(id, "fast ", 1, bob)
+	s.setClockError(bob, 0)
+	for _, name := range []string{"Old name", "New name", "Newest name"} {
+		testutil.PanicOnError(bob.SetDisplayName(name))
+		texts = append(texts, s.exchangeTexts(id, name, 1, bob)...)
+		expectEqual(t, "DisplayName", alice.findConversation(id).DisplayName, name)
+		s.expectTexts(alice, id, texts...)
+		bob = s.replaceProfile(bob, backup)
+	}
+}

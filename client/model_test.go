@@ -77,6 +77,7 @@ var modelMixes = func() map[string]map[string]int {
 		"suspensions":          mergeWeights(send, post, faults, contacts, groups, suspensions),
 		"suspendedLosses":      mergeWeights(send, post, restores, rollbacks, suspensions),
 		"clocks":               mergeWeights(send, post, contacts, groups, suspensions, clocks),
+		"clockRestores":        mergeWeights(send, post, contacts, restores, clocks),
 		"restoresAndRollbacks": mergeWeights(send, post, restores, rollbacks),
 	}
 }()
