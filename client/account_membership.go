@@ -75,10 +75,11 @@ func (a *accountApplier) recordGroup(groupID identifier) {
 	var currentID identifier
 	if conversation != nil && (conversation.State == ConversationActive || conversation.State == ConversationPending) {
 		currentID = getMembershipID(conversation)
-		a.recordSuccessors(conversation.Group)
 		if !a.recordCurrentMembership(conversation, currentID) {
 			return
 		}
+	} else if conversation != nil && conversation.isRemovalContestable() {
+		currentID = getMembershipID(conversation)
 	}
 	isChatDeleted := conversation == nil || conversation.isHidden()
 	for _, record := range a.account.listMemberships(groupID) {

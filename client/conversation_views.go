@@ -92,7 +92,7 @@ func (v *conversationViews) presentConversation(stored *conversationRecord) Conv
 		conversation.TimerChange = contact.findTimerChange()
 	} else if g := stored.Group; stored.State == ConversationActive {
 		conversation.MemberCount, conversation.IsAdmin = len(g.state.Roster)-len(g.Departed), v.profile.isAdmin(stored)
-		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.state.IsAnnouncementOnly, g.isPossiblyStale()
+		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.state.IsAnnouncementOnly, g.MayBeStale
 		conversation.PendingChangeCount = len(g.Intents)
 		conversation.IsNameUnshared = conversation.IsAdmin && v.isGroupNameUnshared(stored)
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/group"
@@ -15,6 +14,7 @@ type groupChanges struct {
 	authors    *authorTable
 	timeline   *timeline
 	requests   *requestTable
+	verifier   *contentVerifier
 	readers    *readerTable
 	groupOrder *groupOrder
 	outbox     *outbox
@@ -27,57 +27,49 @@ type groupChanges struct {
 	intents    *groupIntents
 }
 
-// applyChange takes a change from the channel of the current version.
-func (c *groupChanges) applyChange(conversation *conversationRecord, post receivedPost) bool {
-	g, round, isRepeated := conversation.Group, post.getOriginalRound(), post.originalRound != 0
-	previous, deadline := g.state, postDeadline{g.state.Key, post.completionRound}
-	next, err := previous.ApplyChange(post.author, post.payload.GetGroupChange(), post.data, c.profile.MemberKey, g.AuthorSeed)
-	if err != nil && !errors.Is(err, group.ErrRemoved) {
-		return false
-	}
-	if c.forks.isRivalOfLoggedChange(g, next, post.completionRound) {
-		g.IsCheckDue = true // An admin sends the current version if the logged change has no repetition.
+// applyVersion moves to next, the successor of the current version. With isSwitch, the caller tells the member, and repeats its posts.
+func (c *groupChanges) applyVersion(conversation *conversationRecord, next *group.Version, isSwitch bool) {
+	g, round, isRepeated := conversation.Group, next.Round, next.Round < next.StoredRound
+	previous, deadline, heardRound := g.state, postDeadline{g.state.Key, next.StoredRound}, g.HeardRound
+	if next.RemovesSelf {
+		g.Removal = &removalRecord{Admin: next.Author, Deadline: deadline, OriginalRound: round}
 		c.db.SaveRecord(conversation)
-		return false
-	}
-	c.forks.retainRepetition(c.forks.newRepetition(conversation, post.forkKey, round, post.data), post.completionRound, g.LostRounds.containsRound(post.completionRound))
-	if err != nil {
-		g.Removal = &removalRecord{Admin: post.author, Deadline: deadline, OriginalRound: round}
-		c.db.SaveRecord(conversation)
-		if c.outcomes.setPostDeadline(conversation, deadline); isRepeated {
+		if c.outcomes.setPostDeadline(conversation, deadline); isRepeated || isSwitch {
 			c.resender.resendPostsAfter(conversation, round)
 		}
 		c.finishRemoval(conversation)
-		return true
+		return
 	}
-	isOwn := post.id == g.ProposalID
-	// The answer to a version check would now be discarded, and this change may have started a split.
-	g.IsCheckDue = g.IsCheckDue || isOwn && g.Joining != nil && g.GapRound > g.VersionRound
-	c.versions.retireVersion(conversation, next, post)
-	// The members who repeated a change may lack later ones, and a check that names a fork has no answer yet.
-	g.IsCheckDue = g.IsCheckDue || isRepeated || slices.ContainsFunc(g.ForkWatches, (*forkWatch).isContradicted)
-	c.versions.setGroupState(conversation, next, round)
+	isOwn, isOwnAuthor := deriveIdentifier(next.Envelope) == g.ProposalID, next.Author.MemberKey == c.profile.MemberKey
+	// The answer to a version check would now be discarded, and the members who repeated a change may lack later ones.
+	g.IsCheckDue = g.IsCheckDue || isRepeated || isOwn && g.Joining != nil && g.GapRound > g.VersionRound
+	c.versions.retireVersion(conversation, next)
+	c.versions.moveToVersion(conversation, next.State, round)
 	if next.HasWrongKey() {
-		g.PreviousKeyID, g.IsCheckDue = deriveIdentifier(previous.Key[:]), true
+		g.PreviousKeyID, g.IsCheckDue = deriveKeyID(previous.Key), true
 	}
-	hasAddition := c.insertRosterEvents(conversation, c.authors.describeEntry(conversation, post.author), round, round, previous)
+	if !isSwitch {
+		c.insertRosterEvents(conversation, c.authors.describeEntry(conversation, next.Author), round, round, previous)
+	}
+	hasAddition := c.applyRosterChanges(conversation, previous)
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
-		return slices.ContainsFunc(post.payload.GetGroupChange().RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
+		return slices.ContainsFunc(next.Change.RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
 	})
 	if isOwn {
 		c.welcomer.sendWelcomes(conversation, func(i intent) bool { return i.Kind == intentAdd && i.IsProposed })
 		c.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.IsProposed && i.Kind != intentLeave })
 	}
 	if hasAddition {
-		c.welcomeAfterRestore(conversation, previous, !isOwn && post.author.MemberKey == c.profile.MemberKey)
+		c.welcomeAfterRestore(conversation, previous, !isOwn && isOwnAuthor)
 		c.outcomes.recordAddition(conversation, round)
 		c.finishSupersededRequests(conversation, previous, isOwn)
 		c.resender.requeuePosts(conversation)
 	}
-	if isRepeated {
+	if isRepeated && !isSwitch {
+		c.recordDelayedRemoval(conversation, previous, round, heardRound)
 		c.resender.resendPostsAfter(conversation, round)
 	}
-	if hasAddition && post.author.MemberKey != c.profile.MemberKey {
+	if hasAddition && !isOwnAuthor && !isSwitch {
 		c.announcer.repeatGroupName(conversation)
 	}
 	// An announcement that followed the change could be read after this member's posts on the new channel.
@@ -88,7 +80,6 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 		g.NextAnnouncementRound, g.AwaitsAnnouncement = 0, true
 	}
 	c.enforceRole(conversation, deadline)
-	return true
 }
 
 // enforceRole follows a new version, whose change is deadline.
@@ -106,7 +97,6 @@ func (c *groupChanges) enforceRole(conversation *conversationRecord, deadline po
 		c.resender.invalidateCopies(conversation, g.VersionRound)
 	}
 	c.intents.reconcileGroup(conversation)
-	c.judgeDeferredStatements(conversation)
 }
 
 type removalRecord struct {
@@ -133,10 +123,10 @@ func (c *groupChanges) finishRemoval(conversation *conversationRecord) {
 // applyRemoval closes the group, from which admin has removed this member at deadline.
 func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin group.Member, deadline postDeadline) {
 	c.outcomes.setPostDeadline(conversation, deadline)
-	previous, removal := *conversation.Group, describeContestableRemoval(conversation)
-	c.intents.announceMembershipEnd(conversation, deadline.Round)
+	previous := *conversation.Group
 	conversation.Group.VersionRound = deadline.Round
 	if conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
+		c.outbox.announceMembershipEnd(conversation, deadline.Round)
 		c.versions.closeAfterBacklog(conversation, deadline.Round)
 		return
 	}
@@ -145,22 +135,16 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 	})
 	c.notices.addNotice(NoticeRemoved, conversation.ID, c.network.CloseTime(deadline.Round))
 	c.versions.closeGroup(conversation, ConversationRemoved)
-	c.awaitReadmission(conversation, &previous, removal)
+	c.versions.readOpenRequests(conversation, &previous)
 }
 
 // applyDeparture takes a request to leave. Only a non-admin's counts, and only before its channel's change.
 // An admin who gives up its role has read every departure that counts, so no change leaves only departed admins.
-// After a loss, an admin's statement that it has left counts too, if another admin remains.
+// After a loss, an admin's statement that it has left counts too.
 func (c *groupChanges) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
-	if c.expectsReadmission(conversation, post) || post.precedesChange && c.deferStatement(conversation, post) {
-		return false // The author has kept its key: see group_readmission.go.
-	}
-	isOtherAdmin := func(member group.Member) bool { return member.IsAdmin && member.MemberKey != author.MemberKey }
-	// Release 1, which proves no author key, does not demote an admin before it leaves.
-	isFromRelease1 := !g.state.IsGuarded() && author.MemberKey != c.profile.MemberKey && !c.authors.hasProvenKey(conversation, author)
-	mayLeave := !author.IsAdmin || (post.payload.GetHasLeft() || isFromRelease1) && slices.ContainsFunc(g.listMembers(), isOtherAdmin)
-	isValid := (post.precedesChange && mayLeave || c.profile.precedesProofs(post.receivedEnvelope)) && g.state.FindRole(author) != group.RoleNone
+	mayLeave := !author.IsAdmin || post.payload.GetHasLeft()
+	isValid := (post.precedesChange && mayLeave || c.profile.precedesProofs(post.receivedEnvelope)) && c.isMembershipNamed(conversation, post)
 	if !isValid || slices.Contains(g.Departed, author.MemberKey) || author.MemberKey == c.profile.MemberKey && g.isReadingBacklog() {
 		return isValid
 	}
@@ -170,38 +154,50 @@ func (c *groupChanges) applyDeparture(conversation *conversationRecord, post rec
 		c.intents.finishDeparture(conversation, post.completionRound)
 	} else {
 		g.Departed = append(g.Departed, author.MemberKey)
-		repetition := c.forks.newRepetition(conversation, post.forkKey, post.getOriginalRound(), post.data)
+		if !slices.ContainsFunc(g.listMembers(), func(member group.Member) bool { return member.IsAdmin }) {
+			c.notices.addNotice(NoticeGroupWithoutAdmin, conversation.ID, c.network.CloseTime(post.completionRound))
+		}
+		repetition := c.newRepetition(conversation, post.forkKey, group.Retransmission{Round: post.getOriginalRound(), Envelope: post.data})
 		c.forks.retainRepetition(repetition, post.completionRound, g.LostRounds.containsRound(post.completionRound))
 		c.intents.reconcileGroup(conversation)
 	}
 	return true
 }
 
+// isMembershipNamed reports whether post, a departure, is from its author's current membership. Any member can replay an earlier one.
+func (c *groupChanges) isMembershipNamed(conversation *conversationRecord, post receivedPost) bool {
+	g, versionID := conversation.Group, deriveKeyID(post.forkKey)
+	switch named := post.payload.DepartureVersion; {
+	case g.state.FindRole(post.author) == group.RoleNone || len(named) > 0 && string(named) != string(versionID[:]):
+		return false
+	case post.forkKey == group.DeriveForkKey(g.state.Key):
+		return true
+	}
+	resolution := c.resolveGroup(conversation)
+	version := resolution.FindVersion(post.forkKey) // It is nil for a retired channel from before the root.
+	return version == nil || slices.Contains(resolution.ListVersionsOfMember(post.author), version.FindForkPoint())
+}
+
 // insertRosterEvents inserts an event for each difference between previous and the current version. actor is zero if unknown.
-// additionRound replaces round for a new member, and decides which lost posts that member gets.
-func (c *groupChanges) insertRosterEvents(conversation *conversationRecord, actor participantRecord, round, additionRound uint64, previous *group.State) (hasAddition bool) {
+// A new member's event has the round of its addition, which decides which lost posts it gets. That is additionRound if the chain lacks it.
+func (c *groupChanges) insertRosterEvents(conversation *conversationRecord, actor participantRecord, round, additionRound uint64, previous *group.State) {
 	g := conversation.Group
 	insert := func(kind HistoryEventKind, subject participantRecord) {
 		eventRound := round
 		if kind == HistoryAdded {
-			eventRound = additionRound
+			eventRound = c.findAdditionRound(conversation, actor, subject.MemberKey, additionRound)
 		}
 		c.timeline.insertEvent(conversation, eventRound, historyEventRecord{Kind: kind, Actor: actor, Subject: subject})
 	}
 	previousMembers, nextMembers := mapRoster(previous), mapRoster(g.state)
 	for _, member := range previous.Roster {
-		if nextMembers[member.MemberKey].AuthorKey != member.AuthorKey {
-			c.retireAuthorKey(conversation, member)
-		}
 		if _, isInRoster := nextMembers[member.MemberKey]; !isInRoster && !slices.Contains(g.Departed, member.MemberKey) {
 			insert(HistoryRemoved, c.authors.describeEntry(conversation, member))
-			c.authors.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.WasRemoved = true })
 		}
 	}
 	for _, member := range g.state.Roster {
 		replaced, isInRoster := previousMembers[member.MemberKey]
 		if replaced.AuthorKey != member.AuthorKey {
-			hasAddition = true
 			insert(selectKind(isInRoster, HistoryKeyReplaced, HistoryAdded), c.authors.describeEntry(conversation, member))
 		}
 		if replaced.IsAdmin != member.IsAdmin {
@@ -211,7 +207,28 @@ func (c *groupChanges) insertRosterEvents(conversation *conversationRecord, acto
 	if g.state.IsAnnouncementOnly != previous.IsAnnouncementOnly {
 		insert(selectKind(g.state.IsAnnouncementOnly, HistoryRestricted, HistoryUnrestricted), participantRecord{})
 	}
-	return hasAddition
+}
+
+// applyRosterChanges takes the entries that previous has and the current version lacks. It reports whether any is new.
+func (c *groupChanges) applyRosterChanges(conversation *conversationRecord, previous *group.State) (hasAddition bool) {
+	g := conversation.Group
+	removed, added := listRosterChanges(previous, g.state)
+	for _, member := range removed {
+		if c.retireAuthorKey(conversation, member); !g.hasMember(member.MemberKey) && !slices.Contains(g.Departed, member.MemberKey) {
+			c.authors.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.WasRemoved = true })
+		}
+	}
+	return len(added) > 0
+}
+
+func (c *groupChanges) findAdditionRound(conversation *conversationRecord, actor participantRecord, memberKey [32]byte, defaultRound uint64) uint64 {
+	if g := conversation.Group; actor == (participantRecord{}) {
+		member, _ := g.state.FindMember(memberKey)
+		if versions := c.resolveGroup(conversation).ListVersionsOfMember(member); len(versions) > 0 && versions[0].Parent != nil {
+			return versions[0].Round
+		}
+	}
+	return defaultRound
 }
 
 func selectKind(condition bool, ifTrue, ifFalse HistoryEventKind) HistoryEventKind {

@@ -102,7 +102,6 @@ func (c *groupChecks) recordGap(conversation *conversationRecord, firstRound, la
 
 // recoverGroups follows the loss of records in lost, which may include a change or an announcement.
 func (c *groupChecks) recoverGroups(lost roundRange) {
-	c.forks.watchAllForks(lost)
 	for _, conversation := range scanByID(c.conversations.byID) {
 		if g := conversation.Group; g != nil && g.state != nil {
 			g.GapRound, g.IsCheckDue, g.LostRounds = max(g.GapRound, lost.LastRound), true, lost
@@ -112,6 +111,7 @@ func (c *groupChecks) recoverGroups(lost roundRange) {
 			}
 		}
 	}
+	c.changes.recordLoss(lost)
 }
 
 // recordInterruptions takes an index of the member's bucket. To a member who was away, rounds that
@@ -120,7 +120,7 @@ func (c *groupChecks) recordInterruptions(index session.Index) {
 	firstIdleRound := index.FirstRound - index.IdleRoundCount
 	for _, committed := range index.Rounds {
 		if committed.Round >= firstIdleRound+minLostRoundCount {
-			c.forks.watchAllForks(roundRange{firstIdleRound, committed.Round - 1})
+			c.changes.recordLoss(roundRange{firstIdleRound, committed.Round - 1})
 		}
 		if committed.Round >= firstIdleRound+c.network.CountRoundsCeil(minInterruption) {
 			for _, conversation := range scanByID(c.conversations.byID) {
@@ -149,21 +149,21 @@ func (c *groupChecks) checkVersion(conversation *conversationRecord) {
 		return
 	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.clock.BroadcastRound, g.GapRound), 0, false, false
-	c.intents.sendChecks(conversation, g.listMembers(), nil)
+	c.intents.sendChecks(conversation)
 	c.db.SaveRecord(conversation)
 	c.readers.updateReaders(conversation)
 }
 
-// sendChecks sends a version check to some of the other admins among members. removal may be nil.
-func (gi *groupIntents) sendChecks(conversation *conversationRecord, members []group.Member, removal *hushpb.GroupRemoval) {
-	admins := slices.DeleteFunc(members, func(member group.Member) bool {
-		return !member.IsAdmin || member.MemberKey == gi.profile.MemberKey || string(member.MemberKey[:]) == string(removal.GetAdminKey())
+// sendChecks sends a version check to some of the other admins.
+func (gi *groupIntents) sendChecks(conversation *conversationRecord) {
+	admins := slices.DeleteFunc(conversation.Group.listMembers(), func(member group.Member) bool {
+		return !member.IsAdmin || member.MemberKey == gi.profile.MemberKey
 	})
 	random.Shuffle(admins)
 	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
 		header := linkHeader{MemberKey: admin.MemberKey, SealingKey: deniable.ConvertPublicKey(admin.AuthorKey)}
 		// It fails only for a key of small order, which no roster has.
-		_ = gi.sendGroupRequest(conversation, conversation.Group, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, &hushpb.Payload{Removal: removal})
+		_ = gi.sendGroupRequest(conversation, conversation.Group, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, new(hushpb.Payload))
 	}
 }
 
@@ -179,12 +179,11 @@ func (c *groupChecks) maintainGroups() {
 		}
 	}
 	for _, conversation := range conversations {
-		c.forks.reconcileForks(conversation)
+		conversation.Group.resolution = nil
 		if conversation.Group.Removal != nil {
 			c.changes.finishRemoval(conversation)
 			continue
 		}
-		c.changes.endEmptyBranches(conversation)
 		c.versions.releaseRetiredChannels(conversation)
 		c.outcomes.failRestrictedPosts(conversation)
 		c.outcomes.settlePosts(conversation)
@@ -193,11 +192,10 @@ func (c *groupChecks) maintainGroups() {
 		}
 		c.intents.repeatOldNotice(conversation)
 		c.changes.repeatCopies(conversation)
-		c.reconcileForkWarning(conversation)
 		c.announcer.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
 		if g := conversation.Group; len(g.Intents) > 0 || c.intents.lacksDeparture(conversation) ||
-			(len(g.Departed) > 0 && g.ProposalID.isZero() || !g.state.IsGuarded()) && c.profile.isAdmin(conversation) {
+			((len(g.Departed) > 0 || !g.Reproposal.IsEmpty()) && g.ProposalID.isZero() || !g.state.IsGuarded()) && c.profile.isAdmin(conversation) {
 			c.intents.reconcileGroup(conversation)
 		}
 	}

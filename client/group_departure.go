@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -35,7 +36,9 @@ func (gi *groupIntents) reconcileDeparture(conversation *conversationRecord) {
 		fallthrough
 	default:
 		if g.ProposalID.isZero() && !gi.outbox.hasEntry(conversation, routePost) && !gi.links.hasGroupLink(conversation) {
-			g.ProposalID = gi.composer.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}})
+			versionID := deriveKeyID(group.DeriveForkKey(g.state.Key))
+			departure := &hushpb.Payload{DepartureVersion: versionID[:], Control: &hushpb.Payload_GroupLeave{GroupLeave: true}}
+			g.ProposalID = gi.composer.sendVersionPayload(conversation, routeChange, departure)
 		}
 	}
 }
@@ -53,23 +56,21 @@ func (gi *groupIntents) recordDeparture(conversation *conversationRecord, entry 
 	}
 }
 
-// finishDeparture closes the group, and retains a statement of the departure of round for a loss. Another admin may
-// then replace one of this member's own last changes, and never read a later version's fork channel.
+// finishDeparture closes the group, and retains a statement of the departure of round for a loss.
 func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round uint64) {
 	gi.outbox.markAttemptedPostsHeld(conversation)
-	statement := gi.announceMembershipEnd(conversation, round)
-	repetitions := []sentEnvelope{gi.forks.newRepetition(conversation, deriveForkKey(conversation.Group.state.Key), round, statement)}
-	for _, applied := range slices.Backward(gi.forks.listSuccessions(conversation)) {
-		if applied.Author.MemberKey == gi.profile.MemberKey && applied.Round < round && len(repetitions) < maxForkWatchCount {
-			repetition := gi.forks.newRepetition(conversation, applied.ForkKey, applied.Round, statement) // Its round makes it a distinct envelope.
-			repetition.FirstRound = round                                                                 // It follows the repeated changes.
-			repetitions = append(repetitions, repetition)
-		}
-	}
+	gi.outbox.announceMembershipEnd(conversation, round)
+	statement := gi.outbox.newFinalStatement(conversation, group.DeriveForkKey(conversation.Group.state.Key), round)
 	gi.versions.closeAfterBacklog(conversation, round)
-	for _, repetition := range repetitions {
-		gi.forks.retainRepetition(repetition, round, false)
-	}
+	gi.forks.retainRepetition(statement, round, false)
+}
+
+// newFinalStatement returns this member's statement that it has left in round, for the fork channel with forkKey.
+func (o *outbox) newFinalStatement(conversation *conversationRecord, forkKey channel.Key, round uint64) sentEnvelope {
+	versionID := deriveKeyID(forkKey)
+	payload := hushpb.Marshal(&hushpb.Payload{DepartureVersion: versionID[:], Control: &hushpb.Payload_HasLeft{HasLeft: true}})
+	envelope := group.SignPost(conversation.ID[:], o.profile.MemberKey, conversation.Group.AuthorSeed, payload)
+	return o.newRepetition(conversation, forkKey, group.Retransmission{Round: round, Envelope: envelope})
 }
 
 // markAttemptedPostsHeld sets WasHeld for the texts that a restored profile may have stored after its departure.
@@ -83,22 +84,29 @@ func (o *outbox) markAttemptedPostsHeld(conversation *conversationRecord) {
 	}
 }
 
-// announceMembershipEnd precedes the erasure of the author key, and returns the signed statement of it. A watched version
-// may have a lost successor that still lists this member, so the statement is written to its fork channel. If this member has the
-// lost successor, a rival may list it. Only a departure is written then, because readers would take a removal for one.
-func (gi *groupIntents) announceMembershipEnd(conversation *conversationRecord, round uint64) (envelope []byte) {
-	envelope = gi.composer.sealPayload(conversation, &hushpb.Payload{Removal: describeContestableRemoval(conversation), Control: &hushpb.Payload_HasLeft{HasLeft: true}})
-	for _, w := range conversation.Group.ForkWatches {
-		if !w.IsLost || conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
-			gi.outbox.resendEnvelope(gi.forks.newRepetition(conversation, w.Key, round, envelope))
+// announceMembershipEnd precedes the erasure of the group's keys in round. After a loss, the chain may yet change to one that
+// lists this member, so a statement goes to each retained fork channel.
+func (o *outbox) announceMembershipEnd(conversation *conversationRecord, round uint64) {
+	for _, retained := range conversation.Group.RetainedChannels {
+		if retained.Kind == group.ChannelFork {
+			statement := o.newFinalStatement(conversation, retained.Key, round)
+			database.PutTransient(&o.db, statement.buildKey(), max(round, o.clock.getCurrentRound()), statement)
+			o.resendEnvelope(statement)
 		}
 	}
-	return envelope
+}
+
+// abandonRemovedGroup ends a removed member's wait for its removal to be discarded. conversation may be any.
+func (o *outbox) abandonRemovedGroup(conversation *conversationRecord) {
+	if conversation.State == ConversationRemoved {
+		o.announceMembershipEnd(conversation, conversation.Group.VersionRound)
+	}
+	o.eraseHistory(conversation)
 }
 
 // deleteExceptDepartures is deleteConversation, but keeps this member's statements that it has left, under a hidden record.
 func (e *conversationEraser) deleteExceptDepartures(conversation *conversationRecord) {
-	e.outbox.sendFinalStatements(conversation)
+	e.outbox.abandonRemovedGroup(conversation)
 	departures := slices.DeleteFunc(e.outbox.listSentEnvelopes(conversation), func(sent *database.Transient[sentEnvelope]) bool { return !e.profile.isOwnDeparture(&sent.Value) })
 	queued := slices.DeleteFunc(e.outbox.listEntries(conversation, routeFork), func(entry *outboxEntry) bool { return !e.profile.isOwnDeparture(newSentEnvelope(entry)) })
 	if e.deleteConversation(conversation); len(departures) == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -37,6 +38,14 @@ func (c *groupChecks) renewChanges() {
 			if sent.Round+c.network.CountRounds(changeRenewalInterval) > round {
 				continue
 			}
+			c.db.Delete(sent.Value.buildKey())
+			if c.isDiscarded(conversation, &sent.Value) {
+				continue
+			}
+			if c.clock.isExpired(sent.Value.OriginalRound) { // Readers refuse its trailer.
+				record, _ := group.ParseRetransmission(sent.Value.joinFragments())
+				sent.Value = c.newRepetition(conversation, sent.Value.Route.Key, group.Retransmission{Round: record.Round, Envelope: record.Envelope})
+			}
 			c.forks.retainRepetition(sent.Value, round, false)
 			if id := deriveIdentifier(sent.Value.joinFragments()); !slices.Contains(g.DueRenewals, id) {
 				g.DueRenewals = append(g.DueRenewals, id)
@@ -45,6 +54,14 @@ func (c *groupChecks) renewChanges() {
 		}
 		c.forks.enqueueRenewals(conversation)
 	}
+}
+
+// isDiscarded reports whether sent repeats a change that is not on the chain.
+func (c *groupChecks) isDiscarded(conversation *conversationRecord, sent *sentEnvelope) bool {
+	envelope, _ := sent.parseRepetition()
+	return slices.ContainsFunc(c.resolveGroup(conversation).Discarded, func(version *group.Version) bool {
+		return string(version.Envelope) == string(envelope)
+	})
 }
 
 // enqueueRenewals moves forkRecord.DueRenewals to the outbox, up to maxQueuedRenewalCount.
@@ -67,6 +84,6 @@ func (c *roundClock) mayLackExpiredChange(g *groupRecord) bool {
 // watchRenewals follows an absence that ended in returnRound, and whose first records have expired.
 func (f *groupForks) watchRenewals(conversation *conversationRecord, returnRound uint64) {
 	conversation.Group.ReturnRound = returnRound
-	f.watchCurrentFork(conversation)
-	f.readers.probeChannel(f.readers.findReader(conversation.ID, deriveForkKey(conversation.Group.state.Key)), 0, returnRound)
+	f.updateRetainedChannels(conversation, f.mapReaders(conversation))
+	f.readers.probeChannel(f.readers.findReader(conversation.ID, group.DeriveForkKey(conversation.Group.state.Key)), 0, returnRound)
 }

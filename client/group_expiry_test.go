@@ -12,7 +12,11 @@ import (
 func (s *simulation) deleteRetainedChanges(groupID string) {
 	for _, m := range s.members {
 		testutil.PanicOnError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
-			m.forks.deleteRepetitions(conversation, 0)
+			for _, sent := range m.outbox.listSentEnvelopes(conversation) {
+				if sent.Value.Route.Kind == routeFork {
+					m.db.Delete(sent.Value.buildKey())
+				}
+			}
 			return nil
 		}))
 	}

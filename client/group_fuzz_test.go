@@ -98,18 +98,18 @@ var groupFuzzPaths = []func(*groupFuzzCase){
 		c.sendEnvelope(route{Kind: routeChange, Key: state.GetChangeKey()}, c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload))), nil)
 	},
 	func(c *groupFuzzCase) {
-		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.forks.watchAllForks(roundRange{c.round, c.round}); return nil }))
-		c.sendEnvelope(route{Kind: routeFork, Key: deriveForkKey(c.sender.getGroup(c.groupID).state.Key)}, c.mutate([]byte{forkClaimSuccessor}), nil)
+		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.changes.recordLoss(roundRange{c.round, c.round}); return nil }))
+		c.sendEnvelope(route{Kind: routeFork, Key: group.DeriveForkKey(c.sender.getGroup(c.groupID).state.Key)}, c.mutate(group.Retransmission{Trailer: []byte{1}}.Encode()), nil)
 	},
 	func(c *groupFuzzCase) {
-		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.forks.watchAllForks(roundRange{c.round, c.round}); return nil }))
+		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.changes.recordLoss(roundRange{c.round, c.round}); return nil }))
 		state := c.sender.getGroup(c.groupID).state
 		payload := &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: testutil.RequireValue(state.BuildChange(nil, nil, false))}}
 		change := c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload)))
-		c.sendEnvelope(route{Kind: routeFork, Key: deriveForkKey(state.Key)}, slices.Concat([]byte{forkRepetition}, encodeUint64(math.MaxUint64), change), nil)
+		c.sendEnvelope(route{Kind: routeFork, Key: group.DeriveForkKey(state.Key)}, group.Retransmission{Round: math.MaxUint64, Envelope: change}.Encode(), nil)
 	},
 	func(c *groupFuzzCase) {
-		key, payload := deriveResendKey(deriveForkKey(c.sender.getGroup(c.groupID).state.Key)), c.sender.profile.newNamePayload()
+		key, payload := deriveResendKey(group.DeriveForkKey(c.sender.getGroup(c.groupID).state.Key)), c.sender.profile.newNamePayload()
 		testutil.PanicOnError(c.sender.SetAnnouncementOnly(c.groupID, false))
 		c.runUntilIdle()
 		sealed := append(make([]byte, symmetric.Overhead), c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload)))...)

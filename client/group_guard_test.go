@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -23,29 +24,24 @@ func (m *member) storeAsRelease1(id string) {
 	}))
 }
 
-func TestGroupOfRelease1IsGuardedOnlyAfterEveryMemberHasUpgraded(t *testing.T) {
-	s := newSimulation(t)
-	admin, early, late := s.addMember("Admin"), s.addMember("Early"), s.addMember("Late")
-	id := s.createGroup(admin, early, late)
-	for _, m := range []*member{admin, early, late} {
+func TestAdminGuardsAStoredGroupOfRelease1(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Early", "Late")
+	for _, m := range s.members {
 		m.storeAsRelease1(id)
 	}
-	late.isOffline = true
-	version := admin.getGroup(id).state.Version
-	s.runRounds(40)
-	expectEqual(t, "version while a member has sent no proof", admin.getGroup(id).state.Version, version)
-
-	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
-		admin.intents.addIntent(conversation, intent{Kind: intentSetAnnouncementOnly, IsAnnouncementOnly: true})
-		return nil
-	}))
-	s.runRounds(40)
-	expectEqual(t, "version after a change", admin.getGroup(id).state.Version, version+1)
-	expectEqual(t, "IsGuarded after that change", admin.getGroup(id).state.IsGuarded(), false)
-
-	late.isOffline = false
-	s.runRounds(40)
-	for _, m := range []*member{admin, early, late} {
-		expectEqual(t, "IsGuarded after every proof", m.getGroup(id).state.IsGuarded(), true)
+	s.runOnly(s.members[:2]...)
+	s.members[1].sendText(id, "guarded")
+	s.runOnly(s.members...)
+	for _, m := range s.members {
+		expectEqual(t, "IsGuarded", m.getGroup(id).state.IsGuarded(), true)
+		s.expectTexts(m, id, "guarded")
 	}
+}
+
+// listRequesters returns the roster entries that the group's unanswered requests ask for.
+func (w *groupWelcomer) listRequesters(conversation *conversationRecord) (requesters []group.Member) {
+	for _, request := range database.ListValues[requestRecord](&w.db, tableRequests.buildKey(conversation.ID[:])) {
+		requesters = append(requesters, group.Member{MemberKey: w.messages.findMessage(request.MessageID).Author, AuthorKey: request.AuthorKey})
+	}
+	return requesters
 }

@@ -39,6 +39,8 @@ type intent struct {
 	RequestRound uint64 `cbor:",omitzero"`
 	// MissedRound is that of the first change that the member of an intentWelcome has missed, or 0.
 	MissedRound uint64 `cbor:",omitzero"`
+	// HasVersion means that the member of an intentWelcome has a version of the group.
+	HasVersion bool `cbor:",omitzero"`
 	// IsProposed means that the change with groupRecord.ProposalID covers the intent.
 	IsProposed bool
 	// Name is the group's new name, and PostID identifies the envelope that carries it.
@@ -74,7 +76,12 @@ func (gi *groupIntents) addIntent(conversation *conversationRecord, added intent
 	g.Intents = append(slices.DeleteFunc(g.Intents, func(i intent) bool { return i.Kind == added.Kind && i.Member.MemberKey == added.Member.MemberKey }), added)
 	gi.db.Delete(added.buildOutcomeKey(conversation))
 	gi.conversations.saveConversation(conversation)
-	// A proposal that has not been written gives way to one that covers this intent too.
+	gi.replaceProposal(conversation)
+}
+
+// replaceProposal follows a change of what this member has to propose. A proposal that may have been written stays.
+func (gi *groupIntents) replaceProposal(conversation *conversationRecord) {
+	g := conversation.Group
 	if entries := gi.outbox.listEntries(conversation, routeChange); gi.profile.isAdmin(conversation) && len(entries) == 1 && !entries[0].isAttempted() {
 		gi.outbox.removeEntries(entries...)
 		g.ProposalID = identifier{}
@@ -135,11 +142,11 @@ func (gi *groupIntents) repeatOldNotice(conversation *conversationRecord) {
 	}
 }
 
-// proposeChange sends one change for the departures, and for as many intents as can go together. A version without
-// a guard gets a change in any case, once canGuard holds.
+// proposeChange sends one change for the departures, the discarded changes, and as many intents as can go together.
+// A version without a guard gets a change in any case.
 func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 	g := conversation.Group
-	if len(g.Intents)+len(g.Departed) == 0 && (g.state.IsGuarded() || !gi.canGuardNextVersion(conversation, nil)) {
+	if len(g.Intents)+len(g.Departed) == 0 && g.Reproposal.IsEmpty() && g.state.IsGuarded() {
 		return
 	}
 	if _, ok := g.state.UnwrapSecret(gi.profile.MemberKey, g.AuthorSeed); !ok && g.state.IsGuarded() { // The previous change was a demotion in effect.
@@ -149,12 +156,18 @@ func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 	gi.failImpossibleIntents(conversation)
 	// Additions wait for the previous snapshot, so that those approved meanwhile share the next one.
 	isSendingSnapshot := gi.outbox.hasEntry(conversation, routeSnapshot)
-	isAnnouncementOnly, removedKeys := g.state.IsAnnouncementOnly, slices.Clone(g.Departed)
+	reproposal := gi.selectReproposal(g)
+	isAnnouncementOnly, updated := g.state.IsAnnouncementOnly != reproposal.TogglesRestriction, reproposal.Updated
+	removedKeys := slices.Concat(g.Departed, reproposal.RemovedKeys)
 	memberCount, isTargeted := len(g.state.Roster)-len(removedKeys), map[[32]byte]bool{}
 	for _, memberKey := range removedKeys {
 		isTargeted[memberKey] = true
 	}
-	var updated []group.Member
+	for _, member := range updated {
+		if isTargeted[member.MemberKey] = true; g.state.FindRole(member) == group.RoleNone {
+			memberCount++
+		}
+	}
 	for index := range g.Intents {
 		i := &g.Intents[index]
 		current, isInRoster := g.state.FindMember(i.Member.MemberKey)
@@ -184,8 +197,7 @@ func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 			isTargeted[i.Member.MemberKey] = true
 		}
 	}
-	canGuard := gi.canGuardNextVersion(conversation, removedKeys)
-	if len(isTargeted) == 0 && (g.state.IsGuarded() || !canGuard) {
+	if len(isTargeted) == 0 && !reproposal.TogglesRestriction && g.state.IsGuarded() {
 		return
 	}
 	change, err := g.state.BuildChange(updated, removedKeys, isAnnouncementOnly)
@@ -193,12 +205,26 @@ func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 		gi.outcomes.finishIntents(conversation, CauseOnlyAdmin, func(i intent) bool { return i.IsProposed })
 		return
 	}
-	if !canGuard {
-		change.Guard = nil
-	}
 	gi.composer.sendChangeNotice(conversation)
 	g.NoticeRound = gi.clock.getCurrentRound()
 	g.ProposalID = gi.composer.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
+	entries := gi.outbox.listEntries(conversation, routeChange)
+	proposal := entries[len(entries)-1]
+	proposal.Seed, proposal.Content = g.state.CommitChange(newSentEnvelope(proposal).joinFragments())
+}
+
+// selectReproposal returns the part of the group's Reproposal that this admin proposes. Other admins remove or demote it.
+func (gi *groupIntents) selectReproposal(g *groupRecord) group.Reproposal {
+	isSkipped := func(memberKey [32]byte) bool {
+		return memberKey == gi.profile.MemberKey || slices.Contains(g.Departed, memberKey)
+	}
+	return group.Reproposal{
+		RemovedKeys: slices.DeleteFunc(slices.Clone(g.Reproposal.RemovedKeys), isSkipped),
+		Updated: slices.DeleteFunc(slices.Clone(g.Reproposal.Updated), func(member group.Member) bool {
+			return isSkipped(member.MemberKey)
+		}),
+		TogglesRestriction: g.Reproposal.TogglesRestriction,
+	}
 }
 
 // failImpossibleIntents ends the intents that the current version rules out.
@@ -250,7 +276,8 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 // It must have read the changes before each request: a requester who adopted an older version would discard them as duplicates.
 func (gi *groupIntents) sendRepeatedWelcomes(conversation *conversationRecord) {
 	g := conversation.Group
-	if !g.hasIntent(intentWelcome) || g.hasIntent(intentRemove) || !gi.groupOrder.isVersionRecent(conversation, max(gi.clock.getCurrentRound(), gi.clock.FilledRound)) ||
+	if !g.hasIntent(intentWelcome) || g.hasIntent(intentRemove) || !gi.selectReproposal(g).IsEmpty() ||
+		!gi.groupOrder.isVersionRecent(conversation, max(gi.clock.getCurrentRound(), gi.clock.FilledRound)) ||
 		gi.outbox.hasEntry(conversation, routeSnapshot) || gi.outbox.hasEntry(conversation, routeWelcome) || gi.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount) {
 		return
 	}

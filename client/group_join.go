@@ -115,7 +115,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 	switch {
 	case (conversation.State == ConversationLeft || conversation.isDeletedGroup()) && g.state != nil:
 		return nil, fmt.Errorf("%w: you are still leaving this group; stay online until that is sent and its earlier posts are read", ErrNotAllowed)
-	case conversation.State == ConversationActive && !g.isPossiblyStale() && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
+	case conversation.State == ConversationActive && !g.MayBeStale && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
 		return nil, fmt.Errorf("your membership of this group %w", ErrExists)
 	case conversation.State != ConversationActive && conversation.State != ConversationPending:
 		g = new(groupRecord)
@@ -125,7 +125,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 		return nil, err
 	}
 	if g != conversation.Group {
-		j.outbox.sendFinalStatements(conversation)
+		j.outbox.abandonRemovedGroup(conversation)
 	}
 	if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
 		conversation.State, g.IsDeleted = ConversationPending, false
@@ -139,9 +139,6 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 func (gi *groupIntents) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
 	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
 	joining := &joiningRecord{AdminKey: header.MemberKey, WelcomeKey: symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:])}
-	if payload.Removal != nil { // An answer holds only for that removal.
-		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], encodeUint64(payload.Removal.Round))
-	}
 	joining.RequestRound = gi.network.RoundAt(gi.clock.getNetworkTime())
 	if destination.Kind == routeRequest {
 		joining.ApprovalKey = deriveApprovalKey(header.deriveChannelKey())
@@ -156,9 +153,8 @@ func (gi *groupIntents) sendGroupRequest(conversation *conversationRecord, g *gr
 		if g.Removal != nil { // It ends this request, as an unread change would.
 			request.ReadRound = min(request.ReadRound, g.Removal.Deadline.Round-1)
 		}
-		gi.forks.describeFork(conversation, request)
-		// An answer holds only for the version and the fork that its request names.
-		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], keyID[:], request.ClaimedKeyId)
+		// An answer holds only for the version that its request names.
+		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], keyID[:])
 		request.WelcomeKey = joining.WelcomeKey[:]
 	}
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}
@@ -234,7 +230,6 @@ func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joi
 		return
 	}
 	if conversation.State == ConversationRemoved {
-		j.versions.setOpenRequests(conversation, g.listJoinings())
 		return
 	}
 	if !g.IsDeleted {
@@ -260,10 +255,14 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	if previous != nil && previous.Key == state.Key {
 		return true
 	}
-	abandoned, previousRound := j.forks.listAbandonedSuccessions(conversation, joining.MissedRound), g.VersionRound
-	if previous != nil && j.awaitsRemoval(conversation, joining, abandoned, state) {
-		j.deleteJoining(conversation, joining)
-		return false
+	replaced := replacedVersion{state: previous, round: g.VersionRound, heardRound: g.HeardRound}
+	if previous != nil {
+		resolution := j.resolveGroup(conversation)
+		if known := resolution.FindVersion(state.Key); known != nil && !known.IsDiscarded { // This member has since read its way past it.
+			j.deleteJoining(conversation, joining)
+			return true
+		}
+		replaced.abandoned = resolution.ListVersionsSince(joining.MissedRound + 1)[1:]
 	}
 	if conversation.State == ConversationPending {
 		if conversation.State = ConversationActive; g.IsDeleted {
@@ -273,14 +272,11 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
 	g.MayBeStale, g.Divergence, g.WelcomerKey, g.WelcomeRound = false, nil, joining.AdminKey, joining.WelcomeRound
-	g.ForkWarning, g.FinalStatements = forkWarning{}, nil
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		member, _ := previous.FindMember(memberKey)
 		role := state.FindRole(member)
 		return role == group.RoleNone || role == group.RoleAdmin && !member.IsAdmin
 	})
-	j.forks.withdrawSuccessions(conversation, abandoned, joining.AdminKey)
-	j.forks.clearSuccessions(conversation)
 	j.forks.removeDivergedNotice(conversation)
 	j.authors.storeRemovalTags(conversation, envelope.data)
 	j.versions.setGroupState(conversation, state, joining.Round)
@@ -289,7 +285,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	}
 	j.announcer.invalidateAnnouncement(conversation)
 	if previous != nil {
-		j.finishResynchronization(conversation, joining, replacedVersion{previous, previousRound, abandoned}, envelope.completionRound)
+		j.finishResynchronization(conversation, joining, replaced, envelope.completionRound)
 		return true
 	}
 	if g.IsDeleted { // enforceRole queues the departure: see group_withdrawal.go.
@@ -299,12 +295,10 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	j.timeline.insertEvent(conversation, joining.Round, historyEventRecord{
 		Kind: HistoryAdded, Actor: j.authors.describeMember(conversation, joining.AdminKey), Subject: j.authors.describeMember(conversation, j.profile.MemberKey),
 	})
-	firstMissedRound := joining.Round
 	if joining.SkipsVersions {
-		firstMissedRound = min(cmp.Or(joining.MissedRound, firstRequestRound), joining.Round)
-		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, firstMissedRound, joining.Round})
+		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, min(cmp.Or(joining.MissedRound, firstRequestRound), joining.Round), joining.Round})
 	}
-	j.resender.requestMissedPosts(conversation, firstMissedRound, j.clock.getFirstTimelyRound(max(envelope.completionRound, g.WelcomeRound)))
+	j.resender.requestRenewals(conversation, j.clock.getFirstTimelyRound(max(envelope.completionRound, g.WelcomeRound)))
 	return true
 }
 
@@ -348,32 +342,39 @@ func (j *groupJoins) applyCheckRefusal(conversation *conversationRecord, joining
 	}
 }
 
-// replacedVersion is what a member had before a snapshot: state, the round that created it, and the changes that the snapshot lacks.
+// replacedVersion is what a member had before a snapshot: state, the round that created it, and the versions that the snapshot may lack.
 type replacedVersion struct {
-	state     *group.State
-	round     uint64
-	abandoned []*succession
+	state             *group.State
+	round, heardRound uint64
+	abandoned         []*group.Version
 }
 
 // finishResynchronization tells the member that it had stayed on previous until round, and repeats what it did there.
 func (j *groupJoins) finishResynchronization(conversation *conversationRecord, joining *joiningRecord, previous replacedVersion, round uint64) {
-	g := conversation.Group
-	j.timeline.insertEvent(conversation, round, historyEventRecord{Kind: HistoryResynchronized})
-	j.notices.addNotice(NoticeResynchronized, conversation.ID, j.network.CloseTime(round))
+	g, missedRound := conversation.Group, cmp.Or(joining.MissedRound, previous.round)
+	g.IsAdopted, g.IsCheckDue = true, true // The snapshot's successors may be missing too.
+	j.changes.recordResynchronization(conversation, round)
 	j.changes.insertRosterEvents(conversation, participantRecord{}, joining.Round, cmp.Or(joining.AdditionRound, joining.Round), previous.state)
-	j.db.Delete(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])))
+	j.changes.applyRosterChanges(conversation, previous.state)
+	j.changes.recordDelayedRemoval(conversation, previous.state, missedRound, previous.heardRound)
+	j.db.Delete(buildVersionKey(conversation, deriveKeyID(g.state.Key)))
 	if joining.MissedRound != 0 {
-		j.db.PutValue(buildVersionKey(conversation, deriveIdentifier(previous.state.Key[:])), joining.MissedRound)
-		j.markAbandonedMembers(conversation, previous.abandoned, previous.state)
+		j.db.PutValue(buildVersionKey(conversation, deriveKeyID(previous.state.Key)), joining.MissedRound)
 	}
-	self, _ := previous.state.FindMember(j.profile.MemberKey)
-	j.mergeAbandonedChanges(conversation, previous.abandoned, joining.MissedRound, self.IsAdmin)
-	j.forks.reconcileAdoption(conversation, previous.state)
-	if self.IsAdmin && previous.state.IsGuarded() { // A member who has joined since the interruption watches no fork channel.
-		envelope := j.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_IsAbandoned{IsAbandoned: true}})
-		g.PendingClaims = append(g.PendingClaims, pendingClaim{route{Kind: routeAbandoned, Key: previous.state.Key}, envelope})
+	isRemovalReverted := false
+	for _, version := range previous.abandoned {
+		for _, memberKey := range listRevertedRemovals(version, g.state) {
+			author := version.Author
+			if !j.profile.isAdmin(conversation) || author.MemberKey != j.profile.MemberKey && g.state.FindRole(author) != group.RoleAdmin {
+				isRemovalReverted = true
+			} else if member, _ := g.state.FindMember(memberKey); memberKey != j.profile.MemberKey {
+				j.changes.intents.addIntent(conversation, intent{Kind: intentRemove, Member: member})
+			}
+		}
 	}
-	j.resendAbandonedPosts(conversation, previous.abandoned, cmp.Or(joining.MissedRound, previous.round))
-	j.resender.requestMissedPosts(conversation, cmp.Or(joining.MissedRound, previous.round), 0)
+	if self, _ := previous.state.FindMember(j.profile.MemberKey); self.IsAdmin && previous.state.IsGuarded() {
+		j.composer.sendAbandonment(conversation, previous.state.Key)
+	}
+	j.changes.resendAbandonedPosts(conversation, missedRound, isRemovalReverted)
 	j.changes.enforceRole(conversation, postDeadline{Key: previous.state.Key})
 }

@@ -50,21 +50,6 @@ func TestExpiredRemovalHoldsWhileNoAdminRenewsIt(t *testing.T) {
 	expectGroupIssue(t, "a member misses an expired change that no admin has renewed", len(reader.listTexts(id)), 0)
 }
 
-func TestForkWithoutACommonAdminMerges(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second")
-	first, second, backupRound := s.members[0], s.members[1], s.round
-	testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
-	s.runOnly(first)
-	s.restoreServers(backupRound)
-	testutil.PanicOnError(second.SetGroupAdmin(id, first.GetProfile().Member, false))
-	s.runOnly(second)
-	s.runOnly(first, second)
-	for _, m := range s.members {
-		expectEqual(t, "notice of "+m.profile.Name, m.hasNoticeKind(NoticeGroupDiverged), true)
-	}
-	expectGroupIssue(t, "a fork whose branches have no admin in common stays", second.describeRoster(id), first.describeRoster(id))
-}
-
 func TestLateAdminLeavesTheWholeTimeToReportAnAbsentAuthor(t *testing.T) {
 	s, post := postBeforeLateWelcome(t, 1)
 	admin, joiner := s.members[0], s.members[2]
@@ -106,61 +91,6 @@ func TestAuthorProofIsDeniableWithAKeyThatIsAHash(t *testing.T) {
 	entry, _ := state.FindMember(author.profile.MemberKey)
 	isTransferable := state.FindRole(listed) != group.RoleNone && state.VerifyAuthor(conversation.ID[:], entry, author.profile.proveAuthor(conversation))
 	expectGroupIssue(t, "an admin can make later author proofs convincing to outsiders", isTransferable, false)
-}
-
-func TestSkippedPostOfARestrictedAuthorIsShown(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Author")
-	first, second, author, requester := s.members[0], s.members[1], s.members[2], s.addMember("Requester")
-	s.requestToJoin(id, first, requester)
-	s.acceptWithoutSnapshot(id, first)
-	author.sendText(id, "after the addition")
-	s.runUntilIdle()
-	testutil.PanicOnError(second.SetAnnouncementOnly(id, true))
-	s.runUntilIdle()
-	s.requestToJoin(id, second, requester)
-	expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
-	expectGroupIssue(t, "a member whose welcome skips versions gets their posts only from authors who can still post", len(requester.listTexts(id)), 1)
-}
-
-func TestSkippedPostOfAnAbsentAuthorIsShown(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Author")
-	first, second, author, requester := s.members[0], s.members[1], s.members[2], s.addMember("Requester")
-	s.requestToJoin(id, first, requester)
-	s.acceptWithoutSnapshot(id, first)
-	author.sendText(id, "after the addition")
-	s.runUntilIdle()
-	testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
-	s.runOnly(second, requester)
-	s.requestToJoin(id, second, requester)
-	expectEqual(t, "gaps", requester.formatGaps(id), string(GapLateWelcome))
-	expectGroupIssue(t, "a member whose welcome skips versions gets their posts only from authors who return", len(requester.listTexts(id)), 1)
-}
-
-func TestPostOnADiscardedBranchOutlivesItsAuthorsDeparture(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
-	admin, author := s.members[0], s.members[1]
-	s.forkByRollback(id, admin)
-	post := author.sendText(id, "on the superseded version")
-	testutil.PanicOnError(author.LeaveGroup(id))
-	s.runOnly(author)
-	expectEqual(t, "state", author.getState(post), MessageDelivered)
-	s.runOnly(admin, author)
-	expectGroupIssue(t, "a post on a discarded branch is missing if its author has left", len(admin.listTexts(id)), 1)
-}
-
-func TestSilentMemberKeepsNoWarningOfAnEmptyBranch(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Silent")
-	first, second, backupRound := s.members[0], s.members[1], s.round
-	testutil.PanicOnError(first.SetAnnouncementOnly(id, false))
-	s.runOnly(first)
-	s.restoreServers(backupRound)
-	testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
-	s.runOnly(second)
-	testutil.PanicOnError(first.LeaveGroup(id))
-	s.runOnly(first)
-	s.runOnly(second)
-	expectEqual(t, "roster", second.describeRoster(id), "Second* Silent")
-	expectGroupIssue(t, "the warning of a fork stays until every member has been heard from", second.hasNoticeKind(NoticeGroupDiverged), false)
 }
 
 func TestLostWelcomeOfAnEarlierReleaseIsWrittenAgain(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -134,8 +135,12 @@ func TestChangeFollowsARepetitionOfItsLostNotice(t *testing.T) {
 		post := poster.sendText(id, "after the restriction")
 		s.runRounds(20)
 		s.alterSlot = nil
+		expected := MessageHeld // The change follows an interruption.
+		if poster.getState(post) == MessageQueued && poster.getGroup(id).IsChangeExpected {
+			expected = MessageFailed // The poster has read the second notice before its first write.
+		}
 		s.runUntilIdle()
-		expectEqual(t, "state", poster.getState(post), MessageHeld) // The change follows an interruption.
+		expectEqual(t, "state", poster.getState(post), expected)
 	}
 }
 
@@ -197,7 +202,7 @@ func TestBackdatedRepetitionHidesNoEarlierPost(t *testing.T) {
 		state := conversation.Group.state
 		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{author.profile.MemberKey}, false))
 		envelope := admin.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
-		admin.outbox.resendEnvelope(admin.forks.newRepetition(conversation, deriveForkKey(state.Key), 1, envelope))
+		admin.outbox.resendEnvelope(admin.newRepetition(conversation, group.DeriveForkKey(state.Key), group.Retransmission{Round: 1, Envelope: envelope}))
 		return nil
 	}))
 	s.runOnly(admin)

@@ -72,7 +72,7 @@ func (a *accountApplier) exportMembership(conversation *conversationRecord, roun
 // canExportCheckpoint reports whether the group's version is known to be that of progressRecord.BroadcastRound.
 func (a *accountApplier) canExportCheckpoint(conversation *conversationRecord) bool {
 	g := conversation.Group
-	return conversation.State == ConversationActive && g.Removal == nil && !g.isPossiblyStale() && !a.clock.mayLackExpiredChange(g) &&
+	return conversation.State == ConversationActive && g.Removal == nil && !g.MayBeStale && !a.clock.mayLackExpiredChange(g) &&
 		a.versions.groupOrder.hasReadChanges(conversation, a.clock.BroadcastRound)
 }
 

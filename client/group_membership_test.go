@@ -82,13 +82,16 @@ func TestSecondAdminSkipsNoPostOfANewMember(t *testing.T) {
 	}
 }
 
+// An admin who joined after the requester's addition lacks that version.
 func TestWelcomeToALaterVersionMarksAGap(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "First", "Second")
-	first, second, requester := s.members[0], s.members[1], s.addMember("Requester")
+	first, second, requester, later := s.members[0], s.members[1], s.addMember("Requester"), s.addMember("Later")
 	s.requestToJoin(id, first, requester)
 	s.acceptWithoutSnapshot(id, first)
-	s.joinGroup(id, second, s.addMember("Other"))
-	s.requestToJoin(id, second, requester)
+	s.joinGroup(id, second, later)
+	testutil.PanicOnError(second.SetGroupAdmin(id, later.GetProfile().Member, true))
+	s.runUntilIdle()
+	s.requestToJoin(id, later, requester)
 	expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
 	expectEqual(t, "gaps", requester.formatGaps(id), "late_welcome")
 }
@@ -190,25 +193,18 @@ func TestRemovalAppliesToEveryEarlierChannel(t *testing.T) {
 	}
 }
 
-func TestRequestOfRelease1KeepsTheGroupUnguarded(t *testing.T) {
-	for _, isGuarded := range []bool{false, true} {
-		s, id := newGroupWithAdmins(t, 1, "Admin")
-		admin, requester := s.members[0], s.addMember("Requester")
-		s.claimMemberKey(requester, s.addMember("Claimed")) // Its MACs are invalid, as if they were absent.
-		admin.isOffline = true
-		s.requestToJoin(id, admin, requester)
-		if admin.profile.FirstProofRound, admin.isOffline = s.round+1, false; !isGuarded {
-			admin.storeAsRelease1(id)
-		}
-		s.runRounds(40)
-		_, err := admin.AcceptRequest(s.getOnlyRequest(admin).ID, "")
-		if s.runRounds(40); isGuarded {
-			expectError(t, err, ErrNotAllowed)
-			continue
-		}
-		state := admin.getGroup(id).state
-		expectEqual(t, "error, roster size and IsGuarded", fmt.Sprint(err, len(state.Roster), state.IsGuarded()), "<nil> 2 false")
-	}
+func TestStoredRequestOfRelease1CanBeAccepted(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, requester := s.members[0], s.addMember("Requester")
+	s.claimMemberKey(requester, s.addMember("Claimed")) // Its MACs are invalid, as if they were absent.
+	admin.isOffline = true
+	s.requestToJoin(id, admin, requester)
+	admin.profile.FirstProofRound, admin.isOffline = s.round+1, false
+	s.runRounds(40)
+	testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+	s.runRounds(40)
+	members := testutil.RequireValue(admin.ListGroupMembers(id))
+	expectEqual(t, "member count and IsUnauthenticated", fmt.Sprint(len(members), members[len(members)-1].IsUnauthenticated), "2 true")
 }
 
 func TestSecondWelcomeCannotOvertakeTheFirst(t *testing.T) {

@@ -93,7 +93,7 @@ func (o *groupOrder) awaitsEarlierWelcome(r *reader) bool {
 // hasRemainingAdmin reports whether another admin remains whatever departures the overtaken posts hold.
 func (o *groupOrder) hasRemainingAdmin(conversation *conversationRecord) bool {
 	return slices.ContainsFunc(conversation.Group.listMembers(), func(member group.Member) bool {
-		isOtherAdmin := member.IsAdmin && member.MemberKey != o.profile.MemberKey && !conversation.Group.hasDeferredStatement(member)
+		isOtherAdmin := member.IsAdmin && member.MemberKey != o.profile.MemberKey
 		return isOtherAdmin && !slices.ContainsFunc(conversation.Group.Retired, func(retired retiredChannel) bool {
 			return retired.state != nil && retired.state.IsGuarded() && retired.state.FindRole(member) != group.RoleAdmin &&
 				!o.hasReadChannel(conversation, retired.Key, o.clock.getChangeRound(&retired))
@@ -166,19 +166,22 @@ func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntr
 	return !conversation.Group.AwaitsAnnouncement || entry.IsAnnouncement
 }
 
-// awaitsGroupChannel reports whether a record of round on r waits for another channel of its group. A check, a claim
+// awaitsGroupChannel reports whether a record of round on r waits for another channel of its group. A check
 // and a request to join wait for the earlier changes, or this member would compare an older version with the writer's.
 func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 	switch r.kind {
-	case channelCheck, channelFork:
+	case channelCheck:
 		conversation := o.conversations.byID[r.ownerID]
-		return !o.hasReadChanges(conversation, round-1) || r.kind == channelCheck && o.awaitsRepetition(conversation, max(round-1, o.profile.RestoredRound), maxCatchUpBacklogCount)
+		return !o.hasReadChanges(conversation, round-1) || o.awaitsRepetition(conversation, max(round-1, o.profile.RestoredRound), maxCatchUpBacklogCount)
+	case channelFork: // The order changes no result, but a rival would be applied and then discarded.
+		conversation := o.conversations.byID[r.ownerID]
+		return conversation.Group.isCurrentFork(r.key) && !o.hasReadChanges(conversation, round-1)
 	case channelGroup:
 		return o.awaitsChanges(r, round) || o.mayFollowRepeatedChange(o.conversations.byID[r.ownerID], round)
 	case channelChange:
 		return o.awaitsPosts(r, round) || o.awaitsRepetition(o.conversations.byID[r.ownerID], round, maxBacklogCount)
 	case channelSnapshot:
-		return o.awaitsEarlierWelcome(r)
+		return o.awaitsEarlierWelcome(r) || o.awaitsRepetition(o.conversations.byID[r.ownerID], round, maxBacklogCount)
 	case channelLink: // It waits for no index, which an admin in the background does not stream.
 		conversation := o.conversations.byID[o.links.byID[r.ownerID].GroupID]
 		return conversation != nil && o.profile.isAdmin(conversation) && o.readers.findChangeReader(conversation).hasPendingRecord(round-1) && !o.hasReadChanges(conversation, round-1)

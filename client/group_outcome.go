@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -181,8 +182,9 @@ func (o *groupOutcomes) setMatchingDeadlines(conversation *conversationRecord, d
 
 // mayHaveRivalChange reports whether other members may have applied a lost change instead of that of deadline, and still read its channel.
 func (o *groupOutcomes) mayHaveRivalChange(g *groupRecord, deadline postDeadline) bool {
-	w := g.findForkWatch(deriveForkKey(deadline.Key))
-	return w != nil && !w.IsLost && w.InterruptionRound < deadline.Round && deadline.Round <= w.InterruptionRound+o.network.CountRoundsCeil(maxGroupLag)
+	return g.findRetainedChannel(group.DeriveForkKey(deadline.Key)) != nil && slices.ContainsFunc(o.loadLosses(), func(lost group.RoundRange) bool {
+		return lost.LastRound < deadline.Round && deadline.Round <= lost.LastRound+o.network.CountRoundsCeil(maxGroupLag)
+	})
 }
 
 func (o *groupOutcomes) listGroupChanges(groupID string) ([]GroupChange, error) {

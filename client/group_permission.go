@@ -20,6 +20,8 @@ func (o *groupOrder) findPostPermission(conversation *conversationRecord, round 
 		return postForbidden
 	case !g.ProposalID.isZero() || !o.isVersionRecent(conversation, round) || o.mayLackRepetition(conversation, maxCatchUpBacklogCount):
 		return postWaiting
+	case len(g.Reproposal.RemovedKeys) > 0:
+		return postWaiting
 	case o.profile.isRestricted(g):
 		return postRestricted
 	}

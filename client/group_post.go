@@ -22,7 +22,7 @@ type receivedPost struct {
 	isCurrent, precedesChange bool
 	// role is the author's for a text. laterRole takes account of a change in the post's own round too.
 	role, laterRole group.Role
-	// forkKey is that of the version of a change or a departure. originalRound is 0 unless the post is from a repetition.
+	// forkKey is that of the version of a departure. originalRound is 0 unless the post is from a repetition.
 	forkKey       channel.Key
 	originalRound uint64
 }
@@ -50,7 +50,11 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 	g := conversation.Group
 	state, successor, changeRound := g.state, g.state, envelope.completionRound
 	isCurrent, isOvertaken := g.isCurrentChannel(key), false
-	if retired := g.findRetired(key); retired != nil && retired.state != nil {
+	isLate := g.isLatePost(key, envelope.completionRound)
+	if isLate {
+		state = p.resolveGroup(conversation).FindVersion(key).State
+		successor = state
+	} else if retired := g.findRetired(key); retired != nil && retired.state != nil {
 		state, successor, changeRound = retired.state, retired.successor, p.clock.getChangeRound(retired)
 		if isOvertaken = state.IsGuarded() && envelope.completionRound <= changeRound; isOvertaken {
 			successor = state
@@ -62,7 +66,13 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		return false
 	}
 	post := receivedPost{receivedEnvelope: envelope, payload: payload, author: author, isCurrent: isCurrent, precedesChange: isCurrent || isOvertaken}
-	post.role = min(state.FindRole(author), p.findLowestLaterRole(g, key, author, envelope.completionRound))
+	var laterRole group.Role
+	if isLate {
+		laterRole = p.findLateRole(conversation, author, envelope.completionRound)
+	} else {
+		laterRole = p.findLowestLaterRole(g, key, author, envelope.completionRound)
+	}
+	post.role = min(state.FindRole(author), laterRole)
 	if post.laterRole = min(post.role, successor.FindRole(author)); envelope.completionRound > changeRound {
 		post.role = post.laterRole
 	}
@@ -71,15 +81,16 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		return false // Its effect may depend on the backlog.
 	}
 	p.observePost(conversation, post)
-	if payload.GetGroupChange() != nil || payload.GetGroupLeave() {
-		post.forkKey = deriveForkKey(state.Key)
-	}
 	switch {
 	case payload.GetResentPost() != nil:
 		return p.receiveResentPost(conversation, key, envelope, payload.GetResentPost())
 	case payload.GetGroupChange() != nil:
-		return key == g.state.GetChangeKey() && envelope.head.Fragment.IsChannelBound && p.changes.applyChange(conversation, post)
+		if key == state.GetChangeKey() && (isCurrent || g.findRetainedChannel(key) != nil) {
+			p.changes.receiveChange(conversation, state, envelope)
+		}
+		return false // A member who adopts that version again must read the change again.
 	case payload.GetGroupLeave():
+		post.forkKey = group.DeriveForkKey(state.Key)
 		return p.changes.applyDeparture(conversation, post)
 	case payload.GetMissedPosts() != nil && author.MemberKey != p.profile.MemberKey && g.state.FindRole(author) != group.RoleNone:
 		p.changes.receiveMissedPosts(conversation, post)
@@ -102,6 +113,20 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 	return true
 }
 
+// findLateRole returns the role of author for a post of round on a retained channel: that in the version that the chain then had.
+// A discarded change counts for maxGroupLag, because an author who had applied it has marked such a post as failed.
+func (p *groupPosts) findLateRole(conversation *conversationRecord, author group.Member, round uint64) group.Role {
+	resolution := p.resolveGroup(conversation)
+	role := resolution.ListVersionsSince(round)[0].FindRole(author)
+	for _, version := range resolution.Discarded {
+		isRecent := version.StoredRound < round && round <= version.StoredRound+p.network.CountRoundsCeil(maxGroupLag)
+		if isRecent && version.Round == version.StoredRound && version.FindRole(author) < version.Parent.FindRole(author) {
+			role = min(role, version.FindRole(author))
+		}
+	}
+	return role
+}
+
 // findLowestLaterRole returns author's lowest role in the versions that followed that of the channel with key before round.
 func (p *groupPosts) findLowestLaterRole(g *groupRecord, key channel.Key, author group.Member, round uint64) group.Role {
 	role, isLater := group.RoleAdmin, false
@@ -120,12 +145,15 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 		g.IsChangeExpected = true
 		p.db.SaveRecord(conversation)
 	}
-	p.forks.receiveForkWarning(conversation, post)
 	switch {
 	case !post.isCurrent:
-	case post.author.IsAdmin && post.payload.GetIsAbandoned():
-		g.IsCheckDue = true
-		p.db.SaveRecord(conversation)
+	case post.payload.GetIsAbandoned():
+		g.IsCheckDue = g.IsCheckDue || post.author.IsAdmin || g.CheckRound <= g.VersionRound
+		if post.author.IsAdmin {
+			g.MayBeStale, g.Divergence = true, &divergence{post.author.MemberKey, post.completionRound}
+			p.forks.notices.addNotice(NoticeGroupDiverged, conversation.ID, p.network.CloseTime(post.completionRound))
+		}
+		p.conversations.saveConversation(conversation)
 	case post.id == g.AnnouncementID:
 		g.AnnouncementID, g.IsRenamePending = identifier{}, false
 		p.db.SaveRecord(conversation)
@@ -135,7 +163,6 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 			joining.IsConfirmed = joining.IsConfirmed || joining.isCheck() && joining.AdminKey == post.author.MemberKey && post.completionRound > g.CheckRound
 		}
 		p.db.SaveRecord(conversation)
-		p.authors.recordBranchMember(conversation, post.author.MemberKey, g.VersionRound)
 		if g.MayBeStale && g.isVersionConfirmed(post) {
 			g.MayBeStale, g.Divergence = false, nil
 			p.conversations.saveConversation(conversation)

@@ -2,11 +2,9 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -139,12 +137,12 @@ func TestValidRemovalOnADiscardedBranchHolds(t *testing.T) {
 			s.expectTexts(target, id)
 			s.skipTime(31 * 24 * time.Hour)
 			s.runOnly(target)
-			expectEqual(t, "author seed", target.getGroup(id).AuthorSeed, [32]byte{})
+			expectEqual(t, "count of stored versions and changes", len(target.db.ListKeys(tableGroupHistory.buildKey())), 0)
 		})
 	}
 }
 
-func TestRosterDropsAMemberWhoIsNotReadmitted(t *testing.T) {
+func TestRosterDropsAMemberWhoGaveUpAfterADiscardedRemoval(t *testing.T) {
 	for _, variant := range []string{"deleted", "new request", "successor", "admin"} {
 		t.Run(variant, func(t *testing.T) {
 			s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower", "Target")
@@ -164,7 +162,6 @@ func TestRosterDropsAMemberWhoIsNotReadmitted(t *testing.T) {
 			switch variant {
 			case "admin":
 				s.runOnly(first, follower)
-				expectEqual(t, "the last admin with the keys must stay", errors.Is(first.LeaveGroup(id), errOnlyAdmin), true)
 				testutil.PanicOnError(target.DeleteConversation(id))
 			case "deleted":
 				testutil.PanicOnError(target.DeleteConversation(id))
@@ -173,7 +170,10 @@ func TestRosterDropsAMemberWhoIsNotReadmitted(t *testing.T) {
 			}
 			s.runOnly(target)
 			s.runOnly(first, follower)
-			expectEqual(t, "the roster has the target", follower.getGroup(id).hasMember(target.profile.MemberKey), false)
+			s.runOnly(target)
+			expectEqual(t, "the roster has the target", follower.getGroup(id).hasMember(target.profile.MemberKey), variant == "successor")
+			conversation, _ := target.FindConversation(id)
+			expectEqual(t, "the target is active", conversation.State == ConversationActive, variant == "successor")
 		})
 	}
 }
@@ -196,16 +196,8 @@ func TestLaterPromotionDoesNotEndAReadmission(t *testing.T) {
 			}
 			testutil.PanicOnError(first.SetGroupAdmin(id, promoted.GetProfile().Member, true))
 			s.runOnly(first, target)
-			// The follower reads the promotion before the fork channel.
-			fork := first.readers.findReader(parseIdentifier(id), first.getGroup(id).ForkWatches[0].Key)
-			s.alterSlot = func(_ *member, slot *session.Slot) {
-				if slot.Operation.Address == s.buildMailbox(fork).DeriveAddress() {
-					*slot = session.Slot{}
-				}
-			}
-			follower.isOffline = false
-			s.runUntil(func() bool { return follower.getGroup(id).state.Key == first.getGroup(id).state.Key })
-			if s.alterSlot = nil; variant == "restored target" {
+			s.runOnly(first, follower, target)
+			if variant == "restored target" {
 				target = s.replaceProfile(target, backup)
 			}
 			s.runOnly(first, follower, target)

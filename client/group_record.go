@@ -51,9 +51,9 @@ type groupRecord struct {
 	announcementRecord
 	splitRecord
 	forkRecord
-	forkWarningRecord
+	earlierForkRecord
 	copyRecord
-	readmissionRecord
+	openRequestRecord
 
 	// state is set in ConversationActive, and in ConversationLeft until the group has accepted the departure.
 	state *group.State
@@ -62,7 +62,7 @@ type groupRecord struct {
 type retiredChannel struct {
 	Key       channel.Key
 	LastRound uint64
-	// OriginalRound is the result of boundOriginalRound for the change.
+	// OriginalRound is the successor's group.Version.Round.
 	OriginalRound uint64 `cbor:",omitzero"`
 
 	// state is the channel's version, and successor the next. Both are nil if they were not stored.
@@ -86,8 +86,21 @@ func (g *groupRecord) findRetired(key channel.Key) *retiredChannel {
 
 // isChannelClosed reports whether round is too late for an honest write to the channel with key.
 func (g *groupRecord) isChannelClosed(key channel.Key, round uint64) bool {
+	if g.Removal != nil && (key == g.state.GetChangeKey() || round > g.Removal.Deadline.Round) {
+		return true
+	}
 	retired := g.findRetired(key)
-	return retired != nil && round > retired.LastRound || g.Removal != nil && (key == g.state.GetChangeKey() || round > g.Removal.Deadline.Round)
+	return !g.isCurrentChannel(key) && (retired == nil || round > retired.LastRound) && !g.isLatePost(key, round)
+}
+
+// isLatePost reports whether a record of round on the channel of posts with key counts only because of a loss.
+func (g *groupRecord) isLatePost(key channel.Key, round uint64) bool {
+	retained, retired := g.findRetainedChannel(key), g.findRetired(key)
+	return retained != nil && round >= retained.FirstRound && !g.isCurrentChannel(key) && (retired == nil || round > retired.LastRound)
+}
+
+func (g *groupRecord) isCurrentFork(key channel.Key) bool {
+	return g.state != nil && key == group.DeriveForkKey(g.state.Key)
 }
 
 func (g *groupRecord) hasMember(memberKey [32]byte) bool {
@@ -110,6 +123,9 @@ func (g *groupRecord) findGuard(key channel.Key) channel.Guard {
 	}
 	if g.isCurrentChannel(key) {
 		return g.state.FindGuard(key)
+	}
+	if retained := g.findRetainedChannel(key); retained != nil {
+		return retained.Guard
 	}
 	return channel.Guard{}
 }

@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -60,12 +61,12 @@ func (t *authorTable) pruneRemovalTags(conversation *conversationRecord) {
 	t.db.PutValue(buildRemovalTagsKey(conversation), slices.DeleteFunc(tags, func(tag removalTag) bool { return isInRoster[tag] }))
 }
 
-// encodeSnapshot returns the current version with as many removal tags as fit an envelope, this member's own first.
-func (t *authorTable) encodeSnapshot(conversation *conversationRecord) []byte {
+// encodeSnapshot returns state with as many removal tags as fit an envelope, this member's own first.
+func (t *authorTable) encodeSnapshot(conversation *conversationRecord, state *group.State) []byte {
 	const fieldOverhead = 4
 	var tags []byte
 	prefix, isListed := tableAuthors.buildKey(conversation.ID[:]), map[removalTag]bool{}
-	snapshot := conversation.Group.state.EncodeSnapshot()
+	snapshot := state.EncodeSnapshot()
 	appendTag := func(tag removalTag) {
 		if !isListed[tag] && len(snapshot)+fieldOverhead+len(tags)+len(tag) <= channel.MaxEnvelopeSize {
 			tags, isListed[tag] = append(tags, tag[:]...), true
@@ -81,4 +82,8 @@ func (t *authorTable) encodeSnapshot(conversation *conversationRecord) []byte {
 		appendTag(tag)
 	}
 	return append(snapshot, hushpb.Marshal(&hushpb.GroupSnapshot{RemovalTags: tags})...)
+}
+
+func (t *authorTable) hasProvenKey(conversation *conversationRecord, member group.Member) bool {
+	return slices.Contains(t.loadAuthor(conversation.ID, member.MemberKey).ProvenKeys, member.AuthorKey)
 }

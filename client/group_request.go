@@ -115,8 +115,6 @@ func (a *groupAdmissions) approveGroupRequest(conversation *conversationRecord, 
 	case a.authors.hasProvenKey(conversation, requester):
 	case isInRoster && entry.AuthorKey != request.AuthorKey:
 		return fmt.Errorf("%w: the request would replace a member, and does not prove their key: ask them to upgrade and join again", ErrNotAllowed)
-	case conversation.Group.state.IsGuarded() && !request.MessageID.isZero():
-		return fmt.Errorf("%w: the request is from a release that cannot read this group: ask them to upgrade and join again", ErrNotAllowed)
 	}
 	memberCount := len(conversation.Group.state.Roster)
 	for _, pending := range conversation.Group.Intents {
@@ -142,9 +140,8 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 		return false
 	}
 	if len(request.KeyId) != len(identifier{}) {
-		return a.receiveRemovalCheck(conversation, request, envelope.completionRound)
+		return false
 	}
-	a.recordCheckedVersion(conversation, request)
 	switch state, keyID := conversation.Group.state, identifier(request.KeyId); {
 	case a.isLagging(conversation, request):
 	case a.findMissedRound(conversation, request) != 0:
@@ -156,13 +153,29 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 	return true
 }
 
-// findMissedRound returns the round of the first change of this admin's branch that the requester lacks. It returns 0
-// if the requester has this version, one that this admin does not know, or one of a branch that prevails.
+// findMissedRound returns the round of the first change of this admin's chain that the requester lacks. It returns 0
+// if the requester has this version, or one that this admin does not know.
 func (a *groupAdmissions) findMissedRound(conversation *conversationRecord, request *groupRequest) (round uint64) {
-	if len(request.KeyId) == len(identifier{}) && a.db.LoadValue(buildVersionKey(conversation, identifier(request.KeyId)), &round) {
-		return round
+	if discarded := a.findDiscardedVersion(conversation, request); discarded != nil {
+		return discarded.FindForkPoint().GetSuccessor().Round
 	}
-	return a.forks.findPrevailingRound(conversation, request.GroupRequest)
+	if len(request.KeyId) == len(identifier{}) && identifier(request.KeyId) != deriveKeyID(conversation.Group.state.Key) {
+		a.db.LoadValue(buildVersionKey(conversation, identifier(request.KeyId)), &round)
+	}
+	return round
+}
+
+// findDiscardedVersion returns the requester's version if that is discarded, or nil.
+func (a *groupAdmissions) findDiscardedVersion(conversation *conversationRecord, request *groupRequest) *group.Version {
+	if len(conversation.Group.RetainedChannels) == 0 || len(request.KeyId) != len(identifier{}) {
+		return nil
+	}
+	for _, version := range a.resolveGroup(conversation).Discarded {
+		if deriveKeyID(version.Key) == identifier(request.KeyId) {
+			return version
+		}
+	}
+	return nil
 }
 
 // wasAdminInVersion reports whether this admin already had its role in the superseded version with keyID.
@@ -179,7 +192,8 @@ func (a *groupAdmissions) wasAdminInVersion(conversation *conversationRecord, ke
 // isLagging reports whether the requester has yet to read the change that superseded its key, and so needs no answer.
 func (a *groupAdmissions) isLagging(conversation *conversationRecord, request *groupRequest) bool {
 	var changeRound uint64
-	return len(request.KeyId) == len(identifier{}) && a.db.LoadValue(buildVersionKey(conversation, identifier(request.KeyId)), &changeRound) && request.ReadRound < changeRound
+	return len(request.KeyId) == len(identifier{}) && a.db.LoadValue(buildVersionKey(conversation, identifier(request.KeyId)), &changeRound) &&
+		request.ReadRound < changeRound && a.findDiscardedVersion(conversation, request) == nil
 }
 
 // welcomeAgain sends the current version to an authenticated requester, unless it has that. round stored the request.
@@ -187,12 +201,13 @@ func (a *groupAdmissions) welcomeAgain(conversation *conversationRecord, request
 	g := conversation.Group
 	switch keyID := deriveIdentifier(g.state.Key[:]); {
 	case string(request.KeyId) == string(keyID[:]):
-	case g.state.FindRole(request.member) != group.RoleNone:
+	case g.state.FindRole(request.member) != group.RoleNone ||
+		slices.ContainsFunc(g.Reproposal.Updated, func(member group.Member) bool { return member.AuthorKey == request.member.AuthorKey }):
 		a.intents.addIntent(conversation, intent{
-			Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute, RequestRound: round, MissedRound: a.findMissedRound(conversation, request),
+			Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute, RequestRound: round,
+			MissedRound: a.findMissedRound(conversation, request), HasVersion: len(request.KeyId) > 0,
 		})
-	case a.authors.loadAuthor(conversation.ID, request.member.MemberKey).AbandonedKey == request.member.AuthorKey,
-		request.ForkRound != 0 && !a.authors.wasRemoved(conversation, request.member.MemberKey): // Only the other branch has added the requester.
+	case a.findDiscardedVersion(conversation, request) != nil && !a.authors.wasRemoved(conversation, request.member.MemberKey):
 		a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
 	default:
 		a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED)

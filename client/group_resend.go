@@ -205,7 +205,7 @@ func (re *groupResender) resendEarlyPosts(conversation *conversationRecord, roun
 
 // openResentPost returns the envelope in sealed, or nil unless this member has had its version, or has asked for this copy.
 func (f *groupForks) openResentPost(conversation *conversationRecord, sealed []byte) []byte {
-	current := &succession{ForkKey: deriveForkKey(conversation.Group.state.Key)}
+	current := &succession{ForkKey: group.DeriveForkKey(conversation.Group.state.Key)}
 	for _, applied := range slices.Backward(append(f.listSuccessions(conversation), current)) {
 		if envelope, ok := symmetric.Open(deriveResendKey(applied.ForkKey), nil, slices.Clone(sealed)); ok {
 			return envelope

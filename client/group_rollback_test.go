@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -231,7 +232,7 @@ func TestRepetitionFromBeforeAnInterruptionIsIgnored(t *testing.T) {
 		state := conversation.Group.state
 		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{first.profile.MemberKey}, false))
 		envelope := second.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
-		second.outbox.resendEnvelope(second.forks.newRepetition(conversation, deriveForkKey(state.Key), s.round, envelope))
+		second.outbox.resendEnvelope(second.newRepetition(conversation, group.DeriveForkKey(state.Key), group.Retransmission{Round: s.round, Envelope: envelope}))
 		return nil
 	}))
 	s.runUntilIdle()

@@ -42,8 +42,16 @@ func (v *groupVersions) addGroup(id identifier, name string, authorSeed [32]byte
 	return conversation
 }
 
-// setGroupState moves to the version of the group that a change in round created. It discards what was bound to the previous one.
+// setGroupState starts the group's history at state, which a change in round created.
 func (v *groupVersions) setGroupState(conversation *conversationRecord, state *group.State, round uint64) {
+	v.eraseHistory(conversation)
+	v.storeRoot(conversation, state, round)
+	v.moveToVersion(conversation, state, round)
+	v.forks.updateRetainedChannels(conversation, nil)
+}
+
+// moveToVersion makes state, which a change in round created, the current version. It discards what was bound to the previous one.
+func (v *groupVersions) moveToVersion(conversation *conversationRecord, state *group.State, round uint64) {
 	g := conversation.Group
 	v.authors.requireProofs(conversation, g.state, state)
 	if g.state != nil {
@@ -60,16 +68,15 @@ func (v *groupVersions) setGroupState(conversation *conversationRecord, state *g
 	v.readers.updateReaders(conversation)
 	v.readers.probeChannel(v.readers.findReader(conversation.ID, state.Key), round+1, v.clock.BroadcastRound)
 	v.readers.probeChannel(v.readers.findChangeReader(conversation), round+1, v.clock.BroadcastRound)
-	v.forks.watchCurrentFork(conversation)
 }
 
-// retireVersion keeps what is needed to judge the remaining posts on the current channel, which the change in post superseded.
-func (v *groupVersions) retireVersion(conversation *conversationRecord, successor *group.State, post receivedPost) {
+// retireVersion keeps what is needed to judge the remaining posts on the current channel, which successor supersedes.
+func (v *groupVersions) retireVersion(conversation *conversationRecord, successor *group.Version) {
 	g := conversation.Group
-	v.forks.recordSuccession(conversation, successor, post)
-	g.Retired = append(g.Retired, retiredChannel{g.state.Key, post.completionRound + v.network.CountRoundsCeil(maxGroupLag), v.forks.boundOriginalRound(g, post.originalRound), g.state, successor})
+	lastRound := successor.StoredRound + v.network.CountRoundsCeil(maxGroupLag)
+	g.Retired = append(g.Retired, retiredChannel{g.state.Key, lastRound, successor.Round, g.state, successor.State})
 	v.db.PutValue(buildRetiredKey(conversation, g.state.Key), retiredStates{g.state.EncodeSnapshot(), successor.EncodeSnapshot()})
-	v.db.PutValue(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])), post.getOriginalRound())
+	v.db.PutValue(buildVersionKey(conversation, deriveKeyID(g.state.Key)), successor.Round)
 }
 
 func (v *groupVersions) loadGroupState(conversation *conversationRecord) (err error) {
@@ -86,6 +93,9 @@ func (v *groupVersions) loadGroupState(conversation *conversationRecord) (err er
 				retired.successor, err = group.ParseSnapshot(stored.Successor)
 			}
 		}
+	}
+	if err == nil {
+		v.forks.migrateGroup(conversation)
 	}
 	return err
 }
@@ -105,17 +115,23 @@ func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord)
 	}
 }
 
-// closeGroup erases the group's keys, and stops all reading and writing but the answers to requests.
+// closeGroup stops all reading and writing but the answers to requests, and erases the group's keys. A member who has read
+// its removal keeps the history, because a lost change can still discard that removal.
 func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
-	if v.forks.sendFinalForkClaims(conversation); state == ConversationRemoved {
+	g, readers := conversation.Group, v.forks.mapReaders(conversation)
+	closed := &groupRecord{VersionRound: g.VersionRound, Intents: g.Intents, Rewrites: g.Rewrites, NameRound: g.NameRound}
+	if state == ConversationRemoved {
 		v.forks.markLossBeforeRemoval(conversation)
+		closed.AuthorSeed, closed.SettingKeySuffix = g.AuthorSeed, g.SettingKeySuffix
 	}
-	intents, isDeleted := conversation.Group.Intents, conversation.Group.IsDeleted
-	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents, Rewrites: conversation.Group.Rewrites, NameRound: conversation.Group.NameRound}
+	if state != ConversationRemoved || g.Removal == nil {
+		v.eraseHistory(conversation)
+	}
+	conversation.State, conversation.Group = state, closed
 	v.db.DeletePrefix(tableGroupStates.buildKey(conversation.ID[:]))
 	v.db.DeletePrefix(tableGroupVersions.buildKey(conversation.ID[:]))
-	v.forks.clearSuccessions(conversation)
-	if v.stopWriting(conversation); isDeleted {
+	v.forks.updateRetainedChannels(conversation, readers)
+	if v.stopWriting(conversation); g.IsDeleted {
 		v.hideGroup(conversation)
 	}
 }
@@ -126,8 +142,8 @@ func (v *groupVersions) closeAfterBacklog(conversation *conversationRecord, roun
 	case g.IsDeleted || v.groupOrder.hasReadPosts(conversation, round):
 		v.closeGroup(conversation, ConversationLeft)
 	case !g.isReadingBacklog():
-		v.forks.sendFinalForkClaims(conversation)
-		conversation.State, g.Removal, g.ForkWatches = ConversationLeft, &removalRecord{Deadline: postDeadline{g.state.Key, round}, IsDeparture: true}, nil
+		conversation.State, g.Removal = ConversationLeft, &removalRecord{Deadline: postDeadline{g.state.Key, round}, IsDeparture: true}
+		g.RetainedChannels, g.Reproposal = nil, group.Reproposal{}
 		g.setJoinings(nil)
 		v.stopWriting(conversation)
 	}

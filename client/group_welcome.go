@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -21,26 +22,59 @@ type groupWelcomer struct {
 	announcer *groupAnnouncer
 }
 
-// sendWelcomes sends the current version to the members of the intents that match.
+// sendWelcomes welcomes the members of the intents that match.
 func (w *groupWelcomer) sendWelcomes(conversation *conversationRecord, isMatch func(intent) bool) {
 	w.welcomeMembers(conversation, slices.DeleteFunc(slices.Clone(conversation.Group.Intents), func(i intent) bool { return !isMatch(i) }))
 }
 
+// welcomeMembers sends each member of intents the first version that it lacks, from which it derives the later ones.
 func (w *groupWelcomer) welcomeMembers(conversation *conversationRecord, intents []intent) {
-	g := conversation.Group
 	if len(intents) == 0 {
 		return
 	}
-	snapshot := w.authors.encodeSnapshot(conversation)
+	g, additionTimes := conversation.Group, w.timeline.mapEntryTimes(conversation)
+	isAddedBy := func(version *group.Version, member group.Member) bool {
+		return additionTimes[member.MemberKey] == w.network.CloseTime(version.Round).UnixMilli() ||
+			version.Parent != nil && version.Parent.FindRole(member) == group.RoleNone
+	}
+	var versions []*group.Version
+	current, recipients := &group.Version{State: g.state, Round: g.VersionRound}, map[channel.Key][]intent{}
+	for _, i := range intents {
+		version := current
+		if !isAddedBy(current, i.Member) && (!i.HasVersion || i.MissedRound != 0) {
+			version = cmp.Or(w.findFirstMissingVersion(conversation, i), current)
+		}
+		if recipients[version.Key] == nil {
+			versions = append(versions, version)
+		}
+		recipients[version.Key] = append(recipients[version.Key], i)
+	}
+	for _, version := range versions {
+		w.sendVersion(conversation, version, recipients[version.Key], func(i intent) bool { return !isAddedBy(version, i.Member) })
+	}
+}
+
+// findFirstMissingVersion returns the oldest version of the chain that the member of i is entitled to, lacks, and can follow, or nil.
+func (w *groupWelcomer) findFirstMissingVersion(conversation *conversationRecord, i intent) *group.Version {
+	for _, version := range w.resolveGroup(conversation).ListVersionsOfMember(i.Member) {
+		if successor := version.GetSuccessor(); version.Round >= i.MissedRound && !version.HasWrongKey() &&
+			(successor == nil || !w.clock.isExpired(successor.Round)) {
+			return version
+		}
+	}
+	return nil
+}
+
+func (w *groupWelcomer) sendVersion(conversation *conversationRecord, version *group.Version, intents []intent, skipsVersions func(intent) bool) {
+	snapshot := w.authors.encodeSnapshot(conversation, version.State)
 	key := group.DeriveSnapshotKey(snapshot)
-	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound}
-	additionTimes, versionMs := w.timeline.mapEntryTimes(conversation), w.network.CloseTime(g.VersionRound).UnixMilli()
-	skipsVersions := func(i intent) bool { return additionTimes[i.Member.MemberKey] != versionMs }
-	w.sendApprovals(conversation, slices.DeleteFunc(slices.Clone(intents), skipsVersions), welcome) // Their members then read the snapshot while it is written.
+	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: version.Round}
+	// The members of the approvals then read the snapshot while it is written.
+	w.sendApprovals(conversation, slices.DeleteFunc(slices.Clone(intents), skipsVersions), welcome)
 	w.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
 	for _, added := range intents {
 		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.profile.newAnnouncementPayload())
-		own := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound}
+		own := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: version.Round, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound}
 		if added.MissedRound != 0 {
 			own.AdditionRound = w.findNewestAdditionRound(conversation)
 		}

@@ -130,7 +130,7 @@ func (f *indexFollower) sweepTransients() {
 		return
 	}
 	f.groupChecks.renewChanges()
-	f.versions.expireRemovalChecks()
+	f.groupChecks.changes.sweepHistories()
 	f.db.DeleteTransients(store.Span{Start: tableIdleCursors.buildKey(), End: tableEnd.buildKey()}, round-min(round, f.network.CountRounds(directory.ReportWindow)))
 	f.contacts.sweepDismissed()
 	f.account.evictExpiredRegisters()

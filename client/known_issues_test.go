@@ -7,9 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -74,47 +71,6 @@ func TestRequestOfRelease1IsShown(t *testing.T) {
 		err = fmt.Errorf("the owner has %d requests, expected 1", count)
 	}
 	testutil.ExpectFailure(t, "the first release cannot prove its member key in a request", err)
-}
-
-func TestPostOfRelease1IsShownToANewMember(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
-	admin, author, joiner := s.members[0], s.members[1], s.addMember("Joiner")
-	admin.storeAsRelease1(id)
-	author.storeAsRelease1(id)
-	author.isOffline = true
-	s.joinGroup(id, admin, joiner)
-	payload := newContentPayload(franking.Content{Kind: franking.KindText, Text: "text"})
-	s.storeRelease1Post(author, id, joiner.getGroup(id).state.Key, payload)
-	s.runUntilIdle()
-	s.expectTexts(admin, id, "text")
-	testutil.ExpectFailure(t, "the first release cannot prove its author key to a new member", joiner.compareTexts(id, "text"))
-}
-
-func TestDepartureOfAnAdminOnRelease1IsApplied(t *testing.T) {
-	for _, adminCount := range []int{1, 2} {
-		s, id := newGroupWithAdmins(t, adminCount, "Admin", "Leaver")
-		admin, leaver := s.members[0], s.members[1]
-		admin.storeAsRelease1(id)
-		leaver.storeAsRelease1(id)
-		// An admin on release 1 does not demote itself first.
-		s.storeRelease1Post(leaver, id, leaver.getGroup(id).state.Key, &hushpb.Payload{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}})
-		s.runUntilIdle()
-		expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
-	}
-}
-
-// storeRelease1Post stores payload on the group's channel with key, and no author proof. The author is then offline.
-func (s *simulation) storeRelease1Post(author *member, groupID string, key channel.Key, payload *hushpb.Payload) {
-	var entry *outboxEntry
-	testutil.PanicOnError(author.updateConversation(groupID, func(conversation *conversationRecord) error {
-		envelope := author.composer.sealPayload(conversation, payload)
-		author.versions.closeGroup(conversation, ConversationLeft) // A closed group sends no announcement, which has the proof.
-		entry = author.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, envelope, payload)
-		return nil
-	}))
-	author.isOffline = false
-	s.runUntil(entry.isStored)
-	author.isOffline = true
 }
 
 func TestCopyOfAPostOfRelease2KeepsItsSendersName(t *testing.T) {

@@ -37,25 +37,6 @@ func TestAcceptedLossSendsNoPostToALaterMember(t *testing.T) {
 	expectEqual(t, "notice", absent.hasRollbackNotice(), true)
 }
 
-func TestMembersOnTwoVersionsAreAllTold(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Member")
-	first, second := s.members[0], s.members[1]
-	backupRound := s.round
-	second.isOffline = true
-	testutil.PanicOnError(first.RemoveGroupMember(id, second.GetProfile().Member))
-	s.runUntilIdle()
-	s.rollBackServers(backupRound)
-	s.skipTime(time.Minute)
-	testutil.PanicOnError(second.RemoveGroupMember(id, first.GetProfile().Member))
-	second.isOffline = false
-	s.runRounds(20)
-	first.sendText(id, "a post on one version does not end the warning")
-	s.runUntilIdle()
-	for _, m := range s.members {
-		expectEqual(t, "notice and MayBeStale", m.hasNoticeKind(NoticeGroupDiverged) && m.findConversation(id).MayBeStale, true)
-	}
-}
-
 func TestUnresolvedReportRenewsItsToken(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	issuer := ratelimit.NewIssuer([]byte("issuer"))

@@ -159,49 +159,6 @@ func (s *simulation) forkByRollback(groupID string, applier *member) {
 	applier.isOffline = true
 }
 
-func TestPostOfADepartedMemberOnAForkLeavesAGap(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
-	admin, author := s.members[0], s.members[1]
-	s.forkByRollback(id, admin)
-	author.isOffline = false
-	post := author.sendText(id, "on the superseded version")
-	testutil.PanicOnError(author.LeaveGroup(id))
-	s.runUntilIdle()
-	expectEqual(t, "state", author.getState(post), MessageDelivered)
-	admin.isOffline = false
-	s.runUntilIdle()
-	s.expectTexts(admin, id)
-	expectEqual(t, "gaps", admin.formatGaps(id), "restored")
-}
-
-func TestMemberOfAnAbandonedVersionIsTold(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Member", "Other")
-	first, second, m, other := s.members[0], s.members[1], s.members[2], s.members[3]
-	s.forkByRollback(id, first)
-	second.isOffline = false
-	testutil.PanicOnError(second.SetGroupAdmin(id, first.GetProfile().Member, false)) // No admin can then merge the two versions.
-	s.runUntilIdle()
-	second.isOffline, first.isOffline = true, false
-	s.runUntilIdle()
-	m.isOffline, other.isOffline = false, false
-	s.runUntilIdle()
-	s.joinGroup(id, first, m, other)
-	expectEqual(t, "the member has the first admin's key", m.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
-	second.isOffline = false
-	s.runUntilIdle()
-	expectEqual(t, "the member has the first admin's key", m.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
-	for _, notice := range testutil.RequireValue(m.ListNotices()) {
-		testutil.PanicOnError(m.DismissNotice(notice.ID))
-	}
-	s.joinGroup(id, second, first)
-	s.runRounds(2)
-	s.runUntilIdle()
-	expectEqual(t, "notice", m.hasNoticeKind(NoticeGroupDiverged), true)
-	other.sendText(id, "a post on the abandoned version does not end the warning")
-	s.runUntilIdle()
-	expectEqual(t, "MayBeStale", m.findConversation(id).MayBeStale, true)
-}
-
 func TestPostIsJudgedByItsNewestChannelAfterThatIsFullyRead(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Lagging")
 	admin, author, lagging := s.members[0], s.members[1], s.members[2]

@@ -33,7 +33,7 @@ func (p *profileRecord) isAdmin(conversation *conversationRecord) bool {
 
 func (p *profileRecord) hasOtherAdmin(conversation *conversationRecord) bool {
 	return slices.ContainsFunc(conversation.Group.listMembers(), func(member group.Member) bool {
-		return member.IsAdmin && member.MemberKey != p.MemberKey && !conversation.Group.hasDeferredStatement(member)
+		return member.IsAdmin && member.MemberKey != p.MemberKey
 	})
 }
 

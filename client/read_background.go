@@ -19,7 +19,7 @@ const (
 )
 
 func (s *readScheduler) isActiveGroup(r *reader) bool {
-	if r.kind != channelGroup {
+	if r.kind != channelGroup || s.conversations.byID[r.ownerID].Group.isRetainedChannel(r.key) {
 		return false
 	}
 	conversation := s.conversations.byID[r.ownerID]
@@ -45,8 +45,10 @@ func (s *readScheduler) needsReadForRepetition(r *reader) bool {
 		return false
 	}
 	conversation := s.conversations.byID[r.ownerID]
-	cursors := s.readers.findReader(r.ownerID, conversation.Group.findCurrentWatch().Key).cursors
-	return len(cursors) > 0 && cursors[0].PeekRecord() != nil && !s.groupOrder.hasReadChanges(conversation, cursors[0].PeekRecord().Round-1)
+	return slices.ContainsFunc(s.readers.pending, func(fork *reader) bool {
+		next := fork.cursors[0].PeekRecord()
+		return next != nil && conversation.Group.isCurrentFork(fork.key) && !s.groupOrder.hasReadChanges(conversation, next.Round-1)
+	})
 }
 
 // probeGroup probes r, unless it is being read.
@@ -88,7 +90,8 @@ func (s *readScheduler) needsReadForPost(r *reader, round uint64) bool {
 func (s *readScheduler) startSpareProbe(round uint64) *schedule.Task {
 	var oldest *reader
 	for _, r := range s.readers.broadcast.list {
-		if r.kind == channelGroup && len(r.cursors) == 0 && !s.readPolicy.isPaused(r) && (oldest == nil || r.countRound < oldest.countRound) {
+		isProbed := r.kind == channelGroup && !s.conversations.byID[r.ownerID].Group.isRetainedChannel(r.key)
+		if isProbed && len(r.cursors) == 0 && !s.readPolicy.isPaused(r) && (oldest == nil || r.countRound < oldest.countRound) {
 			oldest = r
 		}
 	}

@@ -35,11 +35,11 @@ func (s *readScheduler) hasWaitingPost(r *reader) bool {
 	})
 }
 
-// isRepetitionAwaited reports whether r reads the fork channel of the current version, and other reads or writes wait for it.
+// isRepetitionAwaited reports whether other reads or writes wait for r, which reads retained changes.
 func (s *readScheduler) isRepetitionAwaited(r *reader) bool {
 	conversation := s.conversations.byID[r.ownerID]
 	g := conversation.Group
-	return g.findCurrentWatch() == g.findForkWatch(r.key) &&
+	return g.state != nil &&
 		(!s.connection.isBackground || g.IsChangeExpected || s.groupOrder.awaitsRepetition(conversation, s.connection.status.SyncRound, maxCatchUpBacklogCount) ||
 			len(s.outbox.listEntries(conversation, routePost, routeChange)) > 0 && s.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount))
 }

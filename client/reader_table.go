@@ -75,7 +75,7 @@ func (t *readerTable) setWatches(ownerID identifier, watches ...watch) {
 	for _, w := range watches {
 		if t.findReader(ownerID, w.key) == nil {
 			r := &reader{watch: w, ownerID: ownerID}
-			if w.kind == channelGroup || w.kind == channelChange {
+			if w.kind == channelGroup || w.kind == channelChange || w.kind == channelFork {
 				r.guard = t.conversations.byID[ownerID].Group.findGuard(w.key)
 			}
 			t.addReader(r)
@@ -115,9 +115,7 @@ func (t *readerTable) listGroupWatches(conversation *conversationRecord) (watche
 	for _, retired := range g.Retired {
 		watches = append(watches, watch{channelGroup, retired.Key})
 	}
-	for _, w := range g.ForkWatches {
-		watches = append(watches, watch{channelFork, w.Key})
-	}
+	watches = append(watches, g.listRetainedWatches()...)
 	if t.profile.isAdmin(conversation) {
 		watches = append(watches, watch{channelCheck, deriveCheckLink(conversation).deriveChannelKey()})
 	}
@@ -171,7 +169,7 @@ func (t *readerTable) updateCursor(r *reader, period channel.Period, change func
 func (t *readerTable) probeChannel(r *reader, firstRound, lastRound uint64) {
 	firstRound = max(firstRound, t.clock.getFirstLiveRound(lastRound))
 	if r != nil && r.kind == channelFork {
-		firstRound = max(firstRound, t.conversations.byID[r.ownerID].Group.findForkWatch(r.key).FirstRound)
+		firstRound = max(firstRound, t.conversations.byID[r.ownerID].Group.findRetainedChannel(r.key).FirstRound)
 	}
 	for r != nil && firstRound <= lastRound {
 		period := channel.FindPeriod(t.network, firstRound, true)

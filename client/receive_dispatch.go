@@ -5,7 +5,6 @@ type envelopeDispatcher struct {
 	conversations *conversationTable
 	links         *linkTable
 	direct        *directReceiver
-	forks         *groupForks
 	changes       *groupChanges
 	admissions    *groupAdmissions
 	joins         *groupJoins
@@ -32,11 +31,8 @@ func (d *envelopeDispatcher) receiveEnvelope(r *reader, envelope *receivedEnvelo
 	case channelSnapshot:
 		return d.joins.receiveSnapshot(conversation, r.key, envelope)
 	case channelFork:
-		if envelope.data[0] == forkRepetition {
-			d.changes.receiveRepetition(conversation, r.key, envelope)
-			return false // As for a claim.
-		}
-		return d.forks.receiveForkClaim(conversation, r.key, envelope)
+		d.changes.receiveForkRecord(conversation, r.key, envelope)
+		return false // A member who adopts that version again must read the record again.
 	case channelCheck:
 		return d.admissions.receiveCheck(conversation, envelope)
 	default:

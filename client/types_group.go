@@ -54,3 +54,12 @@ type GroupChange struct {
 	// Time is when this member learned the outcome.
 	Time time.Time `json:"time,omitzero"`
 }
+
+// The notices about a group's roster.
+const (
+	// NoticeRemovalDelayed means that a removal of Notice.Time reached this member late, because the servers had lost it or it had
+	// expired. The removed member could read this member's posts in between, and its own posts of that time may be shown.
+	NoticeRemovalDelayed NoticeKind = "removal_delayed"
+	// NoticeGroupWithoutAdmin means that the group's last admins left at the same time. Nobody can add or remove a member.
+	NoticeGroupWithoutAdmin NoticeKind = "group_without_admin"
+)

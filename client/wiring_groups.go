@@ -48,6 +48,7 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 		environment: env, notices: &tables.notices, authors: &tables.authors, timeline: &tables.timeline, requests: &tables.requests,
 		readers: &channels.readers, groupOrder: &channels.groupOrder, outbox: &channels.outbox, announcer: &l.announcer,
 		welcomer: &l.welcomer, forks: &l.forks, resender: &l.postResender, outcomes: &l.outcomes, versions: &l.versions, intents: &l.intents,
+		verifier: &channels.verifier,
 	}
 	l.admissions = groupAdmissions{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, messages: &tables.messages,

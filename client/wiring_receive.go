@@ -12,7 +12,7 @@ type receiveLayer struct {
 
 func (l *receiveLayer) wireComponents(env *environment, tables *tableLayer, channels *channelLayer, direct *contactLayer, groups *groupLayer, account *accountLayer) {
 	l.dispatcher = envelopeDispatcher{
-		conversations: &tables.conversations, links: &channels.links, direct: &direct.direct, forks: &groups.forks,
+		conversations: &tables.conversations, links: &channels.links, direct: &direct.direct,
 		changes: &groups.changes, admissions: &groups.admissions, joins: &groups.joins, posts: &groups.posts, inbox: &account.inbox, recovery: &account.recovery,
 	}
 	l.assembler = envelopeAssembler{

@@ -59,6 +59,8 @@ type Version struct {
 	IsDiscarded bool
 
 	id [sha256.Size]byte
+	// trailerRound is the least lost round that has a trailer, or 0. No claim makes Round precede it.
+	trailerRound uint64
 	// hasSurvivingCopy and hasSurvivingOriginal mean that the StoredRound of such a copy is not lost.
 	hasSurvivingCopy, hasSurvivingOriginal bool
 	// children is in order of precedence.
@@ -111,6 +113,7 @@ func (h *History) deriveChildren(parent *Version, copies []Change) (children []*
 		return cmp.Or(cmp.Compare(a.CertifiedRound, b.CertifiedRound), bytes.Compare(a.id[:], b.id[:]))
 	})
 	for index, child := range children {
+		child.Round = max(child.Round, child.trailerRound)
 		child.IsDiscarded = parent.IsDiscarded || index > 0
 	}
 	return children
@@ -137,7 +140,7 @@ func (h *History) deriveChild(parent *Version, envelope []byte) *Version {
 func (v *Version) addCopy(copied Change, losses Losses) {
 	v.Round = min(v.Round, max(copied.Round, v.Parent.Round))
 	if copied.TrailerRound != 0 && losses.ContainsRound(copied.TrailerRound) {
-		v.CertifiedRound = min(v.CertifiedRound, copied.TrailerRound)
+		v.CertifiedRound, v.trailerRound = min(v.CertifiedRound, copied.TrailerRound), min(cmp.Or(v.trailerRound, noRound), copied.TrailerRound)
 	}
 	if losses.ContainsRound(copied.StoredRound) {
 		if !v.hasSurvivingCopy {

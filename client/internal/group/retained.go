@@ -29,6 +29,7 @@ type RetainedChannel struct {
 //
 // A version that was current during a loss may get retransmitted posts, and a retransmitted change on its fork channel. If its
 // mailbox may no longer hold a change, an admin who missed the loss can write a rival. That admin's branch is then read too.
+// Nobody writes to a version that its only member has superseded.
 func (r *Resolution) ListRetainedChannels(losses Losses, lagRoundCount uint64) (channels []RetainedChannel) {
 	lossEnds := map[*Version]uint64{}
 	for _, version := range slices.Concat(r.Chain, r.Discarded) {
@@ -43,7 +44,8 @@ func (r *Resolution) ListRetainedChannels(losses Losses, lagRoundCount uint64) (
 			endRound, postEndRound = lossEnds[version.Parent], min(lossEnds[version.Parent], version.Round)
 			lossEnds[version] = endRound
 		}
-		if version.RemovesSelf || postEndRound == 0 {
+		hasOriginal := slices.ContainsFunc(version.children, func(child *Version) bool { return child.hasSurvivingOriginal })
+		if version.RemovesSelf || postEndRound == 0 || len(version.children) == 1 && len(version.Roster) == 1 && hasOriginal {
 			continue
 		}
 		addChannel := func(kind ChannelKind, key channel.Key, lastUnreadRound uint64) {
@@ -51,7 +53,6 @@ func (r *Resolution) ListRetainedChannels(losses Losses, lagRoundCount uint64) (
 		}
 		if version != r.GetTip() {
 			addChannel(ChannelPosts, version.Key, postEndRound)
-			hasOriginal := slices.ContainsFunc(version.children, func(child *Version) bool { return child.hasSurvivingOriginal })
 			if version.IsGuarded() && endRound != 0 && !hasOriginal {
 				addChannel(ChannelChanges, version.GetChangeKey(), postEndRound)
 			}

@@ -100,8 +100,8 @@ type Payload struct {
 	IsDated bool `protobuf:"varint,19,opt,name=is_dated,json=isDated,proto3" json:"is_dated,omitempty"`
 	// In a resent_post: the ID of the author's lost post that this text replaces. A member shows only one of the two.
 	ReplacedId []byte `protobuf:"bytes,39,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
-	// With has_left, or in a version check without key_id: the change that removed the author, which a merge may discard.
-	Removal *GroupRemoval `protobuf:"bytes,26,opt,name=removal,proto3" json:"removal,omitempty"`
+	// With group_leave or has_left: the ID of the fork key of the version that the author leaves. Earlier releases omit it.
+	DepartureVersion []byte `protobuf:"bytes,50,opt,name=departure_version,json=departureVersion,proto3" json:"departure_version,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
 	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
 	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
@@ -124,7 +124,6 @@ type Payload struct {
 	//	*Payload_IsAbandoned
 	//	*Payload_HasLeft
 	//	*Payload_MissedPosts
-	//	*Payload_ForkRound
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -230,9 +229,9 @@ func (x *Payload) GetReplacedId() []byte {
 	return nil
 }
 
-func (x *Payload) GetRemoval() *GroupRemoval {
+func (x *Payload) GetDepartureVersion() []byte {
 	if x != nil {
-		return x.Removal
+		return x.DepartureVersion
 	}
 	return nil
 }
@@ -402,15 +401,6 @@ func (x *Payload) GetMissedPosts() *MissedPosts {
 	return nil
 }
 
-func (x *Payload) GetForkRound() uint64 {
-	if x != nil {
-		if x, ok := x.Control.(*Payload_ForkRound); ok {
-			return x.ForkRound
-		}
-	}
-	return 0
-}
-
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -475,22 +465,17 @@ type Payload_ResentPost struct {
 }
 
 type Payload_IsAbandoned struct {
-	// The author, an admin, has replaced this version with another admin's snapshot.
+	// This version is discarded, or the author has replaced it with an admin's snapshot.
 	IsAbandoned bool `protobuf:"varint,23,opt,name=is_abandoned,json=isAbandoned,proto3,oneof"`
 }
 
 type Payload_HasLeft struct {
-	// In a repetition: the author has ended its membership and erased its author key, whatever its role.
+	// In a repetition: the author has ended its membership, whatever its role.
 	HasLeft bool `protobuf:"varint,24,opt,name=has_left,json=hasLeft,proto3,oneof"`
 }
 
 type Payload_MissedPosts struct {
 	MissedPosts *MissedPosts `protobuf:"bytes,25,opt,name=missed_posts,json=missedPosts,proto3,oneof"`
-}
-
-type Payload_ForkRound struct {
-	// The author, an admin, knows of a rival to its branch's change of this round. 0 withdraws that.
-	ForkRound uint64 `protobuf:"varint,27,opt,name=fork_round,json=forkRound,proto3,oneof"`
 }
 
 func (*Payload_ContactRequest) isPayload_Control() {}
@@ -525,77 +510,12 @@ func (*Payload_HasLeft) isPayload_Control() {}
 
 func (*Payload_MissedPosts) isPayload_Control() {}
 
-func (*Payload_ForkRound) isPayload_Control() {}
-
-// GroupRemoval names the admin and the round of a change that removed a member.
-type GroupRemoval struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	AdminKey []byte                 `protobuf:"bytes,1,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
-	Round    uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	// The member keys of the admins who get the removed member's version check.
-	CheckedKeys   [][]byte `protobuf:"bytes,3,rep,name=checked_keys,json=checkedKeys,proto3" json:"checked_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GroupRemoval) Reset() {
-	*x = GroupRemoval{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GroupRemoval) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GroupRemoval) ProtoMessage() {}
-
-func (x *GroupRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GroupRemoval.ProtoReflect.Descriptor instead.
-func (*GroupRemoval) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *GroupRemoval) GetAdminKey() []byte {
-	if x != nil {
-		return x.AdminKey
-	}
-	return nil
-}
-
-func (x *GroupRemoval) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *GroupRemoval) GetCheckedKeys() [][]byte {
-	if x != nil {
-		return x.CheckedKeys
-	}
-	return nil
-}
-
-// MissedPosts asks a group's members for copies of their texts. Its author has adopted a snapshot without the versions before it.
+// MissedPosts asks a group's members for renewals of their texts.
 type MissedPosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The author lacks the versions that the changes from first_round on created. last_round created the snapshot's.
-	FirstRound uint64 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	LastRound  uint64 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
-	// If not 0: the author's welcome was late, and has shortened its time to report the texts from last_round to this round.
+	// The round that created the author's first version.
+	LastRound uint64 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// The author's welcome was late, and has shortened its time to report the texts from last_round to this round.
 	RenewalRound  uint64 `protobuf:"varint,3,opt,name=renewal_round,json=renewalRound,proto3" json:"renewal_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -603,7 +523,7 @@ type MissedPosts struct {
 
 func (x *MissedPosts) Reset() {
 	*x = MissedPosts{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +535,7 @@ func (x *MissedPosts) String() string {
 func (*MissedPosts) ProtoMessage() {}
 
 func (x *MissedPosts) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,14 +548,7 @@ func (x *MissedPosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPosts.ProtoReflect.Descriptor instead.
 func (*MissedPosts) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *MissedPosts) GetFirstRound() uint64 {
-	if x != nil {
-		return x.FirstRound
-	}
-	return 0
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *MissedPosts) GetLastRound() uint64 {
@@ -667,7 +580,7 @@ type ContactRequest struct {
 
 func (x *ContactRequest) Reset() {
 	*x = ContactRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +592,7 @@ func (x *ContactRequest) String() string {
 func (*ContactRequest) ProtoMessage() {}
 
 func (x *ContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +605,7 @@ func (x *ContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactRequest.ProtoReflect.Descriptor instead.
 func (*ContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ContactRequest) GetMemberKey() []byte {
@@ -741,7 +654,7 @@ type ContactState struct {
 
 func (x *ContactState) Reset() {
 	*x = ContactState{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +666,7 @@ func (x *ContactState) String() string {
 func (*ContactState) ProtoMessage() {}
 
 func (x *ContactState) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +679,7 @@ func (x *ContactState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactState.ProtoReflect.Descriptor instead.
 func (*ContactState) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ContactState) GetTimerSeconds() uint32 {
@@ -816,18 +729,14 @@ type GroupRequest struct {
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	KeyId   []byte `protobuf:"bytes,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// In a version check: the author has read that version's channel through this round, and found no change.
-	ReadRound uint64 `protobuf:"varint,7,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
-	// In a version check: the author applied a change in fork_round, and another member claims that the same version
-	// led to the key with claimed_key_id instead.
-	ForkRound     uint64 `protobuf:"varint,8,opt,name=fork_round,json=forkRound,proto3" json:"fork_round,omitempty"`
-	ClaimedKeyId  []byte `protobuf:"bytes,9,opt,name=claimed_key_id,json=claimedKeyId,proto3" json:"claimed_key_id,omitempty"`
+	ReadRound     uint64 `protobuf:"varint,7,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRequest) Reset() {
 	*x = GroupRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +748,7 @@ func (x *GroupRequest) String() string {
 func (*GroupRequest) ProtoMessage() {}
 
 func (x *GroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +761,7 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
 func (*GroupRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupRequest) GetMemberKey() []byte {
@@ -904,20 +813,6 @@ func (x *GroupRequest) GetReadRound() uint64 {
 	return 0
 }
 
-func (x *GroupRequest) GetForkRound() uint64 {
-	if x != nil {
-		return x.ForkRound
-	}
-	return 0
-}
-
-func (x *GroupRequest) GetClaimedKeyId() []byte {
-	if x != nil {
-		return x.ClaimedKeyId
-	}
-	return nil
-}
-
 // GroupWelcome tells a new member where the GroupSnapshot is. Its content is the group's name if the
 // admin chose that, and otherwise the admin's display name.
 type GroupWelcome struct {
@@ -938,7 +833,7 @@ type GroupWelcome struct {
 
 func (x *GroupWelcome) Reset() {
 	*x = GroupWelcome{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +845,7 @@ func (x *GroupWelcome) String() string {
 func (*GroupWelcome) ProtoMessage() {}
 
 func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +858,7 @@ func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupWelcome.ProtoReflect.Descriptor instead.
 func (*GroupWelcome) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupWelcome) GetSnapshotKey() []byte {
@@ -1014,7 +909,7 @@ type GroupApprovals struct {
 
 func (x *GroupApprovals) Reset() {
 	*x = GroupApprovals{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +921,7 @@ func (x *GroupApprovals) String() string {
 func (*GroupApprovals) ProtoMessage() {}
 
 func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +934,7 @@ func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupApprovals.ProtoReflect.Descriptor instead.
 func (*GroupApprovals) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupApprovals) GetRound() uint64 {
@@ -1077,7 +972,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +984,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +997,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupSnapshot) GetVersion() uint64 {
@@ -1170,7 +1065,7 @@ type Subgroup struct {
 
 func (x *Subgroup) Reset() {
 	*x = Subgroup{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1077,7 @@ func (x *Subgroup) String() string {
 func (*Subgroup) ProtoMessage() {}
 
 func (x *Subgroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1090,7 @@ func (x *Subgroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subgroup.ProtoReflect.Descriptor instead.
 func (*Subgroup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Subgroup) GetPublicKey() []byte {
@@ -1247,7 +1142,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[10]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1154,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[10]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1167,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -1335,7 +1230,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xcd\t\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xb4\t\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1350,8 +1245,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"readsPairs\x12\x19\n" +
 	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12\x1f\n" +
 	"\vreplaced_id\x18' \x01(\fR\n" +
-	"replacedId\x12/\n" +
-	"\aremoval\x18\x1a \x01(\v2\x15.hush.v1.GroupRemovalR\aremoval\x12!\n" +
+	"replacedId\x12+\n" +
+	"\x11departure_version\x182 \x01(\fR\x10departureVersion\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
@@ -1372,20 +1267,12 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"resentPost\x12#\n" +
 	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandoned\x12\x1b\n" +
 	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeft\x129\n" +
-	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPosts\x12\x1f\n" +
-	"\n" +
-	"fork_round\x18\x1b \x01(\x04H\x00R\tforkRoundB\t\n" +
-	"\acontrol\"d\n" +
-	"\fGroupRemoval\x12\x1b\n" +
-	"\tadmin_key\x18\x01 \x01(\fR\badminKey\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\x12!\n" +
-	"\fchecked_keys\x18\x03 \x03(\fR\vcheckedKeys\"r\n" +
-	"\vMissedPosts\x12\x1f\n" +
-	"\vfirst_round\x18\x01 \x01(\x04R\n" +
-	"firstRound\x12\x1d\n" +
+	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPostsB\t\n" +
+	"\acontrolJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"W\n" +
+	"\vMissedPosts\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12#\n" +
-	"\rrenewal_round\x18\x03 \x01(\x04R\frenewalRound\"\x98\x01\n" +
+	"\rrenewal_round\x18\x03 \x01(\x04R\frenewalRoundJ\x04\b\x01\x10\x02\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -1400,7 +1287,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
 	"firstRound\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12*\n" +
-	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xa5\x02\n" +
+	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xec\x01\n" +
 	"\fGroupRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -1412,10 +1299,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06key_id\x18\x06 \x01(\fR\x05keyId\x12\x1d\n" +
 	"\n" +
-	"read_round\x18\a \x01(\x04R\treadRound\x12\x1d\n" +
-	"\n" +
-	"fork_round\x18\b \x01(\x04R\tforkRound\x12$\n" +
-	"\x0eclaimed_key_id\x18\t \x01(\fR\fclaimedKeyId\"\xb8\x01\n" +
+	"read_round\x18\a \x01(\x04R\treadRoundJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\xb8\x01\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12%\n" +
@@ -1470,37 +1355,35 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
 	(*Payload)(nil),        // 1: hush.v1.Payload
-	(*GroupRemoval)(nil),   // 2: hush.v1.GroupRemoval
-	(*MissedPosts)(nil),    // 3: hush.v1.MissedPosts
-	(*ContactRequest)(nil), // 4: hush.v1.ContactRequest
-	(*ContactState)(nil),   // 5: hush.v1.ContactState
-	(*GroupRequest)(nil),   // 6: hush.v1.GroupRequest
-	(*GroupWelcome)(nil),   // 7: hush.v1.GroupWelcome
-	(*GroupApprovals)(nil), // 8: hush.v1.GroupApprovals
-	(*GroupSnapshot)(nil),  // 9: hush.v1.GroupSnapshot
-	(*Subgroup)(nil),       // 10: hush.v1.Subgroup
-	(*GroupChange)(nil),    // 11: hush.v1.GroupChange
+	(*MissedPosts)(nil),    // 2: hush.v1.MissedPosts
+	(*ContactRequest)(nil), // 3: hush.v1.ContactRequest
+	(*ContactState)(nil),   // 4: hush.v1.ContactState
+	(*GroupRequest)(nil),   // 5: hush.v1.GroupRequest
+	(*GroupWelcome)(nil),   // 6: hush.v1.GroupWelcome
+	(*GroupApprovals)(nil), // 7: hush.v1.GroupApprovals
+	(*GroupSnapshot)(nil),  // 8: hush.v1.GroupSnapshot
+	(*Subgroup)(nil),       // 9: hush.v1.Subgroup
+	(*GroupChange)(nil),    // 10: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
-	2,  // 0: hush.v1.Payload.removal:type_name -> hush.v1.GroupRemoval
-	4,  // 1: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
-	6,  // 2: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
-	7,  // 3: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	11, // 4: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
-	5,  // 5: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
-	0,  // 6: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
-	3,  // 7: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
-	10, // 8: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
-	10, // 9: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
+	5,  // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
+	6,  // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
+	10, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	4,  // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
+	0,  // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
+	2,  // 6: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
+	9,  // 7: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
+	9,  // 8: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -1525,7 +1408,6 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_IsAbandoned)(nil),
 		(*Payload_HasLeft)(nil),
 		(*Payload_MissedPosts)(nil),
-		(*Payload_ForkRound)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1533,7 +1415,7 @@ func file_hush_v1_conversation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,15 +22,17 @@ import (
 const backupPassphraseVariable = "HUSH_BACKUP_PASSPHRASE"
 
 var noticeTexts = map[client.NoticeKind]string{
-	client.NoticeRemoved:         "An admin removed you from a group. 'hush chat list' shows which.",
-	client.NoticeChangeFailed:    "A change that you made to a group did not take effect. 'hush group log' says why.",
-	client.NoticeRequestReturned: "The admin whom you asked can no longer add you to a group. Ask another admin for a link.",
-	client.NoticeRequestUnproven: "An earlier version of Hush made a request that upgraded members ignore. 'hush chat list' shows it as pending. Ask again with the link.",
-	client.NoticeResynchronized:  "You had missed a change of a group's key, and have it now. Posts may be missing, and your latest ones did not reach the group. 'hush read' marks where.",
-	client.NoticeGroupDiverged:   "You and an admin of a group have different keys, so you miss each other's posts. To take theirs, run 'hush group join' with a link from them.",
-	client.NoticeMissedMessages:  "You were offline for longer than messages are kept. Unread messages from before this time are lost.",
-	client.NoticeUndecryptable:   "A contact's message could not be decrypted, and they no longer have it. 'hush read' marks the gap.",
-	client.NoticeAwaitingResend:  "A contact's message could not be decrypted. It appears once they are online.",
+	client.NoticeRemoved:           "An admin removed you from a group. 'hush chat list' shows which.",
+	client.NoticeChangeFailed:      "A change that you made to a group did not take effect. 'hush group log' says why.",
+	client.NoticeRequestReturned:   "The admin whom you asked can no longer add you to a group. Ask another admin for a link.",
+	client.NoticeRequestUnproven:   "An earlier version of Hush made a request that upgraded members ignore. 'hush chat list' shows it as pending. Ask again with the link.",
+	client.NoticeResynchronized:    "You had missed a change of a group's key, and have it now. Posts may be missing, and your latest ones did not reach the group. 'hush read' marks where.",
+	client.NoticeRemovalDelayed:    "A removal from a group reached you late. Until then, that member could read your posts, and you may see theirs.",
+	client.NoticeGroupWithoutAdmin: "The last admins of a group have left, so nobody can add or remove members. Create a new group.",
+	client.NoticeGroupDiverged:     "You and an admin of a group have different keys, so you miss each other's posts. To take theirs, run 'hush group join' with a link from them.",
+	client.NoticeMissedMessages:    "You were offline for longer than messages are kept. Unread messages from before this time are lost.",
+	client.NoticeUndecryptable:     "A contact's message could not be decrypted, and they no longer have it. 'hush read' marks the gap.",
+	client.NoticeAwaitingResend:    "A contact's message could not be decrypted. It appears once they are online.",
 	client.NoticeRestored: "This profile was restored from a backup of that time. Later messages, contacts, groups, blocks and revocations are recovered " +
 		"as far as the network (30 days) and your contacts still have them. Disappearing messages that you had read or sent, and unsent changes to groups, are not. " +
 		"What you deleted stays deleted, unless you deleted it after you were last online.",

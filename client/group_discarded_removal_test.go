@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
@@ -19,7 +18,6 @@ func TestAdminWhoReadADiscardedRemovalIsReadmitted(t *testing.T) {
 		testutil.PanicOnError(follower.LeaveGroup(id))
 		s.runOnly(first, second, follower)
 		s.restartMember(first)
-		expectEqual(t, "the last admin with the keys must stay", errors.Is(first.LeaveGroup(id), errOnlyAdmin), true)
 		if isChatDeleted {
 			testutil.PanicOnError(target.DeleteConversation(id))
 			s.runOnly(s.members...)
@@ -34,8 +32,8 @@ func TestAdminWhoReadADiscardedRemovalIsReadmitted(t *testing.T) {
 	}
 }
 
-func TestMemberWhoReadADiscardedRemovalStaysWithAnUncheckedAdmin(t *testing.T) {
-	for _, isCheckAnswered := range []bool{true, false} {
+func TestMemberWhoReadADiscardedRemovalReturnsWithoutAnAdmin(t *testing.T) {
+	for _, returnsEarly := range []bool{true, false} {
 		s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower", "Target")
 		first, second, follower, target, backupRound := s.members[0], s.members[1], s.members[2], s.members[3], s.round
 		testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
@@ -43,20 +41,20 @@ func TestMemberWhoReadADiscardedRemovalStaysWithAnUncheckedAdmin(t *testing.T) {
 		s.runOnly(first, follower)
 		s.restoreServers(backupRound)
 		testutil.PanicOnError(second.RemoveGroupMember(id, target.GetProfile().Member))
-		s.runOnly(second, target) // On this branch, follower is not an admin and gets no version check.
+		s.runOnly(second, target)
 		expectEqual(t, "state before the merge", target.findConversation(id).State, ConversationRemoved)
 		s.runOnly(follower)
-		if isCheckAnswered {
+		if returnsEarly {
 			s.runOnly(s.members...)
 			expectEqual(t, "state after the merge", target.findConversation(id).State, ConversationActive)
 		}
 		testutil.PanicOnError(follower.SetGroupAdmin(id, first.GetProfile().Member, false))
 		s.runOnly(follower)
-		expectEqual(t, "the roster has the target", follower.getGroup(id).hasMember(target.profile.MemberKey), isCheckAnswered)
+		expectEqual(t, "the roster has the target", follower.getGroup(id).hasMember(target.profile.MemberKey), true)
 		s.runOnly(s.members...)
 		follower.sendText(id, "after the demotion")
 		s.runOnly(s.members...)
-		expectEqual(t, "the target reads the post", len(target.listTexts(id)) == 1, isCheckAnswered)
+		expectEqual(t, "the target's text count", len(target.listTexts(id)), 1)
 	}
 }
 

@@ -6,19 +6,16 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
-	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// A member who adopts a snapshot can lack the versions before it, whose keys every admin has erased. So it asks the
-// authors for the texts that they posted while it was in their roster. Each gets at most one copy for each member.
-// A copy is sealed to the requester's author key, so later members cannot read it. Its refusal does not change the text's state.
-//
-// A member whose welcome is late asks for renewals too: copies whose later round restores its time to report them
-// (group_copy.go). A renewal is sealed for the members of its text's version, so all who were welcomed together share it.
+// A member whose welcome is late asks the authors for renewals: copies of their texts, whose later round restores its time to
+// report them (group_copy.go). A renewal is sealed for the members of its text's version, so all who were welcomed together
+// share it. Its refusal does not change the text's state.
 
 const (
+	// labelMissedPost opens the copies that earlier releases sealed to one member.
 	labelMissedPost = "hush/v1/group/missed-post\x00"
 	// maxCopyRequestCount bounds authorRecord.CopyRequests.
 	maxCopyRequestCount = 4
@@ -31,11 +28,10 @@ type copyRecord struct {
 	OwesCopies bool `cbor:",omitzero"`
 }
 
-// copyRequest selects this member's texts after FirstRound, except those whose original is from CopiedRound or earlier.
-// Those up to LastRound are copied, and those of RenewalRounds renewed.
+// copyRequest selects this member's texts after FirstRound whose newest copy is in RenewalRounds.
 type copyRequest struct {
-	FirstRound, CopiedRound, LastRound uint64
-	RenewalRounds                      roundRange
+	FirstRound    uint64
+	RenewalRounds roundRange
 }
 
 // isRequestedCopy reports whether e answers a copyRequest.
@@ -43,14 +39,10 @@ func (e *outboxEntry) isRequestedCopy() bool {
 	return e.Route.Kind == routePost && e.IsResend && e.ResentID.isZero()
 }
 
-// requestMissedPosts follows the adoption of the current version by a member who lacks those since firstRound, and has
-// too little time to report the texts before renewalRound.
-func (re *groupResender) requestMissedPosts(conversation *conversationRecord, firstRound, renewalRound uint64) {
-	missed := &hushpb.MissedPosts{FirstRound: firstRound, LastRound: conversation.Group.VersionRound}
-	if renewalRound > missed.LastRound {
-		missed.RenewalRound = renewalRound
-	}
-	if missed.FirstRound < missed.LastRound || missed.RenewalRound != 0 {
+// requestRenewals follows the adoption of the current version by a member who has too little time to report the texts before round.
+func (re *groupResender) requestRenewals(conversation *conversationRecord, round uint64) {
+	if versionRound := conversation.Group.VersionRound; round > versionRound {
+		missed := &hushpb.MissedPosts{LastRound: versionRound, RenewalRound: round}
 		re.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_MissedPosts{MissedPosts: missed}})
 	}
 }
@@ -58,14 +50,11 @@ func (re *groupResender) requestMissedPosts(conversation *conversationRecord, fi
 // receiveMissedPosts takes another member's request for copies.
 func (c *groupChanges) receiveMissedPosts(conversation *conversationRecord, post receivedPost) {
 	missed, author := post.payload.GetMissedPosts(), c.authors.loadAuthor(conversation.ID, post.author.MemberKey)
-	request := copyRequest{FirstRound: max(missed.FirstRound, author.CopiedRound), CopiedRound: author.CopiedRound, LastRound: min(missed.LastRound, post.completionRound)}
-	if missed.FirstRound < missed.LastRound {
-		request.LastRound = min(request.LastRound+c.network.CountRoundsCeil(maxGroupLag), post.completionRound)
-	}
+	request := copyRequest{FirstRound: missed.LastRound}
 	if author.ApprovedKey != post.author.AuthorKey { // See finishWelcome for the late admin's own texts.
 		request.RenewalRounds = roundRange{author.RenewedRound + 1, min(missed.RenewalRound, c.clock.getFirstTimelyRound(post.completionRound))}
 	}
-	author.CopiedRound, author.RenewedRound = max(author.CopiedRound, request.LastRound), max(author.RenewedRound, request.RenewalRounds.LastRound)
+	author.RenewedRound = max(author.RenewedRound, request.RenewalRounds.LastRound)
 	author.CopyRequests = append(author.CopyRequests[max(len(author.CopyRequests)+1-maxCopyRequestCount, 0):], request)
 	c.authors.putAuthor(conversation.ID, post.author.MemberKey, author)
 	if c.outcomes.settlePosts(conversation); c.profile.isRestricted(conversation.Group) {
@@ -77,21 +66,16 @@ func (c *groupChanges) receiveMissedPosts(conversation *conversationRecord, post
 
 // copyTexts queues the answer to request, if this member can still write it. It skips the texts that it has renewed since renewalRound.
 func (re *groupResender) copyTexts(conversation *conversationRecord, requester group.Member, request copyRequest, renewalRound uint64) {
-	entryMs, publicKey := re.timeline.findEntryTime(conversation, requester.MemberKey), deniable.ConvertPublicKey(requester.AuthorKey)
-	history := re.loadVersionHistory(conversation)
+	entryMs, history := re.timeline.findEntryTime(conversation, requester.MemberKey), re.loadVersionHistory(conversation)
 	for _, sent := range re.listPostsAfter(conversation, request.FirstRound) {
 		envelope, round := sent.joinFragments(), sent.getOriginalRound()
 		payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope[group.PostHeaderSize:])
-		var sealed []byte
-		switch {
-		case round <= request.CopiedRound || re.network.CloseTime(round).UnixMilli() <= entryMs || !isTextPayload(payload):
-		case sent.FirstRound > max(request.LastRound, request.RenewalRounds.LastRound) || !re.canResend(conversation, envelope):
-		case sent.FirstRound <= request.LastRound:
-			sealed, _ = sealToKey(publicKey[:], labelMissedPost, envelope) // It fails only for a key of small order, which no roster has.
-		case request.RenewalRounds.containsRound(sent.FirstRound) && sent.RenewalRound < renewalRound:
-			sealed = history.sealForReaders(conversation.Group.state.Key, round, envelope)
-			re.recordRenewal(sent)
+		if re.network.CloseTime(round).UnixMilli() <= entryMs || !isTextPayload(payload) || !re.canResend(conversation, envelope) ||
+			!request.RenewalRounds.containsRound(sent.FirstRound) || sent.RenewalRound >= renewalRound {
+			continue
 		}
+		sealed := history.sealForReaders(conversation.Group.state.Key, round, envelope)
+		re.recordRenewal(sent)
 		if sealed != nil {
 			entry, _ := re.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})
 			entry.Seed, entry.Content, entry.IsResend = sent.Seed, sent.Content, true
@@ -104,7 +88,7 @@ func (h versionHistory) sealForReaders(currentKey channel.Key, round uint64, env
 	if h.hasAdditionSince(round) {
 		return h.sealForVersion(round, envelope)
 	}
-	return sealResentPost(deriveForkKey(currentKey), envelope)
+	return sealResentPost(group.DeriveForkKey(currentKey), envelope)
 }
 
 func (re *groupResender) recordRenewal(sent sentEnvelope) {
