@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/url"
 	"path/filepath"
+	"syscall"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -53,6 +54,9 @@ func openDatabase(directory, passphrase string, isChecked bool) (*sqliteStore, e
 func (s *sqliteStore) classifyError(err error) error {
 	if errors.Is(err, sqlite3.IOERR_DATA) || errors.Is(err, sqlite3.IOERR_SHORT_READ) || errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.NOTADB) {
 		return markDamaged(s.directory, databaseFileName, errors.New("a page is missing or fails its checksum"))
+	}
+	if errors.Is(err, sqlite3.FULL) && !errors.Is(err, syscall.ENOSPC) { // A rollback makes the library forget the system's error.
+		return fmt.Errorf("%w: %w", err, syscall.ENOSPC)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,7 +104,7 @@ func (p *phone) startWrites(conversationID string) {
 				await call('saveDraft', {conversation_id: %[1]q, text: next, previous_text: text});
 				[text, savedNumber] = [next, savedNumber + 1];
 			}
-		})().catch((error) => { window.writeError = error.code; });
+		})();
 		return true;
 	}`, conversationID)
 }
@@ -138,21 +140,52 @@ func (p *phone) checkSecondTab() {
 	second.waitForText(".banners", "Hush is open in another tab")
 }
 
+// checkFullQuota queues texts until the space that the browser has reserved for the open files is used up.
 func (p *phone) checkFullQuota(conversationID string) {
 	origin := evaluateScript[string](p.tab, "location.origin")
-	p.startWrites(conversationID)
-	p.waitUntil("savedNumber > firstNumber")
 	callCommand(p.tab, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: origin, QuotaSize: new(1.0)})
-	confirmed := evaluateScript[int](p.tab, "savedNumber")
-	// The browser reserves space for an open file, so only a reopened one meets the new quota at once.
+	confirmedIDs := runCall[[]string](p, `{
+		const ids = [];
+		for (;;) {
+			const id = await call('sendMessage', {conversation_id: %q, text: 'x'.repeat(4000)}).catch((error) => { window.writeError = error.code + ": " + error.message; });
+			if (!id) return ids;
+			ids.push(id);
+		}
+	}`, conversationID)
+	if text := evaluateScript[string](p.tab, "writeError"); !strings.HasPrefix(text, "device_full") || len(confirmedIDs) == 0 {
+		p.t.Fatalf("after %d texts, the error is %q, expected the code device_full", len(confirmedIDs), text)
+	}
+	p.waitForText(".banners", "This device has no room left for Hush")
 	p.runActions(chromedp.Reload())
 	p.fillField("Passphrase", passphrase)
 	p.clickControls("Unlock")
 	p.waitForText("body", "This device has no room left for Hush")
+
 	callCommand(p.tab, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: origin})
 	p.runActions(chromedp.Reload())
 	p.unlockProfile()
-	p.checkSavedNumber(conversationID, confirmed)
+	encodedIDs := testutil.RequireValue(json.Marshal(confirmedIDs))
+	if lostIDs := runCall[[]string](p, "await call('findDeletedMessages', {message_ids: %s}) ?? []", encodedIDs); len(lostIDs) > 0 {
+		p.t.Errorf("%d of %d confirmed texts are lost", len(lostIDs), len(confirmedIDs))
+	}
+}
+
+// checkEviction deletes the site's storage, and restores a backup.
+func (p *phone) checkEviction() {
+	p.clickControls("Back", "Settings", "Save a backup")
+	p.fillNewPassphrase()
+	p.submitDialog("Save")
+	backupPath := p.waitForDownload("*.backup")
+	p.closeBrowser()
+	p.browserDirectory = filepath.Join(p.t.TempDir(), "browser")
+	p.startBrowser()
+	p.clickControls("Restore a backup")
+	p.fillField("Passphrase of the backup", passphrase)
+	p.runActions(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{backupPath}))
+	p.clickControls("Restore")
+	p.waitForText(".banners", "You restored a backup of")
+	p.openChat("Steward")
+	p.waitForText(".message.in", "While the browser was closed")
 }
 
 func (p *phone) exchangeMessages(contact *client.Client, conversationID, label string) {
@@ -206,11 +239,15 @@ func TestWebApp(t *testing.T) {
 	p.openChat("Steward")
 	p.waitUntil("hasText('.message.out', 'From the phone, first') && hasText('.message.in', 'While the browser was closed')")
 	p.logMemory("an unlock")
+	p.clickControls("Back")
 
+	// A change of the passphrase renames a file over another.
+	runCall[any](p, "call('changePassphrase', {passphrase: %[1]q, new_passphrase: %[1]q})", passphrase)
 	for range *killCount {
 		p.killDuringWrites(conversationID)
 	}
-	p.checkFullQuota(conversationID)
 	p.openChat("Steward")
-	p.exchangeMessages(contact, conversationID, "last")
+	p.exchangeMessages(contact, conversationID, "after the kills")
+	p.checkEviction()
+	p.checkFullQuota(conversationID)
 }

@@ -1,6 +1,12 @@
 package store
 
-import "github.com/ncruces/go-sqlite3/vfs"
+import (
+	"errors"
+	"syscall"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/vfs"
+)
 
 // A browser has no file locks. The worker that runs this module holds an exclusive Web Lock for the whole profile instead.
 
@@ -34,3 +40,12 @@ type unlockedFile struct{ vfs.File }
 func (unlockedFile) Lock(vfs.LockLevel) error         { return nil }
 func (unlockedFile) Unlock(vfs.LockLevel) error       { return nil }
 func (unlockedFile) CheckReservedLock() (bool, error) { return false, nil }
+
+// WriteAt reports a full quota as the library reports a full disk on Unix.
+func (f unlockedFile) WriteAt(data []byte, offset int64) (int, error) {
+	size, err := f.File.WriteAt(data, offset)
+	if errors.Is(err, syscall.ENOSPC) {
+		return size, sqlite3.FULL
+	}
+	return size, err
+}
