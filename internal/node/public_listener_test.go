@@ -72,7 +72,7 @@ func TestPublicListenerAcceptsSecureWebSockets(t *testing.T) {
 		}
 	}()
 	options := &websocket.DialOptions{HTTPClient: certified.Client()}
-	socket, _, err := websocket.Dial(t.Context(), "wss://"+boundAddresses[":443"], options) //nolint:bodyclose // The library closes it.
+	socket, _, err := websocket.Dial(t.Context(), "wss://"+boundAddresses[":443"], options)
 	testutil.RequireNoError(t, err)
 	defer func() { _ = socket.CloseNow() }()
 	if _, data, err := socket.Read(t.Context()); string(data) != "entry" {
