@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
@@ -11,7 +12,10 @@ import (
 func (c *Client) GetProfile() Profile {
 	var profile Profile
 	c.db.View(func() {
-		profile = Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.profile.getBackupTime(), IsRecovering: c.profile.Replay != nil}
+		profile = Profile{
+			Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.profile.getBackupTime(),
+			IsRecovering: c.profile.Replay != nil, IsCopied: c.profile.IsCopied,
+		}
 	})
 	return profile
 }
@@ -42,4 +46,10 @@ func (c *Client) DismissNotice(noticeID string) error {
 // it, revoke the links and change the name that should not return. Held messages stay held.
 func (c *Client) ConfirmRestore() error {
 	return c.db.Run(c.recovery.confirmRestore)
+}
+
+// FlushSettings blocks until the profile log holds this member's blocks, deletions and other settings, so that a
+// restore keeps them. It needs Run, and fails once the network is known to be unavailable.
+func (c *Client) FlushSettings(ctx context.Context) error {
+	return c.status.waitWhileConnected(ctx, func() bool { return !c.profile.HasLog || !c.account.HasUnlogged(false) })
 }

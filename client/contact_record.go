@@ -24,7 +24,9 @@ type contactRecord struct {
 	// The channel keys depend only on the two members' permanent keys. So they survive the loss of
 	// every session, and two members who add each other at the same time get one conversation.
 	SendingKey, ReceivingKey channel.Key
-	Sessions                 ratchet.Sessions
+	// AnswerKey is that of the channel on which the contact answers this copy's request for history, or zero.
+	AnswerKey channel.Key `cbor:",omitzero"`
+	Sessions  ratchet.Sessions
 	// PeerSequence and TimerSequence are the highest sequence numbers of the contact's payloads and timers.
 	PeerSequence, TimerSequence       uint64
 	OwnTimerSeconds, PeerTimerSeconds uint32
@@ -62,6 +64,14 @@ type contactRecord struct {
 
 	// stateEntry and requestEntry carry the newest ContactState and the newest request that this process has queued.
 	stateEntry, requestEntry *outboxEntry
+}
+
+// listWatches returns the channels that the contact writes.
+func (r *contactRecord) listWatches() []watch {
+	if r.AnswerKey == (channel.Key{}) {
+		return []watch{{channelContact, r.ReceivingKey}}
+	}
+	return []watch{{channelContact, r.ReceivingKey}, {channelContact, r.AnswerKey}}
 }
 
 // newContactConversation derives a conversation, and does not add it. It fails for an identityKey of small order.

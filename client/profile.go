@@ -48,6 +48,9 @@ type profileRecord struct {
 	// LogKey starts as zeros in a profile that is older than the profile log, and otherwise at random.
 	LogKey account.LogKey
 	HasLog bool
+	// FileID is the store.GetFileID of the last opening. IsCopied holds from its change until the log has been read.
+	FileID   string `cbor:",omitzero"`
+	IsCopied bool   `cbor:",omitzero"`
 	// Replay and Restoration are normally nil.
 	Replay      *replayRecord
 	Restoration *restorationRecord

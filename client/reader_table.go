@@ -95,7 +95,7 @@ func (t *readerTable) updateReaders(conversation *conversationRecord) {
 	if conversation.Group != nil {
 		watches = t.listGroupWatches(conversation)
 	} else if conversation.isListed() || conversation.Contact.IsFormerContact {
-		watches = []watch{{channelContact, conversation.Contact.ReceivingKey}}
+		watches = conversation.Contact.listWatches()
 	}
 	t.setWatches(conversation.ID, watches...)
 }

@@ -58,6 +58,8 @@ func (p *profileRecovery) loadRecoveryState() error {
 
 // advanceRecovery precedes the filling of each round.
 func (p *profileRecovery) advanceRecovery(round uint64) {
+	p.log.recordAttempts(round)
+	p.confirmFiles()
 	if p.profile.Replay != nil {
 		p.log.retryLostEntry()
 		p.reportCopies.beginSeries(round)
@@ -65,6 +67,23 @@ func (p *profileRecovery) advanceRecovery(round uint64) {
 	}
 	p.resender.sendResendRequests(round)
 	p.links.eraseRevokedLinks()
+}
+
+// openFiles follows the opening of a profile on disk, whose files have fileID.
+func (p *profileRecovery) openFiles(fileID string, isNew bool) error {
+	if fileID != p.profile.FileID {
+		p.profile.FileID, p.profile.IsCopied = fileID, !isNew && (p.profile.IsCopied || p.profile.FileID != "")
+		p.db.SaveRecord(&p.profile)
+	}
+	return p.log.enableProfileLog()
+}
+
+// confirmFiles clears profileRecord.IsCopied once the log has been read.
+func (p *profileRecovery) confirmFiles() {
+	if p.profile.IsCopied && !p.log.mayLackSettings() {
+		p.profile.IsCopied = false
+		p.db.SaveRecord(&p.profile)
+	}
 }
 
 // noteOtherCopy follows an entry that another copy's run wrote to the log in round.
@@ -129,6 +148,7 @@ func (p *profileRecovery) finishReplay(round uint64) {
 		}
 		if conversation.isListed() {
 			p.messages.deleteDisappearedTexts(conversation)
+			p.queryHeldTexts(conversation)
 		}
 		contact.RecoversBeforeBlock = conversation.isListed() && p.profile.isBlocked(contact.MemberKey) && p.profile.findBlockEnd(contact.MemberKey, firstRound) != openEndRound
 		r := p.readers.findReader(conversation.ID, contact.ReceivingKey)

@@ -86,6 +86,9 @@ func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 
 // mustHoldEntry reports whether entry must wait until the log has been written or read.
 func (l *profileLog) mustHoldEntry(conversation *conversationRecord, entry *outboxEntry) bool {
+	if _, isUnlogged := l.findUnloggedAttempt(entry, l.clock.FilledRound); isUnlogged {
+		return true
+	}
 	if l.isUnlogged(conversation) || l.mayReplaceName(conversation, entry) || l.mayMoveNickname(conversation) && entry.isUnattemptedText() {
 		return true
 	}

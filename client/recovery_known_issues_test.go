@@ -16,13 +16,16 @@ func TestRestoreRecoversAnUnreadTextThatHasDisappearedForItsSender(t *testing.T)
 	s.agreeOnTimer(id, time.Minute, alice, bob)
 	s.exchangeTexts(id, "unread ", 1, alice)
 	s.skipTime(time.Hour)
+	bob = s.replaceProfile(bob, backup)
+	expectEqual(t, "notices and gaps", bob.formatNotices()+","+bob.formatGaps(id), "restored undecryptable,restored lost")
 	var err error
-	if texts := s.replaceProfile(bob, backup).listTexts(id); !slices.Contains(texts, "unread 0") {
+	if texts := bob.listTexts(id); !slices.Contains(texts, "unread 0") {
 		err = fmt.Errorf("the history %q lacks the unread text", texts)
 	}
 	testutil.ExpectFailure(t, "a restore needs the sender's copy of a text that the backup cannot decrypt", err)
 }
 
+// A file system snapshot keeps the identity of the files, as the memory store does. See copied_nicknames.txtar for a copy.
 func TestOfflineCopiedFilesResolveAMovedNickname(t *testing.T) {
 	s, _, bob, id := newContactPair(t)
 	testutil.PanicOnError(bob.SetLocalName(id, "steward"))
@@ -33,5 +36,5 @@ func TestOfflineCopiedFilesResolveAMovedNickname(t *testing.T) {
 	if _, err := s.openFileCopy(files).FindConversation("steward"); err == nil {
 		checkErr = fmt.Errorf("the nickname %q still names its former holder", "steward")
 	}
-	testutil.ExpectFailure(t, "without a connection, copied profile files use their own nicknames", checkErr)
+	testutil.ExpectFailure(t, "without a connection, a snapshot of the file system uses its own nicknames", checkErr)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/account"
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 )
 
@@ -81,5 +82,50 @@ func (o *outbox) markTextsInBackup() {
 func (t *messageTable) recordSentMark(message *messageRecord, sequence uint64) {
 	if message.IsUnsentInBackup && message.State == MessageDelivered {
 		t.account.raiseMark(message.ID.buildRegisterKey(account.KindReadMark), account.Mark{Sequence: sequence, Round: message.Round})
+	}
+}
+
+// findUnloggedAttempt returns the period in which entry, a text with IsUnsentInBackup, is written in round, unless the log has that.
+func (l *profileLog) findUnloggedAttempt(entry *outboxEntry, round uint64) (period channel.Period, isUnlogged bool) {
+	if entry.Route.Kind != routeContact || entry.AbandonedState != "" || !l.profile.HasLog {
+		return period, false
+	}
+	if message := l.outbox.findEntryMessage(entry); message == nil || !message.IsUnsentInBackup {
+		return period, false
+	}
+	period = channel.FindPeriod(l.network, round, l.conversations.byID[entry.ConversationID].State == ConversationPending)
+	record := l.account.Find(entry.MessageID.buildRegisterKey(account.KindAttempt))
+	logged, _ := account.Decode[channel.Period](record)
+	return period, logged != period || record.LoggedRound == 0
+}
+
+// recordAttempts precedes the slots of round. The profile may be lost between a text's delivery and the entry that logs it.
+func (l *profileLog) recordAttempts(round uint64) {
+	for _, entry := range l.outbox.entries {
+		if period, isUnlogged := l.findUnloggedAttempt(entry, round); isUnlogged {
+			l.account.recordFact(entry.MessageID.buildRegisterKey(account.KindAttempt), period)
+		}
+	}
+}
+
+// queryHeldTexts asks the mailbox whether another copy has stored the disappearing texts that the backup held unsent.
+// It writes none of them. An earlier release logged no attempt, so the period of its last entry stands for that.
+func (p *profileRecovery) queryHeldTexts(conversation *conversationRecord) {
+	for _, entry := range database.ListValues[outboxEntry](&p.db, tableHeld.buildKey(conversation.ID[:])) {
+		message := p.messages.findMessage(entry.MessageID)
+		if message == nil || message.TimerSeconds == 0 || p.messages.takeHeldEntry(message) == nil {
+			continue
+		}
+		period, isLogged := account.Decode[channel.Period](p.account.Find(message.ID.buildRegisterKey(account.KindAttempt)))
+		if !isLogged {
+			period = channel.FindPeriod(p.network, max(p.profile.OtherCopyRound, p.openedIndexRound), false)
+		}
+		for _, fragment := range entry.Fragments {
+			if fragment.isAbsent() || isLogged && !fragment.IsStored {
+				fragment.Mailbox, fragment.AttemptRound = channel.Mailbox{Key: entry.Route.Key, Period: period}, max(period.FirstRound, 1)
+			}
+		}
+		entry.WasHeld, entry.AbandonedState = true, MessageCancelled // Without every fragment it is held again.
+		p.outbox.appendEntry(entry)
 	}
 }

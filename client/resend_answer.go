@@ -55,8 +55,19 @@ func (re *resender) answerResendRequest(conversation *conversationRecord, envelo
 		return false
 	}
 	database.PutTransient(&re.db, answeredKey, re.clock.getCurrentRound(), round)
-	re.enqueueResendEnvelope(conversation, typeResendAnswer, sealed, builder.answer.State)
+	destination := route{routeContact, deriveAnswerKey(conversation.Contact.SendingKey, request.AnswerChannel), conversation.Contact.BucketValue}
+	if request.AnswerChannel != 0 { // The copy of the contact's profile that awaited those has been replaced, or asks again.
+		re.outbox.removeEntries(slices.DeleteFunc(re.outbox.listEntries(conversation, routeContact), func(entry *outboxEntry) bool {
+			return !conversation.isHistoryAnswer(entry) || entry.Route == destination
+		})...)
+	}
+	re.outbox.enqueueEnvelope(conversation, destination, append([]byte{typeResendAnswer}, sealed...), builder.answer.State)
 	return true
+}
+
+// isHistoryAnswer reports whether entry, which belongs to r, is for an answer's own channel.
+func (r *conversationRecord) isHistoryAnswer(entry *outboxEntry) bool {
+	return entry.Route.Kind == routeContact && entry.Route.Key != r.Contact.SendingKey
 }
 
 type answerBuilder struct {

@@ -53,6 +53,7 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 	}
 	if *resend != previous || hasNewPayload {
 		re.resends.renewResend(resend)
+		re.readers.updateReaders(conversation)
 	}
 	return true
 }

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/base/random"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -21,7 +24,8 @@ const (
 	typeResendRequest = 3
 	typeResendAnswer  = 4
 
-	labelResendAnswer = "hush/v1/resend/answer\x00"
+	labelAnswerChannel = "hush/v1/resend/answer-channel\x00"
+	labelResendAnswer  = "hush/v1/resend/answer\x00"
 
 	// maxResendIDCount keeps a request within one record.
 	maxResendIDCount = 32
@@ -63,8 +67,9 @@ func (re *resender) isResendDue(resend *resendRecord, round uint64) bool {
 
 // hasBacklog reports whether the contact's channel may hold unread records from before this session.
 func (re *resender) hasBacklog(resend *resendRecord) bool {
-	r := re.readers.findReader(resend.ConversationID, re.conversations.byID[resend.ConversationID].Contact.ReceivingKey)
-	return re.clock.IndexRound < re.connection.status.SyncRound || r.hasPendingRecord(re.connection.status.SyncRound)
+	syncRound := re.connection.status.SyncRound
+	return re.clock.IndexRound < syncRound ||
+		slices.ContainsFunc(re.readers.pending, func(r *reader) bool { return r.ownerID == resend.ConversationID && r.hasPendingRecord(syncRound) })
 }
 
 func (re *resender) sendResendRequests(round uint64) {
@@ -80,9 +85,15 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 	if re.clock.isExpired(resend.LastRound) {
 		resend.LastRound = 0
 	}
+	if resend.LastRound != 0 && resend.AnswerChannel == 0 {
+		resend.AnswerChannel = 1 + random.N[uint64](math.MaxUint64)
+		conversation.Contact.AnswerKey = deriveAnswerKey(conversation.Contact.ReceivingKey, resend.AnswerChannel)
+		re.db.SaveRecord(conversation)
+		re.readers.updateReaders(conversation)
+	}
 	request := &hushpb.ResendRequest{
 		SealingKey: resend.SealingKey.Public[:], Attempt: resend.Attempt + resend.RepeatCount,
-		FirstRound: resend.FirstRound, LastRound: resend.LastRound, FirstSequence: resend.FirstSequence,
+		FirstRound: resend.FirstRound, LastRound: resend.LastRound, FirstSequence: resend.FirstSequence, AnswerChannel: resend.AnswerChannel,
 	}
 	// The oldest come first, so that each text is inserted after its predecessors. Those that lack only a renewal come
 	// last, because a contact who runs an earlier release sends none.
@@ -110,6 +121,7 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 	}
 	if len(request.EnvelopeIds) == 0 && request.LastRound == 0 {
 		re.resends.deleteResend(conversation.ID)
+		re.readers.updateReaders(conversation)
 		return
 	}
 	if resend.Attempt == resendNoticeAttempt && len(request.EnvelopeIds) > 0 {
@@ -119,6 +131,15 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 	resend.Attempt, resend.SentRound = resend.Attempt+1, round
 	re.db.SaveRecord(resend)
 	re.enqueueResendEnvelope(conversation, typeResendRequest, hushpb.Marshal(request), nil)
+}
+
+// deriveAnswerKey returns the key of hushpb.ResendRequest.AnswerChannel. A history can fill hundreds of records. On the
+// contact's channel those would delay its new texts, and each later restore would have to read them all again.
+func deriveAnswerKey(contactKey channel.Key, answerChannel uint64) channel.Key {
+	if answerChannel == 0 {
+		return contactKey
+	}
+	return symmetric.ComputeMAC(contactKey[:], []byte(labelAnswerChannel), encodeUint64(answerChannel))
 }
 
 // rereadOverflow rewinds r's mailboxes to resend.OverflowRounds. Envelopes that have been received or settled are dropped as duplicates.

@@ -37,6 +37,8 @@ type resendRecord struct {
 	SentRound, UnreadableRound uint64 `cbor:",omitzero"`
 	// RepeatCount is the number of SealingKey's requests that repeatRequest has added to those of Attempt.
 	RepeatCount uint32 `cbor:",omitzero"`
+	// AnswerChannel is that of hushpb.ResendRequest. It is 0 until the first request for history is sent.
+	AnswerChannel uint64 `cbor:",omitzero"`
 	// OverflowRounds covers the envelopes that exceeded maxUnreadableCount. They are read again once the others are settled.
 	OverflowRounds roundRange `cbor:",omitzero"`
 }
@@ -126,7 +128,7 @@ func (t *resendTable) requestHistory(conversation *conversationRecord, firstRoun
 	if resend.LastRound != 0 {
 		firstRound = min(firstRound, resend.FirstRound)
 	}
-	resend.FirstRound, resend.LastRound, resend.FirstSequence = firstRound, lastRound, 0
+	resend.FirstRound, resend.LastRound, resend.FirstSequence, resend.AnswerChannel = firstRound, lastRound, 0, 0
 	t.renewResend(resend)
 }
 
@@ -142,6 +144,9 @@ func (t *resendTable) deleteResend(conversationID identifier) {
 	if resend := t.byConversation[conversationID]; resend != nil {
 		delete(t.byConversation, conversationID)
 		t.db.DeleteRecord(resend)
+		conversation := t.conversations.byID[conversationID]
+		conversation.Contact.AnswerKey = channel.Key{}
+		t.db.SaveRecord(conversation)
 		t.db.DeletePrefix(tableUnreadable.buildKey(conversationID[:]))
 		t.notices.removeNotice(NoticeAwaitingResend, conversationID)
 	}

@@ -55,17 +55,26 @@ func (t *statusTracker) waitForSync(ctx context.Context) error {
 
 // waitForSettings is Client.SyncSettings. It takes the profile lock itself.
 func (t *statusTracker) waitForSettings(ctx context.Context, log *profileLog) error {
+	return t.waitWhileConnected(ctx, func() bool {
+		// A background member's later indexes can take 32 s.
+		status := t.connection.status
+		return !log.mayLackSettings() || status.State == session.StateOnline && status.Cause == "" && !status.IsStalled &&
+			t.profile.Replay == nil && t.clock.IndexRound >= status.SyncRound && !t.readers.logReader.hasPendingRecord(status.SyncRound)
+	})
+}
+
+// waitWhileConnected blocks until condition holds, and fails once the network is known to be unavailable.
+func (t *statusTracker) waitWhileConnected(ctx context.Context, condition func() bool) error {
 	var connectionErr error
 	err := t.db.WaitUntil(ctx, func() bool {
 		switch status := t.connection.status; {
-		case !log.mayLackSettings():
+		case condition():
 		case status.State == session.StateSuspended:
 			connectionErr = ErrSuspended
 		case status.Cause != "" || status.IsStalled:
 			connectionErr = errors.New(cmp.Or(status.Cause, "the network is not delivering"))
-		default: // A background member's later indexes can take 32 s.
-			return status.State == session.StateOnline && t.profile.Replay == nil && t.clock.IndexRound >= status.SyncRound &&
-				!t.readers.logReader.hasPendingRecord(status.SyncRound)
+		default:
+			return false
 		}
 		return true
 	})

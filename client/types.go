@@ -51,6 +51,8 @@ type Profile struct {
 	RestoredFrom time.Time `json:"restored_from,omitzero"`
 	// IsRecovering is set until a restored profile has read its later settings. A local name may then pass to another conversation.
 	IsRecovering bool `json:"is_recovering,omitzero"`
+	// IsCopied is set if the profile's files were copied since it last read its log, so its local names may be outdated.
+	IsCopied bool `json:"is_copied,omitzero"`
 }
 
 // ConversationState says what a member can do in a conversation.

@@ -78,6 +78,9 @@ func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow
 // isBulkEntry reports whether entry yields to what a member waits for. An admin's announcement follows its snapshot,
 // without which the new members cannot read it, unless a text or a change of that admin waits for it.
 func (s *writeScheduler) isBulkEntry(entry *outboxEntry) bool {
+	if entry.Route.Kind == routeContact {
+		return s.conversations.byID[entry.ConversationID].isHistoryAnswer(entry)
+	}
 	if entry.Route.Kind != routeAnnouncement {
 		return slices.Contains([]routeKind{routeWelcome, routeSnapshot, routeCheck, routeFork, routeReminder}, entry.Route.Kind)
 	}

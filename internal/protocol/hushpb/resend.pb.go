@@ -35,6 +35,8 @@ type ResendRequest struct {
 	FirstSequence uint64 `protobuf:"varint,6,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// If not 0: the texts of an answer after this round are shown only with a renewal, which franks them again.
 	DeadlineRound uint64 `protobuf:"varint,7,opt,name=deadline_round,json=deadlineRound,proto3" json:"deadline_round,omitempty"`
+	// If not 0: the answer has its own channel, whose key derives from this number and the contact channel's key.
+	AnswerChannel uint64 `protobuf:"fixed64,8,opt,name=answer_channel,json=answerChannel,proto3" json:"answer_channel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +116,13 @@ func (x *ResendRequest) GetFirstSequence() uint64 {
 func (x *ResendRequest) GetDeadlineRound() uint64 {
 	if x != nil {
 		return x.DeadlineRound
+	}
+	return 0
+}
+
+func (x *ResendRequest) GetAnswerChannel() uint64 {
+	if x != nil {
+		return x.AnswerChannel
 	}
 	return 0
 }
@@ -290,7 +299,7 @@ var File_hush_v1_resend_proto protoreflect.FileDescriptor
 
 const file_hush_v1_resend_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/resend.proto\x12\ahush.v1\x1a\x1ahush/v1/conversation.proto\"\xfb\x01\n" +
+	"\x14hush/v1/resend.proto\x12\ahush.v1\x1a\x1ahush/v1/conversation.proto\"\xa2\x02\n" +
 	"\rResendRequest\x12\x1f\n" +
 	"\vsealing_key\x18\x01 \x01(\fR\n" +
 	"sealingKey\x12\x18\n" +
@@ -301,7 +310,8 @@ const file_hush_v1_resend_proto_rawDesc = "" +
 	"\n" +
 	"last_round\x18\x05 \x01(\x04R\tlastRound\x12%\n" +
 	"\x0efirst_sequence\x18\x06 \x01(\x04R\rfirstSequence\x12%\n" +
-	"\x0edeadline_round\x18\a \x01(\x04R\rdeadlineRound\"\xc6\x02\n" +
+	"\x0edeadline_round\x18\a \x01(\x04R\rdeadlineRound\x12%\n" +
+	"\x0eanswer_channel\x18\b \x01(\x06R\ranswerChannel\"\xc6\x02\n" +
 	"\fResendAnswer\x12)\n" +
 	"\x05texts\x18\x01 \x03(\v2\x13.hush.v1.ResentTextR\x05texts\x12\x1b\n" +
 	"\tempty_ids\x18\x02 \x03(\fR\bemptyIds\x12\x19\n" +

@@ -49,7 +49,7 @@ func newChatCommand() *cobra.Command {
 		action{
 			use: "delete NAME", short: "Erase a conversation and its evidence; a contact's next message arrives as a request", example: "chat delete steward",
 			run: withConversation(func(i *invocation, conversation client.Conversation) error {
-				return i.confirmChange(i.DeleteConversation(conversation.ID), "Deleted.")
+				return i.confirmDeletion(i.DeleteConversation(conversation.ID), "Deleted.")
 			}),
 		},
 	)
@@ -85,7 +85,9 @@ func (i *invocation) waitForNicknames(name string) error {
 	case i.command.Name() == "send":
 		i.detectCopiedFiles()
 	default:
-		i.syncNicknames()
+		if err := i.syncNicknames(); err != nil {
+			return err
+		}
 	}
 	if !i.GetProfile().IsRecovering {
 		return nil

@@ -224,7 +224,7 @@ func newMessageCommand() *cobra.Command {
 		action{
 			use: "delete ID", short: "Erase a message and its evidence from this profile", example: "message delete \"$MESSAGE_ID\"",
 			run: func(i *invocation) error {
-				return i.confirmChange(i.DeleteMessage(i.arguments[0]), "Deleted from this profile. Others keep their copies.")
+				return i.confirmDeletion(i.DeleteMessage(i.arguments[0]), "Deleted from this profile. Others keep their copies.")
 			},
 		},
 	)

@@ -45,21 +45,45 @@ func (i *invocation) detectCopiedFiles() {
 	})
 }
 
-// syncNicknames reads the log once, for at most a quarter of --timeout. A one-shot command exchanges no message
-// meanwhile, because it may be about to block the recipient or to delete the chat.
-func (i *invocation) syncNicknames() {
-	if i.hasCheckedNicknames {
-		return
-	}
-	if i.hasCheckedNicknames = true; i.goOnline != nil && !i.isConnected {
+// connectToLog goes online. A one-shot command exchanges no message meanwhile, because it may block the recipient or
+// delete the chat. The context ends after a quarter of --timeout.
+func (i *invocation) connectToLog() (context.Context, context.CancelFunc) {
+	if i.goOnline != nil && !i.isConnected {
 		i.SetConversationsPaused(true) // connectClient ends the pause.
 		i.goOnline()
 	}
-	ctx, cancel := context.WithTimeout(i.ctx, getTimeout(i.command)/4)
+	return context.WithTimeout(i.ctx, getTimeout(i.command)/4)
+}
+
+// syncNicknames reads the log once. Without it, copied files resolve no nickname.
+func (i *invocation) syncNicknames() error {
+	if i.hasCheckedNicknames {
+		return nil
+	}
+	i.hasCheckedNicknames = true
+	ctx, cancel := i.connectToLog()
 	defer cancel()
-	if i.SyncSettings(ctx) != nil && !i.GetProfile().IsRecovering {
+	switch {
+	case i.SyncSettings(ctx) == nil || i.GetProfile().IsRecovering:
+	case i.GetProfile().IsCopied:
+		return errors.New("nothing was done: this profile's files were copied, and its nicknames could not be checked online\n" +
+			"try again when it is online, or pass the ID or the fingerprint from 'hush chat list'")
+	default:
 		i.command.PrintErrln("Using the stored nicknames, which could not be checked online. They may be outdated if this profile's files are an old copy.")
 	}
+	return nil
+}
+
+// confirmDeletion is confirmChange for a deletion, which a one-shot command first tries to log.
+func (i *invocation) confirmDeletion(err error, message string) error {
+	if err == nil && i.goOnline != nil {
+		ctx, cancel := i.connectToLog()
+		defer cancel()
+		if i.FlushSettings(ctx) != nil {
+			i.command.PrintErrln("Until this profile is next online, restoring a backup would undo the deletion.")
+		}
+	}
+	return i.confirmChange(err, message)
 }
 
 // withRecoveredName delays run, which sends the display name, until a restored profile has read any later name from its log.
