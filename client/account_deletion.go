@@ -23,9 +23,12 @@ func (a *accountApplier) deleteText(messageID string) error {
 }
 
 func (a *accountApplier) applyTextDeletion(key account.Key) {
-	var id identifier
-	copy(id[:], key.Subject)
-	if message := a.messages.findMessage(id); message != nil && string(account.BuildTextSubject(message.ConversationID, id)) == key.Subject {
+	id, _ := account.ParseTextSubject(key, identifier{})
+	message := a.messages.findMessage(id)
+	if message == nil {
+		return
+	}
+	if _, isOfChat := account.ParseTextSubject(key, message.ConversationID); isOfChat {
 		a.eraseText(message)
 	}
 }
@@ -133,6 +136,12 @@ func (a *accountApplier) eraseChat(conversation *conversationRecord) {
 		a.contacts.eraseConversation(conversation)
 	default:
 		a.versions.hideGroup(conversation)
+	}
+	for _, record := range a.account.ListKind(account.KindTextDeletion) {
+		// The group's link would let a thief test these. The end of the membership stands for them.
+		if _, isOfChat := account.ParseTextSubject(record.Key, conversation.ID); isOfChat && conversation.Group != nil {
+			a.account.Evict(record.Key)
+		}
 	}
 	if a.conversations.byID[conversation.ID] == nil {
 		for _, kind := range []account.Kind{account.KindContact, account.KindVerification, account.KindTimer, account.KindRetainedTexts} {

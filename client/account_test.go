@@ -324,3 +324,18 @@ func TestRestoreReturnsNoTextThatDisappearedBeforeTheLog(t *testing.T) {
 		t.Fatalf("the history is %q, expected %q", restored, texts)
 	}
 }
+
+func TestProfileForgetsADeletedGroup(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	bob.takeBackup()
+	id := s.createGroup(alice, bob)
+	post := alice.sendText(id, "post")
+	s.runUntilIdle()
+	testutil.PanicOnError(bob.DeleteMessage(post.ID))
+	testutil.PanicOnError(bob.LeaveGroup(id))
+	s.runUntilIdle()
+	testutil.PanicOnError(bob.DeleteConversation(id))
+	s.runDays(77)
+	groupID, postID := parseIdentifier(id), parseIdentifier(post.ID)
+	bob.expectNoPlaintext(t, string(groupID[:]), string(postID[:]))
+}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -90,21 +89,4 @@ func TestCopyOfAPostOfRelease2KeepsItsSendersName(t *testing.T) {
 		err = fmt.Errorf("the post has the name %q, expected %q", name, "Renamed")
 	}
 	testutil.ExpectFailure(t, "a post of an earlier release shows its sender's previous name if the servers lost the rename", err)
-}
-
-func TestRestoredProfileLogsABlockThatEndedBeforeTheLog(t *testing.T) {
-	s, alice, bob, _ := newContactPair(t)
-	s.upgradeMember(alice, 1)
-	alice.setMemberBlocked(bob, true)
-	olderBackup := alice.copyItems()
-	testutil.PanicOnError(alice.db.Run(func() error { // Release 1 keeps no BlockHistory.
-		alice.profile.BlockedMembers, alice.profile.BlockHistory = nil, nil
-		alice.db.SaveRecord(&alice.profile)
-		return nil
-	}))
-	var err error
-	if isModelBlocking(s.replaceProfile(s.replaceProfile(alice, alice.copyItems()), olderBackup), bob) {
-		err = errors.New("the block applies, expected it to have ended")
-	}
-	testutil.ExpectFailure(t, "a second restore can return a block that ended under the first release", err)
 }

@@ -14,3 +14,5 @@ The end of a deleted chat's membership is logged only once, because the profile 
 
 **Test.** `TestBackupFromAMembershipRecoversItsLoggedEnd`, `TestBackupFromAMembershipSendsItsLoggedDeparture` and `TestRestoredAdminSendsNoPostAfterItsLoggedEnd` in `client` fail without the fix.
 `TestBackupRecoversTheExpiredEndOfADeletedGroup` is an expected failure.
+
+**Later.** With [registers](../account-registers.md), the end of every membership stays in the log, and names no group. `TestOldBackupSendsNoPostToAnEndedMembershipsRoster` replaces the expected failure.

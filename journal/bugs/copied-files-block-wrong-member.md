@@ -13,3 +13,5 @@
 **What stays.** If the network is unavailable, or the missed indexes take longer, the command says so and uses the stored nickname. Nothing in the files shows that they are old, and refusing would keep every member from blocking by name while offline.
 
 **Tests.** `cmd/hush/testdata/copied_nicknames.txtar`, `client.TestPausedConversationsExchangeNothingDuringTheReplay`. `client.TestOfflineCopiedFilesResolveAMovedNickname` is expected to fail.
+
+**Later.** A client notices copied files by their inode and change time, and the command then refuses the nickname. Only a snapshot of the file system still gets the warning. See [registers](../account-registers.md).

@@ -1,4 +1,4 @@
-# A restore makes an active chat pending until its contact is online (open)
+# A restore makes an active chat pending until its contact is online
 
 **Found by** a model that wrote none of the code, testing restores. The simulation repeats it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A client answers a contact's offer with a request, and logs no answer. The restored profile reads the offer, and answers again.
 
-**Fix and cost.** None was tried. A logged answer could precede its request, and the offer would stay unanswered if the profile were lost between the two.
+**Fix and cost.** The restored profile still answers, and an active chat stays active. A logged answer was rejected: it could precede its request, and the offer would stay unanswered if the profile were lost between the two.
 
-**Test.** `client.TestReplayedOfferLeavesAnActiveContactActive` is expected to fail.
+**Test.** `client.TestReplayedOfferLeavesAnActiveContactActive`.

@@ -11,3 +11,5 @@
 **Cost.** Two log entries for each such text. If the profile was not online after the text's expiry, the timer starts again at the restore. If it went offline before it logged the delivery, the text stays `held`.
 
 **Test.** `client.TestRestoreSettlesADisappearingTextThatItsBackupHadUnsent`.
+
+**Later.** The text logs its mailbox before it is written, and a restore queries that: `TestRestoreSettlesADisappearingTextWhoseDeliveryWasNotLogged`.

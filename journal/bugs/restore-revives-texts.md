@@ -10,3 +10,5 @@ Found by a model that wrote none of the code, testing restores on a real cluster
 - **Why no fix exists:** A profile that fetches a text, goes offline and reads it leaves the same backup and the same records as one that never reads it. Logging each fetch would only lose the unread text instead. `TestRestoreDoesNotReturnATextThatWasReadOffline` is expected to fail.
 - **An unread text can be lost:** If the ratchet has advanced since the backup and the sender’s copy has disappeared, nobody holds the text or its key. The history marks a gap. `TestRestoreRecoversAnUnreadTextThatHasDisappearedForItsSender` is expected to fail.
 - **Tests:** `client/recovery_timer_test.go`, and `TestRestoreDeletesABackupsUnreadTextThatHasDisappeared`
+
+**Later.** With [registers](../account-registers.md), deletions are replayed. That entry shows why the two expected failures stay, and which notices they raise.

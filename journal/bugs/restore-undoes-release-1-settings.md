@@ -12,3 +12,5 @@ The mere lack of a block in the log ends none: the log may be incomplete, or tha
 **Cost.** One more kind of setting. In the first run after an upgrade from the first release, texts wait for the missed indexes.
 
 **Tests.** `client/settings_upgrade_test.go`.
+
+**Later.** With [registers](../account-registers.md), such values are dated by their profile's last round, and a restored profile logs its block list too. The tests are in `client/account_test.go` and `client/account_upgrade_test.go`.

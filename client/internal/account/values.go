@@ -132,11 +132,17 @@ func (d *ChatDeletion) AddText(id ID, round uint64, timeMs int64, readRound uint
 	}
 }
 
-// BuildTextSubject binds messageID to its conversation without revealing that. A contact chooses the ID of a
+// BuildTextSubject binds messageID to its conversation by a hash. A contact chooses the ID of a
 // text that it returns, and so could otherwise make a restore hide another conversation's message.
 func BuildTextSubject(conversationID, messageID ID) []byte {
 	binding := hashID("text", conversationID[:], messageID[:])
 	return append(messageID[:], binding[:4]...)
+}
+
+// ParseTextSubject returns the text that key names, and whether it names one of conversationID.
+func ParseTextSubject(key Key, conversationID ID) (messageID ID, isOfConversation bool) {
+	copy(messageID[:], key.Subject)
+	return messageID, key.Subject == string(BuildTextSubject(conversationID, messageID))
 }
 
 // IsTextDeleted reports whether any copy has deleted the text that round stored, alone or with its chat.

@@ -7,22 +7,15 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// upgradeToLog gives m's profile, which has no log, the log of an upgrade from release 1.
-func (s *simulation) upgradeToLog(m *member) {
-	s.upgradeMember(m, 1)
-	testutil.PanicOnError(m.db.Run(m.log.enableProfileLog))
-	s.runUntilIdle()
-}
-
 func TestBackupFromBeforeTheLogDoesNotAffectALaterRestore(t *testing.T) {
 	s, alice, _, firstID := newContactPair(t)
 	secondID := s.connectContacts(alice, s.addMember("Carol"))
 	testutil.PanicOnError(alice.SetLocalName(firstID, "lawyer"))
-	oldBackup := alice.copyItems()
+	oldBackup := alice.copyAsRelease1()
 	testutil.PanicOnError(alice.SetLocalName(firstID, "former"))
 	testutil.PanicOnError(alice.SetLocalName(secondID, "lawyer"))
 	testutil.PanicOnError(alice.SetDisplayName("Renamed"))
-	s.upgradeToLog(alice)
+	alice = s.upgradeFiles(alice, alice.copyAsRelease1())
 	for _, backup := range [][]backupItem{oldBackup, alice.takeBackup(), oldBackup} {
 		alice = s.replaceProfile(alice, backup)
 		expectEqual(t, "conversation of the nickname", alice.findConversation("lawyer").ID, secondID)
@@ -35,10 +28,9 @@ func TestRestoreEndsABlockThatEndedBeforeTheLog(t *testing.T) {
 	carol := s.addMember("Carol")
 	alice.setMemberBlocked(bob, true)
 	alice.setMemberBlocked(carol, true)
-	oldBackup := alice.copyItems()
+	oldBackup := alice.copyAsRelease1()
 	alice.setMemberBlocked(bob, false)
-	alice.profile.BlockHistory = nil // Release 1 keeps none.
-	s.upgradeToLog(alice)
+	alice = s.upgradeFiles(alice, alice.copyAsRelease1())
 	for _, prefix := range []string{"first ", "second "} {
 		alice = s.replaceProfile(alice, oldBackup)
 		expectEqual(t, "the ended block applies", isModelBlocking(alice, bob), false)
@@ -50,10 +42,9 @@ func TestRestoreEndsABlockThatEndedBeforeTheLog(t *testing.T) {
 
 func TestLogOfAnOlderBackupEndsNoBlock(t *testing.T) {
 	s, alice, bob, _ := newContactPair(t)
-	s.upgradeMember(alice, 1)
-	olderBackup := alice.copyItems()
+	olderBackup := alice.copyAsRelease1()
 	alice.setMemberBlocked(bob, true)
-	for _, backup := range [][]backupItem{olderBackup, alice.copyItems()} {
+	for _, backup := range [][]backupItem{olderBackup, alice.copyAsRelease1()} {
 		alice = s.replaceProfile(alice, backup)
 	}
 	expectEqual(t, "the block applies", isModelBlocking(alice, bob), true)
