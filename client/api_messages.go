@@ -53,6 +53,11 @@ func (c *Client) GetMessage(messageID string) (Message, error) {
 	})
 }
 
+// ExpandMessage adds the text of a [HistoryCollapsed] event to its history, as an unread message, and removes the event.
+func (c *Client) ExpandMessage(messageID string) (Message, error) {
+	return database.Evaluate(&c.db, func() (Message, error) { return c.messages.expandMessage(messageID) })
+}
+
 // GetQuotedMessage returns the message that reply quotes, if that is in the same history. Text is empty
 // if an incoming reply quotes another member's text that is over a day older: show a link to it instead.
 func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
@@ -61,14 +66,15 @@ func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
 
 // ListMessages returns a page of a conversation's history, oldest first. Each author's messages are
 // in the order in which that author sent them, so a late message may be inserted before others.
+// This member's post is last until it is stored, and then has the position that its readers give it.
 func (c *Client) ListMessages(conversationID string, page Page) ([]Message, error) {
-	return database.Evaluate(&c.db, func() ([]Message, error) { return c.pages.listPage(tableHistory, conversationID, page) })
+	return database.Evaluate(&c.db, func() ([]Message, error) { return c.pages.listPage(conversationID, page) })
 }
 
 // ListNames returns the display names, group names and requests that a conversation has received,
 // oldest first. A name that its author has since changed is still here, and still reportable.
 func (c *Client) ListNames(conversationID string) ([]Message, error) {
-	return database.Evaluate(&c.db, func() ([]Message, error) { return c.pages.listPage(tableNames, conversationID, Page{}) })
+	return database.Evaluate(&c.db, func() ([]Message, error) { return c.pages.listNames(conversationID) })
 }
 
 // ListHistoryEvents returns the events between the messages that page names, oldest first. Page.Limit keeps the newest.
@@ -97,7 +103,13 @@ func (c *Client) FindFirstUnread(conversationID string) (Message, error) {
 // MarkRead marks a history as read up to and including lastMessageID, or wholly if that is empty.
 // It starts the timers of disappearing messages, so pass the last message that the member has seen.
 func (c *Client) MarkRead(conversationID, lastMessageID string) error {
-	return c.pages.markRead(conversationID, lastMessageID)
+	return c.pages.markRead(conversationID, "", lastMessageID)
+}
+
+// MarkVisibleRead is MarkRead, except that the disappearing messages before firstMessageID stay unread.
+// A late one can be inserted above those that the member sees, and its timer must not start unseen.
+func (c *Client) MarkVisibleRead(conversationID, firstMessageID, lastMessageID string) error {
+	return c.pages.markRead(conversationID, firstMessageID, lastMessageID)
 }
 
 // DeleteMessage erases a text and its evidence from this profile only. A restore does not bring it back, once the profile has been online.

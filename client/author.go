@@ -10,20 +10,13 @@ import (
 
 // authorRecord is what one conversation knows of one author.
 type authorRecord struct {
-	// TextSequence and NameSequence are the highest sequence numbers of the author's texts and names.
-	TextSequence, NameSequence uint64
-	// GroupNameSequence is the highest sequence number of the author's renames of a group.
-	GroupNameSequence uint64 `cbor:",omitzero"`
-	Name              string
-	NameID            identifier
-	// FirstName is set once the author has changed its name.
+	// TextSequence is the highest sequence number of the author's texts, deleted ones included.
+	TextSequence uint64
+	// Name and NameID cache the author's last update.KindName.
+	Name   string
+	NameID identifier
+	// FirstName is set if the author had changed its name under an earlier release.
 	FirstName string `cbor:",omitzero"`
-	// Names is empty until the author is known to have had two names.
-	Names nameHistory `cbor:",omitempty"`
-	// SequencedNames orders the names for the copies that follow a loss.
-	SequencedNames sequencedNames `cbor:",omitempty"`
-	// ProvisionalName is the name of the author's posts ahead of a backlog, if one of them carried it.
-	ProvisionalName string `cbor:",omitzero"`
 	// In a group, NeedsProof limits the author keys whose posts are shown to ProvenKeys. It is unset for
 	// a roster that did not come from the network. WithheldKey is the newest with a HistoryWithheld event.
 	NeedsProof  bool       `cbor:",omitzero"`
@@ -50,9 +43,6 @@ type authorRecord struct {
 	// AbandonedKey is the author key that left the roster because this member abandoned the branch that had added it.
 	AbandonedKey [32]byte `cbor:",omitzero"`
 }
-
-// getFirstName returns the name under which to show what arrived before any name.
-func (a authorRecord) getFirstName() string { return cmp.Or(a.FirstName, a.Name) }
 
 func (a authorRecord) isAuthenticated(authorKey [32]byte) bool {
 	return !a.NeedsProof || slices.Contains(a.ProvenKeys, authorKey)
@@ -173,7 +163,7 @@ func (t *authorTable) presentParticipant(conversation *conversationRecord, store
 	case stored.MemberKey == t.profile.MemberKey:
 		participant.IsSelf = true
 	case stored.Name == "":
-		participant.Name = author.getFirstName()
+		participant.Name = cmp.Or(author.FirstName, t.openLog(conversation.ID).FindAuthorName(stored.MemberKey, 0, 0))
 	}
 	return participant
 }

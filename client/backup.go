@@ -116,6 +116,9 @@ func (c *Client) importBackup(items []backupItem, shared *session.Shared) error 
 		c.db.Put(item.Key, item.Value)
 	}
 	c.account.isFromBackup = true
+	if err := c.migrateHistory(func(batch func() error) error { return batch() }); err != nil {
+		return err
+	}
 	if err := c.loadProfile(shared); err != nil {
 		return err
 	}

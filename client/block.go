@@ -64,8 +64,7 @@ func (l *blockList) setBlocked(member string, isBlocked bool) {
 	for _, conversation := range scanByID(l.conversations.byID) {
 		if contact := conversation.Contact; contact == nil {
 			if !isBlocked {
-				l.contacts.messages.applyDeferredName(conversation, member)
-				l.contacts.messages.applyDeferredPosts(conversation, member)
+				l.contacts.messages.applyDeferredUpdates(conversation)
 			}
 			l.conversations.saveConversation(conversation)
 		} else if franking.FormatFingerprint(contact.MemberKey) == member {

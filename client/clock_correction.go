@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/account"
-	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/networktime"
 )
 
@@ -65,28 +64,5 @@ func (c *Client) redateConversation(correction *networktime.Correction, conversa
 		conversation.UpdatedMs = correction.Apply(conversation.UpdatedMs)
 		c.redateHistory(correction, conversation)
 		c.conversations.emitConversation(conversation)
-	}
-}
-
-// redateHistory corrects this member's texts and notes. Those that were written without the network's time end the history.
-func (c *Client) redateHistory(correction *networktime.Correction, conversation *conversationRecord) {
-	var texts []*messageRecord
-	for message := range c.messages.scanTextsBackward(conversation) {
-		if message.TimeMs < correction.GetFirstMs() {
-			break
-		}
-		if message.Author == c.profile.MemberKey && !message.IsRecovered {
-			texts = append(texts, message)
-		}
-	}
-	for _, message := range texts {
-		message.TimeMs = correction.Apply(message.TimeMs)
-		c.messages.putMessage(message)
-	}
-	for _, event := range database.ListValues[historyEventRecord](&c.db, tableHistoryEvents.buildKey(conversation.ID[:])) {
-		if event.Kind == HistoryRequested && event.Actor.MemberKey == c.profile.MemberKey {
-			event.TimeMs = correction.Apply(event.TimeMs)
-			c.db.PutValue(tableHistoryEvents.buildKey(conversation.ID[:], encodeUint64(event.Position)), event)
-		}
 	}
 }

@@ -217,7 +217,7 @@ func TestTextOfAClockThatWasResetOfflineIsNotShownAfterABlock(t *testing.T) {
 	alice.setMemberBlocked(bob, false)
 	bob.isOffline = false
 	s.runUntilIdle()
-	testutil.ExpectFailure(t, "a block hides an undated text only if it is stored during the block", alice.compareTexts(id))
+	s.expectTexts(alice, id)
 }
 
 func TestOneTextUnderAFastClockDoesNotOutrankARestoredProfile(t *testing.T) {

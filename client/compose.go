@@ -92,7 +92,7 @@ func (c *composer) encodePayload(conversation *conversationRecord, payload *hush
 	conversation.Sequence = max(conversation.Sequence+1, c.clock.getMinSequence())
 	content, _ := franking.ParseContent(payload.Content)
 	payload.IsDated = c.clock.isSequenceDated() && (content.Kind == franking.KindText || content.Kind == franking.KindContactRequest)
-	payload.Sequence, payload.ReadsPairs = conversation.Sequence, conversation.Contact != nil && !payload.IsPaired
+	payload.Sequence = conversation.Sequence
 	return hushpb.Marshal(payload)
 }
 

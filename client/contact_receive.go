@@ -53,7 +53,7 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 		return false
 	}
 	if contact.AwaitsProof && !d.profile.verifyContactMAC(decryption.Plaintext, contact.MemberKey, contact.IdentityKey) {
-		// Release 1 sends no proof. Its answer has one after an upgrade, and the member is told meanwhile.
+		// A text of release 1, which sent no proof, can still wait in the mailbox. The answer has a proof.
 		if unproven, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext); isTextPayload(unproven) {
 			d.resends.recordUnreadable(conversation, envelope)
 		}
@@ -83,7 +83,6 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 		contact.AwaitsProof = false
 		d.contacts.conversations.recordContact(conversation)
 	}
-	contact.ReadsPairs = contact.ReadsPairs || payload.IsPaired || payload.ReadsPairs
 	if payload.Sequence > contact.PeerSequence {
 		contact.OwesProof = !ratchet.IsAnswered(envelope.data)
 		contact.Sessions, contact.PeerSequence = contact.Sessions.Promote(decryption.SessionIndex), payload.Sequence

@@ -52,8 +52,6 @@ type contactRecord struct {
 	IsFormerContact bool `cbor:",omitzero"`
 	// WasPending means that this member's request was unanswered when it last deleted the contact.
 	WasPending bool `cbor:",omitzero"`
-	// ReadsPairs is false while the contact may run release 1.
-	ReadsPairs bool `cbor:",omitzero"`
 	// OwesName is set once a ContactState has lacked the name because of a restore.
 	OwesName bool `cbor:",omitzero"`
 	// LeaseEndRound is 0, or the round before which a text to the contact needs no log entry: see recovery_lease.go.

@@ -92,7 +92,7 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 		h.readers.probeChannel(h.readers.findReader(conversation.ID, contact.ReceivingKey), request.FirstRound, h.clock.IndexRound)
 	}
 	h.enqueueContactRequest(conversation, link, header, envelope, payload)
-	h.timeline.insertNote(conversation, h.network.RoundAt(h.clock.getNetworkTime()), h.profile.MemberKey, note, identifier{})
+	h.timeline.insertNote(conversation, h.network.RoundAt(h.clock.getNetworkTime()), note)
 	return conversation, nil
 }
 
@@ -161,7 +161,6 @@ func (h *contactHandshake) receiveContactRequest(link *linkRecord, envelope *rec
 	}
 	conversation.Contact.Sessions = conversation.Contact.Sessions.Prepend(decryption.Sessions[0])
 	conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = false, true
-	conversation.Contact.ReadsPairs = conversation.Contact.ReadsPairs || payload.ReadsPairs
 	h.applyContactRequest(conversation, message, request, envelope.completionRound)
 	h.conversations.recordContact(conversation)
 	if conversation.State == ConversationRequested && h.links.findOfferLink(message.Author) != nil && !h.profile.isBlocked(message.Author) {

@@ -158,21 +158,20 @@ func (s *contactSync) applyContactPayload(conversation *conversationRecord, payl
 		s.applyPeerTimer(conversation, timer.TimerSeconds, getSequenceRound(payload.Sequence), payload.Sequence)
 	case message == nil:
 	case message.Content.Kind == franking.KindText:
-		if hasTimer || payload.IsPaired || payload.ReadsPairs { // Only release 1 omits a timer that is not 0.
-			message.senderTimerSeconds = new(payload.GetTimerSeconds())
-		}
+		message.senderTimerSeconds = new(payload.GetTimerSeconds())
 		if payload.IsPaired {
 			message.Seed, message.IsPaired = payload.Seed, true
 		}
-		if s.profile.wasWrittenDuringBlock(message.Author, payload) || s.messages.screenDisappearedText(conversation, message) {
+		if s.messages.screenDisappearedText(conversation, message) || !s.messages.insertText(conversation, message) {
 			break
 		}
-		s.messages.insertText(conversation, message)
 		if !conversation.isListed() {
 			s.requestByText(conversation, message)
 		}
 	case message.Content.Kind == franking.KindDisplayName && conversation.State != conversationDismissed:
-		s.messages.insertName(conversation, message, message.Content.Text)
+		s.messages.insertName(conversation, message)
+	case message.unknownContent != nil && conversation.isListed():
+		s.messages.insertUnknown(conversation, message)
 	}
 	isActivating := message != nil && conversation.State == ConversationPending
 	if isActivating {
@@ -218,7 +217,7 @@ func (s *contactSync) sendAcceptance(conversation *conversationRecord) {
 // completeOffer ends this member's offer, if there is one, to a contact who has become active.
 func (s *contactSync) completeOffer(conversation *conversationRecord) {
 	if link := s.links.findOfferLink(conversation.Contact.MemberKey); link != nil {
-		s.timeline.insertNote(conversation, link.Offer.Round, s.profile.MemberKey, link.Offer.Note, identifier{})
+		s.timeline.insertNote(conversation, link.Offer.Round, link.Offer.Note)
 		s.links.revokeLink(link)
 	}
 }

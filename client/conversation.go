@@ -16,7 +16,7 @@ type conversationRecord struct {
 	Name          string
 	DisplayName   string
 	DisplayNameID identifier
-	// Sequence is that of our newest payload, and LastPosition that of the newest message.
+	// Sequence is that of our newest payload, and LastPosition counts the history's events.
 	Sequence, LastPosition uint64
 	UnreadCount            int
 	UpdatedMs              int64
@@ -25,9 +25,6 @@ type conversationRecord struct {
 	FailedIDs []identifier `cbor:",omitempty"`
 	// OpenedRound is the round of the request or snapshot that made this member read the conversation, or 0.
 	OpenedRound uint64 `cbor:",omitzero"`
-	// HasOrderIndex is set once tableTextOrder holds the conversation's texts.
-	HasOrderIndex bool `cbor:",omitzero"`
-	aheadSection
 	// Exactly one of Contact and Group is set.
 	Contact *contactRecord
 	Group   *groupRecord

@@ -28,7 +28,7 @@ func (e *conversationEraser) deleteContent(conversation *conversationRecord) {
 	e.requests.takeRequests(id)
 	e.db.DeletePrefix(buildDeferredPrefix(id))
 	e.db.DeletePrefix(tableExpiredTexts.buildKey(id[:]))
-	for _, t := range []table{tableGaps, tableHeld, tableAuthors, tableSentEnvelopes, tableHistoryEvents, tableGroupOutcomes, tableDrafts} {
+	for _, t := range []table{tableUpdates, tableGaps, tableHeld, tableAuthors, tableSentEnvelopes, tableHistoryEvents, tableGroupOutcomes, tableDrafts} {
 		e.db.DeletePrefix(t.buildKey(id[:]))
 	}
 }

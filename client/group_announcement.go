@@ -98,9 +98,6 @@ func (a *groupAnnouncer) scheduleAnnouncement(g *groupRecord) {
 // Each text carries them until one is delivered, so none waits for another, and any can be cancelled.
 func (a *groupAnnouncer) attachAnnouncement(conversation *conversationRecord, payload *hushpb.Payload) bool {
 	g := conversation.Group
-	if !payload.IsPaired {
-		return false
-	}
 	recordCount := a.countPostRecords(payload)
 	if payload.AuthorProof = a.profile.proveAuthor(conversation); (g.OwesPairedName || a.clock.getCurrentRound() >= g.NextAnnouncementRound) && !a.profile.isNameHeld() {
 		payload.PairedName = a.profile.newNamePayload().Content

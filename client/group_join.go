@@ -195,9 +195,9 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 	switch {
 	case name == nil:
 	case name.Content.Kind == franking.KindGroupName:
-		j.messages.applyRepeatedGroupName(conversation, name, min(payload.NameRound, envelope.completionRound))
+		j.messages.insertGroupName(conversation, name, groupNameOrder{min(payload.NameRound, envelope.completionRound), true})
 	case name.Content.Kind == franking.KindDisplayName:
-		j.messages.insertName(conversation, name, name.Content.Text)
+		j.messages.insertName(conversation, name)
 	}
 	j.conversations.saveConversation(conversation)
 	j.readers.updateReaders(conversation)

@@ -83,12 +83,6 @@ func (c *recordConsumer) showNewPosts(r *reader) {
 		r.newPosts = newPosts{}
 		return
 	}
-	if conversation.AheadRound != 0 && conversation.AheadRound <= c.connection.status.SyncRound { // The section is from an earlier catch-up.
-		if !c.groupOrder.hasReadChannel(conversation, r.key, conversation.AheadRound-1) {
-			return // The posts of the absence since then belong between the section and the new ones.
-		}
-		conversation.mergeAheadSection()
-	}
 	if c.groupOrder.awaitsRepetition(conversation, c.connection.status.SyncRound, maxBacklogCount) {
 		return
 	}

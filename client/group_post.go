@@ -189,7 +189,9 @@ func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post re
 			p.applyText(conversation, message)
 		}
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.profile.MemberKey:
-		p.messages.insertName(conversation, message, message.Content.Text)
+		p.messages.insertName(conversation, message)
+	case message.unknownContent != nil && post.role >= group.RolePoster:
+		p.messages.insertUnknown(conversation, message)
 	case message.Content.Kind == franking.KindGroupName:
 		p.applyGroupName(conversation, post, message)
 	}
@@ -200,17 +202,10 @@ func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post re
 func (p *groupPosts) applyText(conversation *conversationRecord, message *messageRecord) {
 	switch stored := p.messages.findMessage(message.ID); {
 	case stored == nil:
-		if name := message.pairedName; name != nil && name.Author != p.profile.MemberKey {
-			p.messages.insertPairedName(conversation, name)
-		}
-		if p.messages.isDeletedText(conversation, message) {
-			message.ConversationID = conversation.ID
-			p.messages.erasePostFragments(message)
-			return
-		}
 		p.messages.insertText(conversation, message)
 	case p.messages.prefersCopy(stored, message.Round):
 		p.messages.replaceEvidence(stored, message)
+		p.messages.mergeText(conversation, message)
 		p.reports.renewExpiredReport(stored.ID)
 	default:
 		p.messages.settleHeldMessage(stored, message.Round)

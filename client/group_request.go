@@ -88,7 +88,7 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 		a.authors.markAuthenticated(conversation, request.member)
 	}
 	if request.isAuthenticated || !conversation.Group.hasMember(message.Author) {
-		a.messages.insertName(conversation, message, message.Content.Name)
+		a.messages.insertName(conversation, message)
 	} else {
 		a.messages.insertMessage(conversation, message)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,7 +41,8 @@ func TestSplitMemberIsResynchronized(t *testing.T) {
 			act(s, admin, absent, id)
 			s.runRounds(2)
 			s.runUntilIdle()
-			s.expectHistory(absent, id, "resynchronized", "removed Removed", "Admin: missed")
+			lines := slices.DeleteFunc(absent.describeHistory(id), func(line string) bool { return line == "Absent: lost" })
+			expectEqual(t, "history", strings.Join(lines[1:], ", "), "removed Removed, Admin: missed, resynchronized")
 			expectEqual(t, "notice", absent.hasNoticeKind(NoticeResynchronized), true)
 			absent.sendText(id, "back")
 			s.runUntilIdle()

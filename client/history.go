@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/textfold"
 )
 
@@ -20,12 +22,12 @@ type historyReader struct {
 	messages      *messageTable
 }
 
-func (h *historyReader) listPage(list table, conversationID string, page Page) ([]Message, error) {
+func (h *historyReader) listPage(conversationID string, page Page) ([]Message, error) {
 	conversation, err := h.conversations.getConversation(conversationID)
 	if err != nil {
 		return nil, err
 	}
-	span := store.SelectPrefix(list.buildKey(conversation.ID[:]))
+	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
 	if span.IsDescending = page.AfterID == ""; !span.IsDescending {
 		boundary, err := h.messages.getHistoryMessage(conversation.ID, page.AfterID)
 		if err != nil {
@@ -50,6 +52,31 @@ func (h *historyReader) listPage(list table, conversationID string, page Page) (
 		slices.Reverse(messages)
 	}
 	return messages, nil
+}
+
+// listNames omits a name that its author has repeated next, because the repetition is reportable for longer.
+func (h *historyReader) listNames(conversationID string) ([]Message, error) {
+	conversation, err := h.conversations.getConversation(conversationID)
+	if err != nil {
+		return nil, err
+	}
+	type seriesKey struct {
+		author      [32]byte
+		isGroupName bool
+	}
+	names, successors := []Message{}, map[seriesKey]franking.Content{}
+	for _, name := range slices.Backward(database.ListValues[messageRecord](&h.db, tableNames.buildKey(conversation.ID[:]))) {
+		if name.IsCollapsed {
+			continue
+		}
+		key := seriesKey{name.Author, name.Content.Kind == franking.KindGroupName}
+		if successors[key] != name.Content || name.Content.Kind == franking.KindContactRequest {
+			names = append(names, h.messages.presentMessage(name))
+		}
+		successors[key] = name.Content
+	}
+	slices.Reverse(names)
+	return names, nil
 }
 
 func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {
@@ -108,13 +135,21 @@ func (h *historyReader) findFirstUnread(conversationID string) (Message, error) 
 	return Message{}, fmt.Errorf("unread message %w in conversation %.40q", ErrNotFound, conversationID)
 }
 
-// markRead is Client.MarkRead. It takes the profile lock itself.
-func (h *historyReader) markRead(conversationID, lastMessageID string) error {
+// markRead is Client.MarkVisibleRead. Either message ID may be empty. It takes the profile lock itself.
+func (h *historyReader) markRead(conversationID, firstMessageID, lastMessageID string) error {
 	var span store.Span
+	var firstTimedKey []byte
 	err := h.db.Run(func() error {
 		conversation, err := h.conversations.getConversation(conversationID)
 		if err != nil {
 			return err
+		}
+		if firstMessageID != "" {
+			first, err := h.messages.getHistoryMessage(conversation.ID, firstMessageID)
+			if err != nil {
+				return err
+			}
+			firstTimedKey = first.buildKey()
 		}
 		if span = selectUnread(conversation.ID); lastMessageID == "" {
 			return nil
@@ -129,7 +164,7 @@ func (h *historyReader) markRead(conversationID, lastMessageID string) error {
 	const batchSize = 500
 	for markedCount := batchSize; err == nil && markedCount == batchSize; {
 		err = h.db.Run(func() error {
-			markedCount = h.messages.markSpanRead(span, batchSize)
+			markedCount = h.messages.markSpanRead(&span, firstTimedKey, batchSize)
 			return nil
 		})
 	}
@@ -151,7 +186,7 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 		if err != nil {
 			return nil, err
 		}
-		*bound = tableHistoryEvents.buildKey(conversation.ID[:], encodeUint64(boundary.Position))
+		*bound = append(buildEventKey(conversation.ID, projection.GetLastPosition(boundary.Position, boundary.Sequence)), 0)
 	}
 	var records []*historyEventRecord
 	for stored := range database.ScanValues[historyEventRecord](&h.db, span) {
@@ -162,7 +197,7 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 	events := []HistoryEvent{}
 	for _, stored := range slices.Backward(records) {
 		events = append(events, HistoryEvent{
-			Kind: stored.Kind, BeforeID: h.findNextText(conversation, stored.Position).String(), Time: time.UnixMilli(stored.TimeMs),
+			Kind: stored.Kind, BeforeID: h.findNextText(conversation, stored).String(), Time: time.UnixMilli(stored.TimeMs),
 			Actor: h.authors.presentParticipant(conversation, stored.Actor), Subject: h.authors.presentParticipant(conversation, stored.Subject), Text: stored.Text, Change: stored.Change,
 			MessageID: stored.MessageID.String(), TimerSeconds: stored.TimerSeconds,
 		})
@@ -170,10 +205,10 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 	return events, nil
 }
 
-// findNextText returns the ID of the first text after position, or the zero identifier.
-func (h *historyReader) findNextText(conversation *conversationRecord, position uint64) identifier {
+// findNextText returns the ID of the first text after event, or the zero identifier.
+func (h *historyReader) findNextText(conversation *conversationRecord, event *historyEventRecord) identifier {
 	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
-	span.Start = tableHistory.buildKey(conversation.ID[:], encodeUint64(position))
+	span.Start = tableHistory.buildKey(conversation.ID[:], encodeUint64(event.Position), encodeUint64(event.Sequence))
 	for message := range database.ScanValues[messageRecord](&h.db, span) {
 		return message.ID
 	}

@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/networktime"
 	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/client/internal/update"
 )
 
 func (m *messageRecord) buildExpiryKey() []byte {
@@ -62,6 +63,7 @@ const expiredTextRetention = time.Minute
 // No call and no backup returns it. A correction of the time may return it to its history.
 type expiredText struct {
 	Message  *messageRecord
+	Update   update.Update
 	Evidence []byte
 	// ErasureMs is compared with networktime.Clock.GetMinMs.
 	ErasureMs int64
@@ -73,7 +75,7 @@ func (e *expiredText) buildKey() []byte {
 
 func (t *messageTable) expireText(message *messageRecord) {
 	if minMs := t.clock.Estimator.GetMinMs(); minMs < message.ExpiryMs {
-		expired := expiredText{message, t.loadEvidence(message), minMs + expiredTextRetention.Milliseconds()}
+		expired := expiredText{message, t.loadUpdate(message), t.loadEvidence(message), minMs + expiredTextRetention.Milliseconds()}
 		t.db.PutValue(expired.buildKey(), expired)
 		t.clock.HasExpiredTexts = true
 	}
@@ -107,12 +109,10 @@ func (t *messageTable) redateTimers(correction *networktime.Correction) {
 			t.db.PutValue(expired.buildKey(), expired)
 			continue
 		}
-		conversation := t.conversations.byID[message.ConversationID]
 		message.evidence = expired.Evidence
 		t.db.Delete(expired.buildKey())
 		t.setExpiry(message, message.ExpiryMs)
-		t.insertMessage(conversation, message)
-		t.conversations.emitConversation(conversation)
+		t.reinsertText(message, expired.Update)
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"hushmarket.example/hush/franking"
@@ -26,6 +27,8 @@ func (t *messageTable) presentMessage(stored *messageRecord) Message {
 		message.Direction, message.SenderName = Incoming, t.findSenderName(stored)
 		frankedMs := max(stored.TimeMs, t.network.CloseTime(stored.Round).UnixMilli()) // A renewed post keeps its time.
 		message.ReportableUntil = time.UnixMilli(frankedMs).Add(directory.MessageLifetime)
+		message.IsAfterRemoval = stored.isInHistory() && t.conversations.byID[stored.ConversationID].Group != nil &&
+			t.openLog(stored.ConversationID).WasRemoved(stored.Author, stored.Round)
 	}
 	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
 	if stored.ExpiryMs != 0 {
@@ -45,7 +48,7 @@ func (t *messageTable) findSenderName(message *messageRecord) string {
 	case message.AuthorName != "":
 		return message.AuthorName
 	case message.Content.Kind == franking.KindText:
-		return t.authors.loadAuthor(message.ConversationID, message.Author).getFirstName()
+		return t.openLog(message.ConversationID).FindAuthorName(message.Author, cmp.Or(message.OriginalRound, message.Round), message.Sequence)
 	}
 	return t.authors.loadAuthor(message.ConversationID, message.Author).Name
 }

@@ -260,17 +260,6 @@ func TestFastClockDoesNotOutrankARestoredProfile(t *testing.T) {
 	expectEqual(t, "PeerTimerSeconds", alice.findConversation(id).PeerTimerSeconds, 0)
 }
 
-func TestFirstTextIsReadableByAnOwnerOnRelease1(t *testing.T) {
-	s := newSimulation(t)
-	owner, requester := s.addMember("Owner"), s.addMember("Requester")
-	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
-	first := requester.sendText(id, "before the acceptance")
-	s.acceptRequests(owner)
-	second := requester.sendText(id, "after the acceptance")
-	s.runUntilIdle()
-	expectEqual(t, "pairing of the two texts", [2]bool{owner.parseReport(first.ID).Opening != nil, owner.parseReport(second.ID).Opening != nil}, [2]bool{false, true})
-}
-
 func TestSlowClockDoesNotReorderARestoredProfilesPosts(t *testing.T) {
 	s, alice, bob, _ := newContactPair(t)
 	id := s.createGroup(alice, bob)

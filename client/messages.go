@@ -1,24 +1,27 @@
 package client
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/history"
+	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 )
 
-// messageRecord is a text, a name or a request.
+// messageRecord is the row of a text, a name or a request: a cache of its update for paging and search, and its local state.
 type messageRecord struct {
 	ID             identifier
 	ConversationID identifier
-	// A conversation's messages are ordered by Position, which follows arrival, and then by the
-	// author's Sequence. A late message takes the Position of the first message that overtook it.
+	// Position is the Round of the projection.Position. The log changes it, so a writer first calls refreshPosition.
 	Position, Sequence uint64
 	Author             [32]byte
-	// AuthorName is the author's display name in a text's round, if one was known when it arrived.
+	// AuthorName is set only on a text that an earlier release stored.
 	AuthorName string `cbor:",omitzero"`
 	Content    franking.Content
 	State      MessageState
@@ -26,11 +29,13 @@ type messageRecord struct {
 	TimeMs     int64
 	Round      uint64
 	Tag        []byte
+	// OriginalRound is that of an incoming update.
+	OriginalRound uint64 `cbor:",omitzero"`
 	// Seed is kept for this member's direct texts, so that they can be sent again with the same tag. It is
 	// kept for a contact's paired text too, whose evidence lacks the secret.
 	Seed     []byte `cbor:",omitempty"`
 	IsPaired bool   `cbor:",omitzero"`
-	// IsDated is Payload.IsDated of this member's text.
+	// IsDated is Payload.IsDated.
 	IsDated bool `cbor:",omitzero"`
 	// FragmentRounds holds, for this member's direct text, the rounds of the fragments that were stored outside the period of Round.
 	FragmentRounds []uint64 `cbor:",omitempty"`
@@ -40,34 +45,38 @@ type messageRecord struct {
 	IsCancelling bool   `cbor:",omitzero"`
 	TimerSeconds uint32 `cbor:",omitzero"`
 	ExpiryMs     int64  `cbor:",omitzero"`
-	// CancelledTimerSeconds is the timer that an own text carries, while the contact is known to have ended it.
-	CancelledTimerSeconds uint32 `cbor:",omitzero"`
-	// IsTimerAssumed is set on a text of release 1, which carries no timer, while it has the agreed one.
-	IsTimerAssumed bool `cbor:",omitzero"`
 	// IsUnsentInBackup is set on this member's disappearing text if a backup has it unsent. See recordSentMark.
 	IsUnsentInBackup bool `cbor:",omitzero"`
 	// HasReplacement is set on this member's post of release 1 once a loss has made it queue a replacement.
 	HasReplacement bool `cbor:",omitzero"`
-	// IsProvisional is set on a post and its name from showNewPosts until confirmPost.
-	IsProvisional bool `cbor:",omitzero"`
+	// IsCollapsed is set on a text that is projection.Collapsed, until the member expands it.
+	IsCollapsed bool `cbor:",omitzero"`
 
-	// evidence and announcementRound are set on a new incoming message.
-	evidence          []byte
-	announcementRound uint64
-	// isAhead is set on a new message that belongs in the aheadSection.
-	isAhead bool
+	// evidence and announcementRound are set on a new incoming message. completionRound is also set at a delivery.
+	evidence                           []byte
+	announcementRound, completionRound uint64
+	// unknownContent and extension replace Content in a new message of a kind that this release does not define.
+	unknownContent, extension []byte
 	// pairedName is the valid name that a new incoming text carries, or nil.
 	pairedName *messageRecord
 	// senderTimerSeconds is set on a new incoming text that carries a timer.
 	senderTimerSeconds *uint32
 }
 
+func (m *messageRecord) getPosition() projection.Position {
+	return projection.Position{Round: m.Position, Sequence: m.Sequence, ID: m.ID}
+}
+
 func (m *messageRecord) buildKey() []byte {
 	list := tableNames
-	if m.Content.Kind == franking.KindText {
+	if m.isInHistory() {
 		list = tableHistory
 	}
-	return list.buildKey(m.ConversationID[:], encodeUint64(m.Position), encodeUint64(m.Sequence), m.ID[:])
+	return list.buildKey(m.ConversationID[:], history.EncodePosition(m.getPosition()))
+}
+
+func (m *messageRecord) isInHistory() bool {
+	return m.Content.Kind == franking.KindText && !m.IsCollapsed
 }
 
 // messageTable stores texts, names and requests, in order and once each, with their evidence and their expiry.
@@ -81,27 +90,55 @@ type messageTable struct {
 	nextExpiryMs int64
 }
 
-func (t *messageTable) insertMessage(conversation *conversationRecord, message *messageRecord) {
-	if message.ConversationID = conversation.ID; message.Position == 0 {
-		message.Position = conversation.takePosition(message.isAhead)
+// insertRow stores the row of an update, unless another transmission has.
+func (t *messageTable) insertRow(conversation *conversationRecord, message *messageRecord, round uint64) {
+	if message.ConversationID = conversation.ID; t.refreshPosition(message) {
+		return
 	}
 	t.db.SaveRecord(conversation)
-	t.putMessage(message)
-	id, key := message.ID, message.buildKey()
-	t.db.Put(tableMessageKeys.buildKey(id[:]), key)
-	if conversation.HasOrderIndex && message.Content.Kind == franking.KindText {
-		t.db.Put(message.buildOrderKey(), encodeUint64(message.Position))
-	}
-	if message.evidence != nil {
-		t.db.Put(tableEvidence.buildKey(id[:]), message.evidence)
-	}
-	if message.IsUnread {
-		t.db.Put(tableUnread.buildKey(key), id[:])
+	if t.relocateRow(nil, message, round); message.evidence != nil {
+		t.db.Put(tableEvidence.buildKey(message.ID[:]), message.evidence)
 	}
 }
 
+// relocateRow stores message and its indexes at the position of round. previousKey is nil for a new row.
+func (e *environment) relocateRow(previousKey []byte, message *messageRecord, round uint64) {
+	if previousKey != nil {
+		if e.db.Delete(previousKey); message.IsUnread {
+			e.db.Delete(tableUnread.buildKey(previousKey))
+		}
+	}
+	message.Position = round
+	id, key := message.ID, message.buildKey()
+	e.db.PutValue(key, message)
+	if e.db.Put(tableMessageKeys.buildKey(id[:]), key); message.IsUnread {
+		e.db.Put(tableUnread.buildKey(key), id[:])
+	}
+}
+
+func (t *messageTable) moveRow(id identifier, round uint64) {
+	if message := t.findMessage(id); message != nil {
+		t.relocateRow(message.buildKey(), message, round)
+	}
+}
+
+// refreshPosition reports whether message has a row, which may have moved since it was loaded.
+func (t *messageTable) refreshPosition(message *messageRecord) bool {
+	key := t.db.Get(tableMessageKeys.buildKey(message.ID[:]))
+	if key != nil {
+		message.Position = binary.BigEndian.Uint64(key[1+len(identifier{}):])
+	}
+	return key != nil
+}
+
+// putMessage stores a change of the local state of message.
 func (t *messageTable) putMessage(message *messageRecord) {
-	t.db.PutValue(message.buildKey(), message)
+	if message.Author == t.profile.MemberKey && message.State != MessageSaved && message.State != MessageRetrying {
+		t.syncOwnText(message)
+	}
+	if t.refreshPosition(message) {
+		t.db.PutValue(message.buildKey(), message)
+	}
 }
 
 func (t *messageTable) findMessage(id identifier) *messageRecord {
@@ -121,7 +158,7 @@ func (t *messageTable) getMessage(messageID string) (*messageRecord, error) {
 
 func (t *messageTable) getHistoryMessage(conversationID identifier, messageID string) (*messageRecord, error) {
 	message, err := t.getMessage(messageID)
-	if err == nil && (message.ConversationID != conversationID || message.Content.Kind != franking.KindText) {
+	if err == nil && (message.ConversationID != conversationID || !message.isInHistory()) {
 		return nil, fmt.Errorf("message %.40q %w in this conversation", messageID, ErrNotFound)
 	}
 	return message, err
@@ -131,6 +168,9 @@ func (t *messageTable) getHistoryMessage(conversationID identifier, messageID st
 func (t *messageTable) scanTexts(conversation *conversationRecord) iter.Seq[*messageRecord] {
 	return database.ScanValues[messageRecord](&t.db, store.SelectPrefix(tableHistory.buildKey(conversation.ID[:])))
 }
+
+// maxReorderDistance is how many texts a scan for a round reads beyond the first earlier one. Rounds only roughly order a history.
+const maxReorderDistance = 256
 
 // scanTextsBackward is scanTexts, newest first.
 func (t *messageTable) scanTextsBackward(conversation *conversationRecord) iter.Seq[*messageRecord] {
@@ -159,7 +199,7 @@ func (t *messageTable) listReferencedMessages(span store.Span, limit int) (messa
 
 func (t *messageTable) clearUnread(message *messageRecord) {
 	conversation := t.conversations.byID[message.ConversationID]
-	if message.IsUnread {
+	if t.refreshPosition(message) && message.IsUnread {
 		message.IsUnread = false
 		conversation.UnreadCount--
 		t.db.Delete(tableUnread.buildKey(message.buildKey()))
@@ -168,13 +208,23 @@ func (t *messageTable) clearUnread(message *messageRecord) {
 	t.conversations.emitConversation(conversation)
 }
 
+// markUnread undoes clearUnread.
+func (t *messageTable) markUnread(message *messageRecord) {
+	conversation := t.conversations.byID[message.ConversationID]
+	message.IsUnread = true
+	conversation.UnreadCount++
+	t.db.SaveRecord(conversation)
+	t.refreshPosition(message)
+	t.relocateRow(nil, message, message.Position)
+}
+
+// deleteMessage erases a row and its evidence, and the update of a text.
 func (t *messageTable) deleteMessage(message *messageRecord) {
 	t.clearUnread(message)
 	t.removeFailure(message)
 	t.takeHeldEntry(message)
 	t.db.Delete(message.buildKey())
 	t.db.Delete(message.buildExpiryKey())
-	t.db.Delete(message.buildOrderKey())
 	t.db.Delete(tableMessageKeys.buildKey(message.ID[:]))
 	t.db.Delete(tableEvidence.buildKey(message.ID[:]))
 	if message.Author == t.profile.MemberKey {
@@ -183,8 +233,9 @@ func (t *messageTable) deleteMessage(message *messageRecord) {
 		if message.Seed != nil { // The contact would return it after a restore.
 			t.markReceivedFrom(message.ConversationID, message.ID, message.Round)
 		}
-	} else if message.Content.Kind == franking.KindText {
-		t.recordTombstone(message)
+	}
+	if t.eraseUpdate(message); message.IsCollapsed {
+		t.db.Delete(buildEventKey(message.ConversationID, message.getPosition()))
 	}
 }
 
@@ -193,13 +244,22 @@ func selectUnread(conversationID identifier) store.Span {
 	return store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(conversationID[:])))
 }
 
-// markSpanRead marks the first limit texts of span, a part of selectUnread, as read. It returns their number.
-func (t *messageTable) markSpanRead(span store.Span, limit int) int {
-	messages := t.listReferencedMessages(span, limit)
+// markSpanRead marks the first limit texts of span, a part of selectUnread, as read, except the disappearing ones
+// whose keys precede firstTimedKey. It removes those limit texts from span, and returns their number.
+func (t *messageTable) markSpanRead(span *store.Span, firstTimedKey []byte, limit int) int {
+	messages := t.listReferencedMessages(*span, limit)
 	for _, message := range messages {
+		key := message.buildKey()
+		if span.Start = tableUnread.buildKey(key, []byte{0}); message.TimerSeconds != 0 && bytes.Compare(key, firstTimedKey) < 0 {
+			continue
+		}
+		earlier := store.Span{Start: selectUnread(message.ConversationID).Start, End: tableUnread.buildKey(key)}
+		// A mark covers the earlier texts too, and a restore would drop one that has stayed unread.
+		if firstTimedKey == nil || len(t.listReferencedMessages(earlier, 1)) == 0 {
+			t.recordReadMark(message)
+		}
 		t.clearUnread(message)
 		t.startTimer(message)
-		t.recordReadMark(message)
 		t.putMessage(message)
 	}
 	return len(messages)
@@ -224,6 +284,17 @@ func buildHeldKey(entry *outboxEntry) []byte {
 		return tableHeld.buildKey(entry.ConversationID[:], []byte{0}, encodeUint64(entry.Number))
 	}
 	return tableHeld.buildKey(entry.ConversationID[:], entry.MessageID[:])
+}
+
+// countHeldTexts returns the number of a conversation's texts in MessageHeld.
+func (t *messageTable) countHeldTexts(conversationID identifier) (count int) {
+	prefix := tableHeld.buildKey(conversationID[:])
+	for key := range t.db.Scan(store.SelectPrefix(prefix)) {
+		if len(key) == len(prefix)+len(identifier{}) {
+			count++
+		}
+	}
+	return count
 }
 
 // takeHeldEntry removes and returns the entry of message, or returns nil unless message is held.

@@ -67,7 +67,7 @@ func (c *Client) createProfile(name string) error {
 	} else if c.profile.Membership != nil {
 		return errProfileExists
 	}
-	c.profile.Name = name
+	c.profile.Version, c.profile.Name = profileVersion, name
 	c.db.SaveRecord(&c.profile)
 	return nil
 }
@@ -97,6 +97,9 @@ func (c *Client) saveMembership(membership session.Membership) {
 }
 
 func loadClient(c *Client, shared *session.Shared) error {
+	if err := c.migrateHistory(c.db.Run); err != nil {
+		return err
+	}
 	return c.db.Run(func() error { return c.loadProfile(shared) })
 }
 

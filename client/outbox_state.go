@@ -112,7 +112,7 @@ func (o *outbox) setMessageState(entry *outboxEntry, state MessageState) {
 		switch state {
 		case MessageDelivered:
 			tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
-			message.Round, message.Tag = entry.StoredRound, tag[:]
+			message.Round, message.Tag, message.completionRound = entry.StoredRound, tag[:], entry.getCompletionRound()
 			for _, fragment := range entry.Fragments {
 				if entry.Route.Kind == routeContact && channel.FindPeriod(o.network, fragment.StoredRound, false) != channel.FindPeriod(o.network, message.Round, false) {
 					message.FragmentRounds = append(message.FragmentRounds, fragment.StoredRound)

@@ -18,7 +18,7 @@ import (
 )
 
 // profileVersion is the version of the records in a store, and so of a backup.
-const profileVersion = 1
+const profileVersion = 2
 
 type profileRecord struct {
 	Version    int

@@ -97,7 +97,6 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 	}
 	isDuplicate := a.messages.isDuplicate(r.ownerID, envelope)
 	if isDuplicate && r.kind == channelGroup {
-		a.messages.confirmPost(conversation, envelope.id)
 		a.messages.trackPostFragments(r, envelope)
 	}
 	if len(data) == 0 || isDuplicate || !a.dispatcher.receiveEnvelope(r, envelope) {

@@ -62,5 +62,5 @@ func TestRestoreKeepsATimerThatWasEndedAndChosenAgainOffline(t *testing.T) {
 }
 
 func (m *member) wasTimerAgreed(conversationID string, round uint64) bool {
-	return m.conversations.byID[parseIdentifier(conversationID)].Contact.wasTimerAgreed(uint32(agreedTimer/time.Second), round)
+	return m.conversations.byID[parseIdentifier(conversationID)].Contact.selectTimer(&messageRecord{Round: round, senderTimerSeconds: new(uint32(agreedTimer / time.Second))}) != 0
 }

@@ -66,20 +66,6 @@ func TestOvertakenPostKeepsTheNameOfItsRound(t *testing.T) {
 	}
 }
 
-func TestNameHistoryIsIndependentOfTheOrderOfReading(t *testing.T) {
-	var history nameHistory
-	for _, entry := range []datedName{{20, "B"}, {30, "C"}, {10, "A"}, {15, "B"}, {17, "B"}} {
-		history.insertName(entry.Round, entry.Name)
-	}
-	for round, expected := range map[uint64]string{5: "A", 14: "A", 15: "B", 29: "B", 30: "current", 99: "current"} {
-		expectEqual(t, fmt.Sprint("name in round ", round), authorRecord{Name: "current", Names: history}.findName(round), expected)
-	}
-	for round := range uint64(3 * maxNameHistorySize) {
-		history.insertName(100+round, fmt.Sprint(round))
-	}
-	expectEqual(t, "size", len(history), maxNameHistorySize)
-}
-
 func TestCopiesAfterALossKeepTheirSendersName(t *testing.T) {
 	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
 		for _, isGroup := range []bool{false, true} {

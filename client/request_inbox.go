@@ -143,9 +143,8 @@ func (t *messageTable) markDeclinedTextsUnread(conversation *conversationRecord)
 	for _, message := range slices.Collect(t.scanTexts(conversation)) {
 		if message.Author != t.profile.MemberKey && message.ExpiryMs > t.clock.getNetworkTime().UnixMilli()+1000*int64(message.TimerSeconds) {
 			t.db.Delete(message.buildExpiryKey())
-			message.ExpiryMs, message.IsUnread = 0, true
-			conversation.UnreadCount++
-			t.insertMessage(conversation, message)
+			message.ExpiryMs = 0
+			t.markUnread(message)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (s *messageSender) sendText(conversation *conversationRecord, text string, 
 	}
 	content := franking.Content{Kind: franking.KindText, Text: text}
 	payload := newContentPayload(content)
-	payload.IsPaired = conversation.canReadPairs()
+	payload.IsPaired = true
 	stampTimer(conversation, payload)
 	if !replyTo.isZero() {
 		payload.ReplyTo = replyTo[:]

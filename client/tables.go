@@ -21,15 +21,15 @@ const (
 	tableOpenReports      table = 10 // report -> reportRecord
 	tableFinalReports     table = 11 // report -> reportRecord
 	tableNotices          table = 12 // notice -> Notice
-	tableHistory          table = 13 // conversation, position, sequence, message -> messageRecord of a text
-	tableNames            table = 14 // the same -> messageRecord of a name or a request
+	tableLegacyHistory    table = 13 // tableHistory of profile version 1
+	tableLegacyNames      table = 14 // tableNames of profile version 1
 	tableUnread           table = 15 // key in tableHistory -> message
 	tableMessageKeys      table = 16 // message -> key in tableHistory or tableNames
 	tableEvidence         table = 17 // message -> encoded franking.Report
 	tableExpiries         table = 18 // Unix milliseconds, message -> message
 	tableDocuments        table = 19 // "genesis" or "public-state" -> that field of session.Membership
 	tableReplyLog         table = 29 // -> replyLog
-	tableHistoryEvents    table = 30 // conversation, position -> historyEventRecord
+	tableLegacyEvents     table = 30 // tableHistoryEvents of profile version 1
 	tableGroupOutcomes    table = 31 // conversation, intent kind, member key -> finished GroupChange
 	tableGroupVersions    table = 32 // conversation, ID of a superseded key -> round of the change
 	tableGroupSuccessions table = 36 // conversation, round, ID of the next key -> succession
@@ -40,7 +40,11 @@ const (
 	tableHeld             table = 44 // conversation, message or number -> outboxEntry
 	tableReportCopies     table = 45 // copy -> reportCopyRecord
 	tableRegisters        table = 46 // account.Key -> account.Record
-	tableTextOrder        table = 60 // conversation, author, sequence, message -> position of a text
+	tableLegacyTextOrder  table = 60 // an index of profile version 1
+	tableUpdates          table = 61 // conversation, and see package history
+	tableHistory          table = 62 // conversation, projection.Position -> messageRecord of a text
+	tableNames            table = 63 // the same -> messageRecord of a name, a request or a collapsed text
+	tableHistoryEvents    table = 64 // the same -> historyEventRecord
 	tableExpiredTexts     table = 90 // conversation, message -> expiredText
 	tableDrafts           table = 80 // conversation -> Draft
 

@@ -7,21 +7,12 @@ import (
 
 // A text is franked as the first content of a franking.Pair. The second is its author's name in a post that
 // announces it, and otherwise empty. Direct texts are paired too, or a report's form would show that it is of a post.
-// Release 1 cannot verify a pair, so a text for a member who may run it is franked alone.
 
 // The indexes in franking.Pair.Contents.
 const (
 	pairIndexText = 0
 	pairIndexName = 1
 )
-
-// canReadPairs reports whether every recipient in the conversation is known to verify pairs.
-func (r *conversationRecord) canReadPairs() bool {
-	if r.Contact != nil {
-		return r.Contact.ReadsPairs
-	}
-	return r.Group.state.IsGuarded()
-}
 
 // buildPair takes a payload whose seed has franking.SeedSize bytes.
 func buildPair(payload *hushpb.Payload) franking.Pair {

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -25,10 +24,6 @@ func newLargeGroup(t tester) (s *simulation, admin, author *member, groupID stri
 
 func (m *member) findLastMessage(conversationID string) Message {
 	return testutil.RequireValue(m.ListMessages(conversationID, Page{Limit: 1}))[0]
-}
-
-func (m *member) parseReport(messageID string) franking.Report {
-	return testutil.RequireValue(franking.ParseReport(testutil.RequireValue(m.ExportReport(messageID))))
 }
 
 func TestFirstPostCarriesItsAuthorsNameInTheSameRecord(t *testing.T) {
@@ -88,23 +83,6 @@ func TestReportHasTheSameFormForAFirstPostAndADirectText(t *testing.T) {
 		sizes = append(sizes, len(testutil.RequireValue(admin.ExportReport(admin.findLastMessage(id).ID))))
 	}
 	expectEqual(t, "distinct size count", len(slices.Compact(sizes)), 1)
-}
-
-func TestTextIsNotPairedForAMemberWhoMayRunRelease1(t *testing.T) {
-	s, alice, bob, contactID, groupID := newSingleSlotPair(t)
-	for _, m := range []*member{alice, bob} {
-		m.storeAsRelease1(groupID)
-		m.conversations.byID[parseIdentifier(contactID)].Contact.ReadsPairs = false
-	}
-	isPaired := func(sender, recipient *member, id string) bool {
-		sender.sendText(id, "text")
-		s.runUntilIdle()
-		return recipient.parseReport(recipient.findLastMessage(id).ID).Opening != nil
-	}
-	expectEqual(t, "a post in an unguarded group is paired", isPaired(alice, bob, groupID), false)
-	expectEqual(t, "the first direct text is paired", isPaired(alice, bob, contactID), false)
-	expectEqual(t, "its answer is paired", isPaired(bob, alice, contactID), true)
-	expectEqual(t, "the next direct text is paired", isPaired(alice, bob, contactID), true)
 }
 
 // The sizes are those of workloads/burst.toml.

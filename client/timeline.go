@@ -1,23 +1,36 @@
 package client
 
 import (
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/history"
+	"hushmarket.example/hush/client/internal/projection"
+	"hushmarket.example/hush/client/internal/update"
 )
 
 type historyEventRecord struct {
 	Kind HistoryEventKind
-	// Position is in the same series as messageRecord.Position.
-	Position       uint64
-	TimeMs         int64
-	Actor, Subject participantRecord `cbor:",omitzero"`
-	Text           string            `cbor:",omitzero"`
-	MessageID      identifier        `cbor:",omitzero"`
-	TimerSeconds   uint32            `cbor:",omitzero"`
-	Change         *GroupChange      `cbor:",omitzero"`
+	// Position, Sequence and ID are the event's projection.Position. It precedes a text with the same round and Sequence.
+	Position, Sequence uint64
+	ID                 identifier
+	TimeMs             int64
+	Actor, Subject     participantRecord `cbor:",omitzero"`
+	Text               string            `cbor:",omitzero"`
+	MessageID          identifier        `cbor:",omitzero"`
+	TimerSeconds       uint32            `cbor:",omitzero"`
+	Change             *GroupChange      `cbor:",omitzero"`
+}
+
+func (e *historyEventRecord) getPosition() projection.Position {
+	return projection.Position{Round: e.Position, Sequence: e.Sequence, ID: e.ID}
+}
+
+func buildEventKey(conversationID identifier, position projection.Position) []byte {
+	return tableHistoryEvents.buildKey(conversationID[:], history.EncodePosition(position))
 }
 
 // timeline stores what a history shows between its messages: events and gaps.
@@ -28,23 +41,52 @@ type timeline struct {
 	authors       *authorTable
 }
 
-// insertEvent appends event, which happened in round, to the conversation's history.
-func (t *timeline) insertEvent(conversation *conversationRecord, round uint64, event historyEventRecord) {
-	event.Position, event.TimeMs = conversation.takePosition(round >= conversation.AheadRound), t.network.CloseTime(round).UnixMilli()
-	t.db.PutValue(tableHistoryEvents.buildKey(conversation.ID[:], encodeUint64(event.Position)), event)
+// putEvent stores event, which happened in round, at position.
+func (t *timeline) putEvent(conversation *conversationRecord, position projection.Position, round uint64, event historyEventRecord) {
+	event.Position, event.Sequence, event.ID = position.Round, position.Sequence, position.ID
+	event.TimeMs = t.network.CloseTime(round).UnixMilli()
+	t.db.PutValue(buildEventKey(conversation.ID, position), event)
 	t.conversations.saveConversation(conversation)
 }
 
-// insertNote takes the ID that reports an incoming note in messageID.
-func (t *timeline) insertNote(conversation *conversationRecord, round uint64, author [32]byte, note string, messageID identifier) {
+// takePosition returns a position that follows the earlier events with the same round and sequence.
+func (r *conversationRecord) takePosition(round, sequence uint64) projection.Position {
+	r.LastPosition++
+	return projection.Position{Round: round, Sequence: sequence, ID: identifier(encodeUint64(r.LastPosition))}
+}
+
+// insertEvent stores a group's event after the posts of round, which were written under the previous version.
+func (t *timeline) insertEvent(conversation *conversationRecord, round uint64, event historyEventRecord) {
+	if event.Kind == HistoryAdded || event.Kind == HistoryRemoved {
+		t.openLog(conversation.ID).RecordMembership(event.Subject.MemberKey, round, event.Kind == HistoryRemoved)
+	}
+	t.putEvent(conversation, conversation.takePosition(round, math.MaxUint64), round, event)
+}
+
+// insertNote stores the note of this member's request of round, before its later texts.
+func (t *timeline) insertNote(conversation *conversationRecord, round uint64, note string) {
 	if note != "" {
-		t.insertEvent(conversation, round, historyEventRecord{Kind: HistoryRequested, Actor: t.authors.describeMember(conversation, author), Text: note, MessageID: messageID})
+		event := historyEventRecord{Kind: HistoryRequested, Actor: t.authors.describeMember(conversation, t.profile.MemberKey), Text: note}
+		t.putEvent(conversation, conversation.takePosition(round, conversation.Sequence+1), round, event)
 	}
 }
 
-// insertTimerEvent follows author's change from previousSeconds, if that began or ended an agreement with the other's timer.
-func (t *timeline) insertTimerEvent(conversation *conversationRecord, round uint64, author [32]byte, previousSeconds, otherSeconds uint32) {
-	event, contact := historyEventRecord{Actor: t.authors.describeMember(conversation, author)}, conversation.Contact
+// insertRequestNote stores the note of an incoming request. The texts that its author wrote next may have overtaken it.
+func (t *timeline) insertRequestNote(conversation *conversationRecord, request *messageRecord) {
+	if request.Content.Text != "" {
+		actor := participantRecord{MemberKey: request.Author, Name: request.Content.Name}
+		event := historyEventRecord{Kind: HistoryRequested, Actor: actor, Text: request.Content.Text, MessageID: request.ID}
+		round := request.Round
+		if next := t.openLog(conversation.ID).FindNext(request.buildLogKey()); next != nil {
+			round = min(round, next.OrderRound)
+		}
+		t.putEvent(conversation, conversation.takePosition(round, request.Sequence+1), request.Round, event)
+	}
+}
+
+// insertTimerEvent follows change, if that began or ended an agreement with the other member's timer.
+func (t *timeline) insertTimerEvent(conversation *conversationRecord, change update.Update, previousSeconds, otherSeconds uint32) {
+	event, contact := historyEventRecord{Actor: t.authors.describeMember(conversation, change.Reference.Author)}, conversation.Contact
 	switch {
 	case otherSeconds == 0 || conversation.State == conversationDismissed:
 		return
@@ -55,7 +97,12 @@ func (t *timeline) insertTimerEvent(conversation *conversationRecord, round uint
 	default:
 		return
 	}
-	t.insertEvent(conversation, round, event)
+	round := change.StoredRound
+	text := update.Update{Reference: change.Reference, Kind: update.KindText, Sequence: change.Sequence}
+	if previous := t.openLog(conversation.ID).FindPrevious(text); previous != nil { // The event follows its author's earlier texts.
+		round = max(round, previous.OrderRound)
+	}
+	t.putEvent(conversation, conversation.takePosition(round, change.Sequence), change.StoredRound, event)
 }
 
 // recordWithheld tells the member, once for each author key, that a post of round is not shown.

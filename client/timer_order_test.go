@@ -4,49 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
-
-// sendRelease1Text queues a text without the fields that release 1 lacks, and returns its ID.
-func (m *member) sendRelease1Text(conversationID, text string) (messageID string) {
-	testutil.PanicOnError(m.updateContact(conversationID, func(conversation *conversationRecord) error {
-		contact, payload := conversation.Contact, newContentPayload(franking.Content{Kind: franking.KindText, Text: text})
-		m.composer.encodePayload(conversation, payload)
-		envelope := m.composer.encryptForContact(contact, hushpb.Marshal(&hushpb.Payload{Content: payload.Content, Seed: payload.Seed, Sequence: payload.Sequence}))
-		m.outbox.enqueueEnvelope(conversation, route{routeContact, contact.SendingKey, contact.BucketValue}, envelope, payload)
-		messageID = deriveIdentifier(envelope).String()
-		return nil
-	}))
-	return messageID
-}
 
 func TestTextThatOvertakesAWithdrawalHasNoTimer(t *testing.T) {
 	s, alice, _, id := newTimedPair(t)
 	testutil.PanicOnError(alice.SetTimer(id, 0))
 	alice.outbox.entries[0].Fragments[0].retryRound = s.round + 20
 	s.expectTimer(alice.sendText(id, "kept"), 0)
-}
-
-func TestRelease1TextHasTheTimerOfItsSequenceNumber(t *testing.T) {
-	s, alice, bob, id := newTimedPair(t)
-	delayLastEntry := func() { alice.outbox.entries[len(alice.outbox.entries)-1].Fragments[0].retryRound = s.round + 20 }
-	expected := map[string]time.Duration{alice.sendRelease1Text(id, "before the withdrawal"): agreedTimer}
-	testutil.PanicOnError(alice.SetTimer(id, 0))
-	delayLastEntry()
-	expected[alice.sendRelease1Text(id, "after the withdrawal")] = 0
-	s.runUntilIdle()
-	expected[alice.sendRelease1Text(id, "before the agreement")] = 0
-	delayLastEntry()
-	testutil.PanicOnError(alice.SetTimer(id, agreedTimer))
-	s.runUntilIdle()
-	for messageID, timer := range expected {
-		message := testutil.RequireValue(bob.GetMessage(messageID))
-		expectEqual(t, "the timer of the text "+message.Text, time.Duration(message.TimerSeconds)*time.Second, timer)
-	}
 }
 
 func TestAgreementThatOvertakesATextGivesItNoTimer(t *testing.T) {

@@ -87,6 +87,8 @@ type Conversation struct {
 	CanSend       bool      `json:"can_send"`
 	// FailedCount is the number of failed messages that have been neither retried nor deleted.
 	FailedCount int `json:"failed_count,omitempty"`
+	// HeldCount is the number of messages in MessageHeld.
+	HeldCount int `json:"held_count,omitempty"`
 
 	// Member is the contact's fingerprint.
 	Member    string `json:"member,omitempty"`
@@ -176,6 +178,8 @@ type Message struct {
 	IsCancelling bool `json:"is_cancelling,omitempty"`
 	// IsFromOtherCopy marks an outgoing message that another copy of the profile sent, such as the one before a restore.
 	IsFromOtherCopy bool `json:"is_from_other_copy,omitempty"`
+	// IsAfterRemoval marks a post that was stored after its author's removal, which this member learned of only later.
+	IsAfterRemoval bool `json:"is_after_removal,omitempty"`
 	// Sender is the author's fingerprint.
 	Sender string `json:"sender"`
 	// SenderName is the author's local or display name, if known. For a request, it is the name in it.

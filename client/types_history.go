@@ -25,6 +25,8 @@ const (
 	HistoryUnrestricted HistoryEventKind = "unrestricted"
 	// HistoryWithheld means that posts from Actor's roster entry are not shown, because it is unauthenticated.
 	HistoryWithheld HistoryEventKind = "withheld"
+	// HistoryCollapsed stands for Actor's text MessageID, which may have been written during a block. See [Client.ExpandMessage].
+	HistoryCollapsed HistoryEventKind = "collapsed"
 	// HistoryRequestReturned means that this member stopped being an admin, and told Subject to ask another.
 	HistoryRequestReturned HistoryEventKind = "request_returned"
 	// HistoryResynchronized means that this member had missed a change of the group's key. Until
@@ -51,7 +53,7 @@ type HistoryEvent struct {
 	Actor    Participant `json:"actor,omitzero"`
 	Subject  Participant `json:"subject,omitzero"`
 	Text     string      `json:"text,omitempty"`
-	// MessageID reports the Text of an incoming request.
+	// MessageID reports the Text of an incoming request, or is the text of a HistoryCollapsed.
 	MessageID    string       `json:"message_id,omitempty"`
 	TimerSeconds uint32       `json:"timer_seconds,omitempty"`
 	Change       *GroupChange `json:"change,omitempty"`

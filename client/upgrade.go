@@ -6,7 +6,7 @@ package client
 func (d *rollbackDetector) seedReplyLog(messages *messageTable) {
 	for _, conversation := range scanByID(d.conversations.byID) {
 		var newestRound uint64
-		for text := range messages.scanNewestTexts(conversation, &messageRecord{isAhead: true}) {
+		for text := range messages.scanTexts(conversation) {
 			newestRound = max(newestRound, text.Round)
 		}
 		if newestRound != 0 {

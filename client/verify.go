@@ -1,6 +1,7 @@
 package client
 
 import (
+	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -28,15 +29,20 @@ func (v *contentVerifier) verifyContent(envelope *receivedEnvelope, payload *hus
 		}
 		content, parseErr := franking.ParseContent(report.Content)
 		evidence, err := report.Encode()
-		if parseErr != nil || err != nil || content.Kind == franking.KindControl || isEmptyContent(content) {
+		isUnknown := len(report.Content) > 1 && franking.ContentKind(report.Content[1]) > franking.KindControl
+		if err != nil || !isUnknown && (parseErr != nil || content.Kind == franking.KindControl || isEmptyContent(content)) {
 			return nil
 		}
 		tag := report.ComputeTag()
-		return &messageRecord{
+		message := &messageRecord{
 			ID: id, Sequence: payload.Sequence, Author: author, Content: content, State: MessageDelivered,
 			TimeMs: v.network.CloseTime(round).UnixMilli(), Round: round, Tag: tag[:], evidence: evidence, announcementRound: envelope.announcementRound,
-			isAhead: envelope.isAhead, IsProvisional: envelope.isAhead,
+			completionRound: envelope.completionRound, OriginalRound: v.findOriginalRound(payload.Sequence, round), IsDated: payload.IsDated,
 		}
+		if isUnknown {
+			message.unknownContent, message.extension = report.Content, payload.ProtoReflect().GetUnknown()
+		}
+		return message
 	}
 	message := buildMessage(envelope.id, pairIndexText)
 	if message == nil {
@@ -51,6 +57,19 @@ func (v *contentVerifier) verifyContent(envelope *receivedEnvelope, payload *hus
 		}
 	}
 	return message
+}
+
+// findOriginalRound is projection.FindOriginalRound with the losses that the indexes have shown.
+func (v *contentVerifier) findOriginalRound(sequence, headRound uint64) uint64 {
+	var log replyLog
+	if getSequenceRound(sequence) < headRound {
+		v.db.LoadValue(log.GetKey(), &log)
+	}
+	var losses []projection.Interval
+	for _, gap := range log.Gaps {
+		losses = append(losses, projection.Interval{FirstRound: gap.FirstRound, EndRound: gap.LastRound + 1})
+	}
+	return projection.FindOriginalRound(getSequenceRound(sequence), headRound, losses)
 }
 
 // isEmptyContent reports whether content is an empty text or name. An empty name would hide the next rename.

@@ -12,4 +12,6 @@
 
 **Why no fix exists for a wrong clock.** Suppose that an offline sender's clock is set back an hour, and the sender then writes a text during the block. Its client observes the same as one that wrote the text an hour earlier, before the block, and whose clock was set back afterwards. The second text must be shown. An earlier release's text has only that clock's date, with no check against a receipt.
 
+**What the recipient does instead.** It cannot tell the two apart either, so it collapses an undated text if a block lies between its date and its round. The history has an event, from which the member can show the text. That loses no text, and shows none unasked (`TestUndatedTextAroundABlockIsCollapsedUntilItIsExpanded`).
+
 **Test.** `TestSlowClockDoesNotShortenABlock`, `TestSlowSessionClockDoesNotShortenABlock`, `TestTextQueuedDuringABlockIsNotShown`, `TestTextFromABlockIsNotShownAfterARollback` and `TestSendersSlowClockHidesNoTextAfterABlock`. In a browser, `TestTextsQueuedDuringABlockDoNotAppearAfterIt`.

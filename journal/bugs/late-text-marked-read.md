@@ -6,8 +6,8 @@
 
 **Cause.** The page marks everything up to the last visible message.
 
-**Fix.** It marks nothing while an unread disappearing text is above the screen and precedes a text that is read.
+**Fix.** The page names its first visible message too, and `MarkVisibleRead` leaves the disappearing texts before it unread. A first fix marked nothing in that case, which kept the visible texts unread.
 
-**Cost.** The later texts stay unread until the member scrolls up to it. A late text without a timer is still marked.
+**Cost.** The read mark in the profile log covers all earlier texts, so it does not advance past an unread one. A restore can then return the later texts as unread, with a notice.
 
-**Test.** `browsertest.TestLateTextAboveTheScreenStaysUnread`.
+**Tests.** `browsertest.TestLateTextAboveTheScreenStaysUnread`, `client.TestLateDisappearingTextKeepsOnlyItselfUnread`.

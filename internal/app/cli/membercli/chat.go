@@ -133,10 +133,14 @@ func listConversations(i *invocation) error {
 }
 
 func formatState(conversation client.Conversation) string {
+	state := string(conversation.State)
 	if conversation.FailedCount > 0 {
-		return fmt.Sprintf("%s, %d failed", conversation.State, conversation.FailedCount)
+		state += fmt.Sprintf(", %d failed", conversation.FailedCount)
 	}
-	return string(conversation.State)
+	if conversation.HeldCount > 0 {
+		state += fmt.Sprintf(", %d held", conversation.HeldCount)
+	}
+	return state
 }
 
 func formatTimer(conversation client.Conversation) string {

@@ -23,6 +23,7 @@ var eventTemplates = map[client.HistoryEventKind]string{
 	client.HistoryRestricted:      "announcement-only was turned on{by}",
 	client.HistoryUnrestricted:    "announcement-only was turned off{by}",
 	client.HistoryWithheld:        "posts that claim to be from {actor} are not shown",
+	client.HistoryCollapsed:       "{actor} may have written a message while blocked; 'hush message expand {message}' shows it",
 	client.HistoryPostsMissed:     "{subject} may not have received some of your posts from before their removal",
 	client.HistoryRequestReturned: "{subject} was told to ask another admin to join",
 	client.HistoryResynchronized:  "you had missed a change of the group's key; posts may be missing, and your latest ones did not reach the group",
@@ -87,7 +88,7 @@ func formatEvent(event client.HistoryEvent) string {
 		id = " in " + event.MessageID
 	}
 	timer := time.Duration(event.TimerSeconds) * time.Second
-	return strings.NewReplacer("{id}", id, "{timer}", timer.String(), "{actor}", actor, "{by}", by, "{subject}", subject, "{text}", quoteText(event.Text), "{failure}", failure).Replace(eventTemplates[event.Kind])
+	return strings.NewReplacer("{id}", id, "{message}", event.MessageID, "{timer}", timer.String(), "{actor}", actor, "{by}", by, "{subject}", subject, "{text}", quoteText(event.Text), "{failure}", failure).Replace(eventTemplates[event.Kind])
 }
 
 // writeEvents writes the leading events that precede the message with beforeID, and returns the others.

@@ -222,6 +222,13 @@ func newMessageCommand() *cobra.Command {
 		},
 		action{use: "cancel ID", short: "Stop sending a message that is not yet delivered", example: "message cancel \"$MESSAGE_ID\"", run: cancelMessage},
 		action{
+			use: "expand ID", short: "Show a message that may have been written during a block", example: "message expand \"$MESSAGE_ID\"",
+			run: func(i *invocation) error {
+				message, err := i.ExpandMessage(i.arguments[0])
+				return i.printMessages([]client.Message{message}, err)
+			},
+		},
+		action{
 			use: "delete ID", short: "Erase a message and its evidence from this profile", example: "message delete \"$MESSAGE_ID\"",
 			run: func(i *invocation) error {
 				return i.confirmDeletion(i.DeleteMessage(i.arguments[0]), "Deleted from this profile. Others keep their copies.")
@@ -268,6 +275,9 @@ func (i *invocation) printMessages(messages []client.Message, err error, events 
 			}
 			if message.IsFromOtherCopy {
 				author = "from another copy of your profile"
+			}
+			if message.IsAfterRemoval {
+				author = "posted after its author's removal  " + author
 			}
 			if message.ReplyTo != "" {
 				author = "reply to " + message.ReplyTo + "  " + author

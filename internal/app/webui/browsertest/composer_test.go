@@ -224,6 +224,7 @@ func TestLateTextAboveTheScreenStaysUnread(t *testing.T) {
 	page.waitUntil("isMessageInView('Text 49.')")
 	page.sendMessage("Second answer")
 	page.waitUntil("hasText('.message:last-child', 'Second answer') && hasText('.message:last-child .metadata', 'Delivered')")
+	page.waitUntil("[...document.querySelectorAll('.message.in')].at(-2).dataset.isUnread !== 'true'")
 	if unreadCount := testutil.RequireValue(steward.FindConversation(conversationID)).UnreadCount; unreadCount == 0 {
 		t.Error("0 messages are unread, expected those above the screen")
 	}

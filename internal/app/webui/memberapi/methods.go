@@ -27,6 +27,7 @@ type call struct {
 
 	// ID names the object in the method's name.
 	ID             string               `json:"id"`
+	FirstID        string               `json:"first_id"`
 	ConversationID string               `json:"conversation_id"`
 	Member         string               `json:"member"`
 	Name           string               `json:"name"`
@@ -78,7 +79,8 @@ var memberMethods = map[string]func(call) (any, error){
 	"retryMessage":        func(c call) (any, error) { return c.RetryMessage(c.ID) },
 	"cancelMessage":       func(c call) (any, error) { return c.CancelMessage(c.ID) },
 	"deleteMessage":       func(c call) (any, error) { return nil, c.DeleteMessage(c.ID) },
-	"markRead":            func(c call) (any, error) { return nil, c.MarkRead(c.ConversationID, c.ID) },
+	"markRead":            func(c call) (any, error) { return nil, c.MarkVisibleRead(c.ConversationID, c.FirstID, c.ID) },
+	"expandMessage":       func(c call) (any, error) { return c.ExpandMessage(c.ID) },
 
 	"getDetails":         getDetails,
 	"setLocalName":       func(c call) (any, error) { return nil, c.SetLocalName(c.ConversationID, c.Name) },

@@ -18,13 +18,13 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'retrying' | 'delivered' | 'failed' | 'cancelled' | 'held',
  *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
- *   is_cancelling?: boolean, is_from_other_copy?: boolean,
+ *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean,
  * }} Message
  */
 /**
  * @typedef {{
  *   id: string, route_key: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed' | 'returned', name: string, display_name: string,
- *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number,
+ *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number, held_count?: number,
  *   member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean, is_name_unshared?: boolean,
  * }} Conversation
@@ -53,7 +53,7 @@ import { postJSON } from '../shared/rpc.js';
 /**
  * @typedef {{
  *   kind: 'renamed' | 'group_renamed' | 'added' | 'key_replaced' | 'removed' | 'left' | 'promoted' | 'demoted' | 'restricted' | 'unrestricted' |
- *     'withheld' | 'posts_missed' | 'request_returned' | 'resynchronized' | 'change_failed' | 'requested' | 'timer_agreed' | 'timer_ended',
+ *     'withheld' | 'collapsed' | 'posts_missed' | 'request_returned' | 'resynchronized' | 'change_failed' | 'requested' | 'timer_agreed' | 'timer_ended',
  *   before_id?: string, actor?: Participant, subject?: Participant, text?: string, message_id?: string, timer_seconds?: number, change?: GroupChange,
  * }} HistoryEvent
  */
@@ -107,7 +107,8 @@ import { postJSON } from '../shared/rpc.js';
  *   retryMessage: [ById, Message],
  *   cancelMessage: [ById, Message],
  *   deleteMessage: [ById, null],
- *   markRead: [InConversation & ById, null],
+ *   expandMessage: [ById, Message],
+ *   markRead: [InConversation & ById & {first_id?: string}, null],
  *   getDetails: [InConversation, Details],
  *   setLocalName: [InConversation & {name: string}, null],
  *   setPinned: [InConversation & Toggle, null],

@@ -6,6 +6,7 @@ import { formatDuration } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
 import { describeMember } from './names.js';
 import { isReported, openReportDialog } from './reports.js';
+import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, HistoryEvent, Participant } from './api.js' */
 
@@ -40,11 +41,12 @@ function describeEvent(conversation, { kind, actor, subject, text = '', timer_se
  */
 export function renderEvents(conversation, events, messageId) {
   return events.filter(({ before_id }) => before_id === messageId).map((event, index) =>
-    html.li({ key: `event-${messageId}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` }, describeEvent(conversation, event), renderReportButton(event)));
+    html.li({ key: `event-${messageId}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` }, describeEvent(conversation, event), renderMessageButton(event)));
 }
 
 /** @param {HistoryEvent} event */
-function renderReportButton({ message_id }) {
+function renderMessageButton({ kind, message_id }) {
   if (!message_id) return null;
+  if (kind === 'collapsed') return renderButton(strings.expandMessage, () => applyChange('expandMessage', { id: message_id }), { class: 'link-button' });
   return isReported(message_id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(message_id), { class: 'link-button' });
 }

@@ -65,7 +65,8 @@ function renderRow(conversation, match) {
   const message = match ?? conversation.last_message;
   const hasAuthor = conversation.is_group || message?.direction === 'out';
   const excerpt = message
-    ? [hasAuthor && [conversation.is_group && message.direction === 'in' && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
+    ? [message.state === 'cancelled' && `${strings.messageStates.cancelled} · `,
+      hasAuthor && [conversation.is_group && message.direction === 'in' && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
     : describeConversation(conversation);
   return html.li({ key: match?.id ?? id }, renderButton([
     renderConversationAvatar(conversation),
@@ -77,6 +78,7 @@ function renderRow(conversation, match) {
       html.span({ class: 'row' },
         html.small({ class: match ? 'grow excerpt' : 'grow truncate' }, excerpt),
         !match && conversation.failed_count ? html.small({ class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
+        !match && conversation.held_count ? html.small({ class: 'row failure' }, renderIcon('alert'), strings.heldCount(conversation.held_count)) : null,
         !match && unread_count > 0 && html.span({ class: 'count' }, String(unread_count), html.span({ class: 'visually-hidden' }, ` ${strings.unread}`)))),
   ], () => openConversation(id, match?.id), { class: 'list-row', 'data-target': id, 'aria-current': !match && state.chat?.id === id }));
 }

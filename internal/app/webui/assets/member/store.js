@@ -80,14 +80,16 @@ export const markVisibleRead = coalesceCalls(async () => {
   if (!chat || !findConversation(chat.id)?.unread_count || !isMemberActive()) return;
   const { messages } = chat.history;
   const visibleIds = listVisibleMessageIds(), lastVisibleId = visibleIds.at(-1);
+  const firstVisibleIndex = messages.findIndex(({ id }) => id === visibleIds[0]);
   // A late disappearing text can be inserted above the screen, before texts that are read. Marking would start its timer.
   const firstTimedIndex = messages.findIndex(({ is_unread, timer_seconds }) => is_unread && timer_seconds);
   const lastReadIndex = messages.findLastIndex(({ direction, is_unread }) => direction === 'in' && !is_unread);
-  if (firstTimedIndex >= 0 && firstTimedIndex < Math.min(lastReadIndex, messages.findIndex(({ id }) => id === visibleIds[0]))) return;
-  const firstUnreadIndex = messages.findIndex(({ is_unread }) => is_unread);
+  const hasLateText = firstTimedIndex >= 0 && firstTimedIndex < Math.min(lastReadIndex, firstVisibleIndex);
+  const firstUnreadIndex = messages.findIndex(({ is_unread, timer_seconds }, index) =>
+    is_unread && !(hasLateText && timer_seconds && index < firstVisibleIndex));
   if (lastVisibleId && firstUnreadIndex >= 0 && firstUnreadIndex <= messages.findIndex(({ id }) => id === lastVisibleId)) {
     // It fails if that message has just disappeared. The next refresh then repeats it.
-    await callMethod('markRead', { conversation_id: chat.id, id: lastVisibleId }).catch(() => {});
+    await callMethod('markRead', { conversation_id: chat.id, id: lastVisibleId, first_id: hasLateText ? visibleIds[0] : '' }).catch(() => {});
   }
 }, 250);
 

@@ -39,11 +39,11 @@ func buildTombstoneKey(conversationID, messageID identifier) []byte {
 	return buildScopedKey(deriveIdentifier(slices.Concat([]byte("deleted text\x00"), conversationID[:], messageID[:])), identifier{})
 }
 
-// recordTombstone marks another member's deleted text as received, without expiry. An author who lacks the
-// acknowledgement writes the same envelope again, after any length of time.
-func (t *messageTable) recordTombstone(message *messageRecord) {
-	if conversation := t.conversations.byID[message.ConversationID]; conversation.Group == nil || hasMembership(conversation) {
-		database.PutTransient(&t.db, buildTombstoneKey(conversation.ID, message.ID), math.MaxUint64, true)
+// recordTombstone marks a deleted text as received, without expiry. An author who lacks the acknowledgement
+// writes the same envelope again, after any length of time.
+func (t *messageTable) recordTombstone(conversation *conversationRecord, id identifier) {
+	if conversation.Group == nil || hasMembership(conversation) {
+		database.PutTransient(&t.db, buildTombstoneKey(conversation.ID, id), math.MaxUint64, true)
 	}
 }
 
@@ -70,15 +70,12 @@ func (t *messageTable) isDuplicate(ownerID identifier, envelope *receivedEnvelop
 			t.settleHeldMessage(message, envelope.head.Round)
 		}
 	case message.IsRecovered && t.conversations.byID[message.ConversationID].Contact != nil:
-		conversation, moved := t.conversations.byID[message.ConversationID], *message
+		u, moved := t.loadUpdate(message), *message
 		moved.ID, moved.evidence = generateIdentifier(), t.loadEvidence(message)
-		t.deleteMessage(message)
-		if moved.IsUnread {
-			conversation.UnreadCount++
-		} else {
+		if t.deleteMessage(message); !moved.IsUnread {
 			t.startTimer(&moved)
 		}
-		t.insertMessage(conversation, &moved)
+		t.reinsertText(&moved, u)
 		return false
 	}
 	return true

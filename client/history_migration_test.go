@@ -1,0 +1,129 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// storeLegacyHistory replaces m's history with textCount texts as profile version 1 has them, and returns the lines of
+// describeHistory. Their rounds and sequence numbers agree only roughly with their order, and every tenth is unread.
+func (s *simulation) storeLegacyHistory(m, contact *member, conversationID string, textCount int) (lines []string) {
+	random, id := rand.New(rand.NewPCG(1, 2)), parseIdentifier(conversationID)
+	s.round += uint64(textCount)
+	testutil.PanicOnError(m.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		m.eraser.deleteContent(conversation)
+		for index := range uint64(textCount) {
+			round := s.round - uint64(textCount) + index/2 - random.Uint64N(5)
+			timeMs := s.network.CloseTime(round).UnixMilli()
+			if index%100 == 50 {
+				m.db.PutValue(tableLegacyEvents.buildKey(id[:], encodeUint64(2*index)),
+					historyEventRecord{Kind: HistoryTimerEnded, Position: 2 * index, TimeMs: timeMs})
+				lines = append(lines, "timer_ended")
+			}
+			row := &messageRecord{
+				ID: generateIdentifier(), ConversationID: id, Position: 2*index + 1, Author: contact.profile.MemberKey, AuthorName: "Former",
+				Content: franking.Content{Kind: franking.KindText, Text: fmt.Sprint(strings.Repeat("word ", 20), index)},
+				State:   MessageDelivered, TimeMs: timeMs, Round: round, Tag: make([]byte, 32), IsUnread: index%10 == 0,
+				Sequence: index * directory.MaxSlotsPerRound / 4,
+			}
+			if index%10 > 6 {
+				row.Author, row.AuthorName, row.Sequence = m.profile.MemberKey, m.profile.Name, row.Sequence/2
+			} else {
+				m.db.Put(tableEvidence.buildKey(row.ID[:]), make([]byte, 1200))
+			}
+			key := tableLegacyHistory.buildKey(row.buildKey()[1:])
+			m.db.PutValue(key, row)
+			if m.db.Put(tableMessageKeys.buildKey(row.ID[:]), key); row.IsUnread {
+				conversation.UnreadCount++
+				m.db.Put(tableUnread.buildKey(key), row.ID[:])
+			}
+			lines = append(lines, row.AuthorName+": "+row.Content.Text)
+		}
+		m.profile.Version = 1
+		m.db.SaveRecord(&m.profile)
+		m.db.SaveRecord(conversation)
+		return nil
+	}))
+	return lines
+}
+
+// interruptedStore fails each commit after the first.
+type interruptedStore struct {
+	store.Store
+	commitCount int
+}
+
+var errInterrupted = errors.New("interrupted")
+
+func (s *interruptedStore) Commit() error {
+	if s.commitCount++; s.commitCount > 1 {
+		return errInterrupted
+	}
+	return s.Store.Commit()
+}
+
+func countItems(items iter.Seq2[[]byte, []byte]) (count int) {
+	for range items {
+		count++
+	}
+	return count
+}
+
+func TestInterruptedMigrationResumesAndKeepsTheHistory(t *testing.T) {
+	t.Parallel()
+	const textCount = 2*migrationBatchSize + 100
+	s, m, contact, id := newContactPair(t)
+	expected := s.storeLegacyHistory(m, contact, id, textCount)
+	backup := m.copyItems()
+	for previousCount := textCount; previousCount > 0; {
+		expectError(t, getError(newClient(s.buildOptions(m), &interruptedStore{Store: m.backend}, loadClient)), errInterrupted)
+		count := countItems(m.backend.Scan(store.SelectPrefix(tableLegacyHistory.buildKey())))
+		if count >= previousCount || previousCount-count > migrationBatchSize {
+			t.Fatalf("one commit leaves %d of %d texts, expected it to move one batch", count, previousCount)
+		}
+		previousCount = count
+	}
+	s.restartMember(m)
+	for _, migrated := range []*member{m, s.restoreItems(backup)} {
+		expectEqual(t, "the history is unchanged", slices.Equal(migrated.describeHistory(id), expected), true)
+		first := testutil.RequireValue(migrated.FindFirstUnread(id))
+		testutil.PanicOnError(migrated.DeleteMessage(first.ID))
+		expectEqual(t, "unread count", migrated.findConversation(id).UnreadCount, textCount/10-1)
+		testutil.PanicOnError(migrated.MarkRead(id, ""))
+		expectEqual(t, "unread count after reading", migrated.findConversation(id).UnreadCount, 0)
+		expectEqual(t, "count of unread keys", len(migrated.db.ListKeys(tableUnread.buildKey())), 0)
+	}
+	s.members = s.members[:2]
+	s.exchangeTexts(id, "new ", 2, m, contact)
+	expectEqual(t, "the newest texts", strings.Join(m.listTexts(id)[textCount-1:], ", "), "new 0, new 1")
+}
+
+// BenchmarkHistoryMigration opens an encrypted profile of version 1 with 100,000 texts.
+func BenchmarkHistoryMigration(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		s, options := newSimulation(b), Options{Directory: b.TempDir(), Passphrase: "passphrase"}
+		file := testutil.RequireValue(store.Open(options.Directory, options.Passphrase, store.Create))
+		m, contact := s.addMemberWithStore("Member", file), s.addMember("Contact")
+		testutil.PanicOnError(file.Finish())
+		id := s.connectContacts(m, contact)
+		s.storeLegacyHistory(m, contact, id, 100_000)
+		testutil.PanicOnError(m.Close())
+		b.StartTimer()
+		c := testutil.RequireValue(Open(options))
+		b.StopTimer()
+		expectEqual(b, "message count", len(testutil.RequireValue(c.ListMessages(id, Page{}))), 100_000)
+		testutil.PanicOnError(c.Close())
+		b.StartTimer()
+	}
+}

@@ -1,0 +1,38 @@
+# Computing the history from stored updates
+
+## Problem
+
+32 of the client's 186 recorded bugs had one cause: a handler changed a name, a timer or a position when a record arrived, and each other order of arrival got a repair of its own.
+The repairs were a scan of 256 rows, an index for anything later, a section for posts ahead of a backlog, provisional names, two lists of 8 names, and a list of 16 timer changes.
+A phone reads the newest records first, which would have needed more.
+
+## Design
+
+`update` is the fact, `projection` the rules, and `history` the storage. `projection.Project` computes a whole conversation, and a property test permutes and repeats its input.
+`history.Log` applies one update with a few seeks. A second property test keeps rows from its changes alone, and compares them with `Project` after each call.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where a text's name comes from | Cache it in the row; or seek when the text is shown | Seek. One name can apply to any number of texts, so a cache lets a sender force a pass over the history with each rename |
+| Order of a late text | The least round of its successors; or the greatest round of its predecessors | The least. With the greatest, one text with a low sequence number moves all of its author's texts to the end |
+| This member's waiting post | The round of writing; or last | Last. With the round of writing, each delivery moves all earlier posts of a backlog, and a post can precede the addition of its reader |
+| This member's direct text | The stored round; or the round of writing | The round of writing. No third member's view depends on it, and the times in the history stay ascending |
+| What an erased text keeps | Its sequence number and round; or only a hash | Only a hash. The others would be a permanent record of when each disappearing text was sent. The cost is that a text which it had overtaken moves |
+| A repeated name | Delete the previous one; or keep all | Keep all, and list the last of each run. A deletion depends on the order of reading. The cost is about 1.5 KB for each announcement |
+| Migration | Keep the old positions below all new ones; order by the true rounds; or lower the rounds where needed | Lower them. The first cannot insert a late text among old ones, and the second changes what the member has seen |
+
+The migration of 100,000 texts with evidence took 9.2 s in one run, on an encrypted SQLite profile and a machine with a load of about 50.
+
+## What was wrong at first
+
+- "The current name is the one with the highest sequence number" lost a rule: of two equal names, the one with the later round must be the one to report. `TestRepeatedNameKeepsTheNewerEvidence` caught it.
+- Asking again for a text without a proof looked like code for old clients on the wire. It also recovers the first release's texts that still wait in a mailbox, so it stays.
+- Decoding a record into a map and encoding it again with the store's options turns its keys into byte strings, which no struct accepts.
+
+## What still depends on arrival
+
+- Whether a text from before a block is shown during it. One that was shown stays, because hiding it would hide evidence.
+- The events for timers, and whether a rename of a group to its present name has an event.
+- Posts are judged, and direct texts decrypted, before they become updates. Those steps still need their channel's earlier records.
+
+Reading a backlog of retransmissions from its newest round to its oldest moves each text once for each later one, since those were written newest first. A catch-up that reads in that order should insert a page at a time.
