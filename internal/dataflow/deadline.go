@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/onion"
 )
 
 // A round's deadline travels with its fetches, so that the round expires on all nodes together. If each stage
@@ -21,6 +23,9 @@ var errRoundExpired = status.Error(codes.Aborted, "the round has exceeded round_
 func (e *Engine) computeDeadline(timeoutMs uint32) time.Time {
 	// A round may first be asked for when it opens, and its reply pass follows its decision.
 	timeout := e.store.Network.RoundTimeout + 4*e.store.Network.RoundInterval
+	if e.class != onion.ClassWrite {
+		timeout = GetLaneTimeout(e.store.Network)
+	}
 	if timeoutMs > 0 {
 		timeout = min(timeout, time.Duration(timeoutMs)*time.Millisecond)
 	}

@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 const (
@@ -29,12 +30,15 @@ const (
 	usualTaskCount = 8
 )
 
-// Engine runs and serves one node's tasks, and fetches the output of other nodes' tasks.
+// Engine runs and serves one node's tasks of one traffic class, and fetches the output of other nodes' tasks.
 type Engine struct {
 	nodeName string
 	operator directory.Operator
-	store    *directory.Store
-	pool     *transport.Pool
+	class    onion.Class
+	// engines holds the node's engine of each class.
+	engines []*Engine
+	store   *directory.Store
+	pool    *transport.Pool
 	// handlers does not change once the node serves.
 	handlers     map[hushpb.Stage]Handler
 	taskDuration *prometheus.HistogramVec
@@ -71,38 +75,47 @@ type roundState struct {
 	stagerNames []string
 }
 
-// NewEngine returns an engine with no stages, and registers its service with server.
+// NewEngine returns the engine of the write class, which owns those of the other classes. They have no stages.
+// It registers their services with server.
 func NewEngine(nodeName string, operator directory.Operator, store *directory.Store, server *transport.Server, pool *transport.Pool, metrics prometheus.Registerer) *Engine {
-	engine := &Engine{
-		nodeName:           nodeName,
-		operator:           operator,
-		store:              store,
-		pool:               pool,
-		handlers:           map[hushpb.Stage]Handler{},
-		rounds:             map[[32]byte]*roundState{},
-		usualElementCounts: map[hushpb.Stage]health.Estimator[float64]{},
-		taskDuration: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
-			Name:    "hush_task_duration_seconds",
-			Help:    "Time from the first byte of a task's last input to its completion.",
-			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
-		}, []string{"stage"}),
-		taskLatency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
-			Name:    "hush_task_close_to_output_seconds",
-			Help:    "Time from a round's close, by this node's wall clock, to a task's completion.",
-			Buckets: prometheus.ExponentialBuckets(0.025, 1.5, 16),
-		}, []string{"stage"}),
-		hedgeCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
-			Name: "hush_fetch_hedges_total",
-			Help: "Fetch attempts after the first, caused by a failed, suspected or slow node.",
-		}),
-	}
 	callers := []directory.Operator{operator - 1, operator, operator + 1}
 	if operator == directory.Mailbox {
 		callers = append(callers, directory.Entry) // For the Segments stage.
 	}
-	server.RegisterBulkHandler(engine.serveFetch, callers...)
-	return engine
+	engines := make([]*Engine, onion.ClassCount)
+	for class := range onion.Class(onion.ClassCount) {
+		engines[class] = &Engine{
+			nodeName:           nodeName,
+			operator:           operator,
+			class:              class,
+			engines:            engines,
+			store:              store,
+			pool:               pool,
+			handlers:           map[hushpb.Stage]Handler{},
+			rounds:             map[[32]byte]*roundState{},
+			usualElementCounts: map[hushpb.Stage]health.Estimator[float64]{},
+			taskDuration: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
+				Name:    FormatMetricName(class, "task_duration_seconds"),
+				Help:    "Time from the first byte of a task's last input to its completion.",
+				Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+			}, []string{"stage"}),
+			taskLatency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
+				Name:    FormatMetricName(class, "task_close_to_output_seconds"),
+				Help:    "Time from a round's close, by this node's wall clock, to a task's completion.",
+				Buckets: prometheus.ExponentialBuckets(0.025, 1.5, 16),
+			}, []string{"stage"}),
+			hedgeCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+				Name: FormatMetricName(class, "fetch_hedges_total"),
+				Help: "Fetch attempts after the first, caused by a failed, suspected or slow node.",
+			}),
+		}
+		server.RegisterBulkService(getService(class), engines[class].serveFetch, callers...)
+	}
+	return engines[onion.ClassWrite]
 }
+
+// GetClassEngine returns this node's engine for class.
+func (e *Engine) GetClassEngine(class onion.Class) *Engine { return e.engines[class] }
 
 // GetNetwork returns the network whose rounds the engine runs.
 func (e *Engine) GetNetwork() *directory.Network { return e.store.Network }
@@ -112,9 +125,18 @@ func (e *Engine) RegisterStage(stage hushpb.Stage, handler Handler) {
 	e.handlers[stage] = handler
 }
 
-// Run releases finished rounds until ctx ends. It then cancels the running tasks and waits for them.
+// Run releases the finished rounds of every class until ctx ends. It then cancels the running tasks and waits for them.
 func (e *Engine) Run(ctx context.Context) error {
-	e.workers.Go(func() { e.warmStandbySite(ctx) })
+	var loops sync.WaitGroup
+	for _, engine := range e.engines {
+		loops.Go(func() { engine.sweepRounds(ctx) })
+	}
+	e.warmStandbySite(ctx)
+	loops.Wait()
+	return nil
+}
+
+func (e *Engine) sweepRounds(ctx context.Context) {
 	for notify.WaitForTick(ctx, sweepInterval) == nil {
 		e.mutex.Lock()
 		e.releaseRounds(func(round *roundState) bool {
@@ -127,7 +149,6 @@ func (e *Engine) Run(ctx context.Context) error {
 	e.rounds = nil
 	e.mutex.Unlock()
 	e.workers.Wait()
-	return nil
 }
 
 func (e *Engine) releaseRounds(isFinished func(*roundState) bool) {
@@ -140,6 +161,12 @@ func (e *Engine) releaseRounds(isFinished func(*roundState) bool) {
 			}
 		}
 	}
+}
+
+// StartTask starts a task on this node unless it is memoized, and does not wait for it.
+func (e *Engine) StartTask(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32) error {
+	_, err := e.startTask(plan, Task{e.operator, stage, partition}, getTimeoutMs(ctx))
+	return err
 }
 
 // Compute returns the output of a task on this node, and runs the task unless it is memoized.
@@ -170,7 +197,7 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 	if handler == nil {
 		return nil, status.Errorf(codes.Unavailable, "node %s does not run %s", e.nodeName, task.Stage)
 	}
-	if !task.existsIn(plan) {
+	if !task.existsIn(plan) || GetClass(plan) != e.class {
 		return nil, newUnknownTaskError(task)
 	}
 	digest := HashPlan(plan)

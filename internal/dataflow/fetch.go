@@ -3,6 +3,7 @@ package dataflow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -96,6 +97,11 @@ func (e *Engine) fetchPart(ctx context.Context, placed placement, source source,
 			nodeNames = transport.PreferNode(nodeNames, name)
 		}
 	}
+	if task.runsInLane(plan) {
+		var release func()
+		ctx, release = failIfIsolated(ctx)
+		defer release()
+	}
 	// The bounds limit the effect of a wrong local clock.
 	roundAge := min(max(time.Since(e.store.Network.OpenTime(plan.Round)), 0), e.store.Network.RoundTimeout)
 	winner, err := transport.Hedge(transport.WithWork(ctx, transport.Work{Age: roundAge, IsAssigned: task.runsOnWorker()}), e.pool, nodeNames, gate, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
@@ -117,6 +123,9 @@ func (e *Engine) fetchPart(ctx context.Context, placed placement, source source,
 		}
 		return attempt, fetchStripes(ctx, attempt, request, reportOverdue, target)
 	})
+	if err != nil && errors.Is(context.Cause(ctx), errLaneLost) {
+		return errLaneLost
+	}
 	// If a copy was no faster than the overdue task, the cause is load, and more copies would add to it.
 	if err == nil && winner == slowAttempt.Load() {
 		e.nextSlowHedgeRound.Store(plan.Round + e.store.Network.CountRoundsCeil(slowHedgeBackoff))
@@ -147,6 +156,7 @@ func (e *Engine) fetchLocal(ctx context.Context, request *hushpb.FetchRequest, r
 	}
 	chunkErrors := make([]error, CountChunks(part.countElements()))
 	parallel.RunTasks(len(chunkErrors), func(index int) {
+		e.yieldToHigherClasses(ctx)
 		next, err := part.getChunk(index, target.sink.allocateFrame)
 		if err == nil {
 			err = target.acceptChunk(index, next)

@@ -11,6 +11,7 @@ import (
 
 // A round's replies cross a later round's forward pass at some hop, where the two share links and cores.
 // Deliveries wait only for the forward pass, so the node sends those replies after it.
+// For the same reason, a class computes and sends no chunk during the forward pass of a class with higher priority.
 
 // sendTimePerElement estimates how long a finished task's output stays in socket buffers, at about 1 Gbit/s.
 const sendTimePerElement = 10 * time.Microsecond
@@ -44,6 +45,13 @@ func (a *forwardActivity) waitUntilIdle(ctx context.Context, timeout time.Durati
 
 // getMaxReplyDelay bounds each wait of a reply for the forward pass.
 func (e *Engine) getMaxReplyDelay() time.Duration { return e.store.Network.RoundInterval / 3 }
+
+// yieldToHigherClasses precedes the work on each chunk. Its wait is bounded, so a class slows down but never starves.
+func (e *Engine) yieldToHigherClasses(ctx context.Context) {
+	for _, higher := range e.engines[:e.class] {
+		higher.forward.waitUntilIdle(ctx, e.getMaxReplyDelay())
+	}
+}
 
 // trackForwardTask counts running from its first input element until its output has been sent.
 func (e *Engine) trackForwardTask(running *execution) {

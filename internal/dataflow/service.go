@@ -67,7 +67,7 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 	if task.Stage == Unshuffle || task.Stage == Wrap {
 		e.forward.waitUntilIdle(ctx, e.getMaxReplyDelay())
 	}
-	return writeStripe(response, part, int(request.Stripe), int(request.StripeCount))
+	return writeStripe(response, part, int(request.Stripe), int(request.StripeCount), func() { e.yieldToHigherClasses(ctx) })
 }
 
 // computePart returns the requested part of a task on this node, with a complete manifest.

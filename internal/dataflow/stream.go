@@ -63,7 +63,7 @@ func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage 
 	sources := Task{e.operator, stage, partition}.listSources(plan.PartitionCount)
 	e.watchStandbySources(plan, stage, partition)
 	consumer.ConsumePartCount(len(sources))
-	target := &dispatcher{consumer: consumer, chunkErrors: make([][]error, len(sources))}
+	target := &dispatcher{consumer: consumer, yield: func() { e.yieldToHigherClasses(ctx) }, chunkErrors: make([][]error, len(sources))}
 	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*countStripes(len(sources)), 0)
 	target.extraWorkers.SetLimit(2 * extraCoreCount) // One running and one queued for each.
 	target.tailWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
@@ -91,7 +91,9 @@ func (e *Engine) watchStandbySources(plan *hushpb.RoundPlan, stage hushpb.Stage,
 // dispatcher runs a Consumer. A stripe's goroutine consumes its own chunks, which are in its core's
 // cache, unless a core without a stripe is idle.
 type dispatcher struct {
-	consumer     Consumer
+	consumer Consumer
+	// yield precedes each chunk.
+	yield        func()
 	extraWorkers errgroup.Group
 	// hasReachedTail is set by any of a long part's last maxStripeCount chunks. Stripes then end one by one, and
 	// tailWorkers use their cores for the chunks of slower stripes.
@@ -138,6 +140,7 @@ func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 		flat = frame
 	}
 	defer releaseFrame(frame)
+	d.yield()
 	defer chunkCores.AcquireCore()()
 	d.chunkErrors[d.part][index] = d.consumer.ConsumeChunk(InputChunk{d.part, index, received.elements, flat})
 }

@@ -3,6 +3,7 @@ package dataflow
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -89,7 +90,8 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 		}
 		// Protobuf merges concatenated messages. A timeout from before the handshake would extend the round's deadline.
 		buildRequest := func() []byte {
-			return append(hushpb.Marshal(request), hushpb.Marshal(&hushpb.FetchRequest{Stripe: uint32(stripe), TimeoutMs: getTimeoutMs(ctx)})...)
+			suffix := hushpb.Marshal(&hushpb.FetchRequest{Stripe: uint32(stripe), TimeoutMs: getTimeoutMs(ctx)})
+			return slices.Concat(getServicePrefix(GetClass(request.Plan)), hushpb.Marshal(request), suffix)
 		}
 		return attempt.CallBulkLazily(ctx, buildRequest, func(response *transport.BulkConn) error {
 			received, err := readChunk(response, acceptAnnouncement)
@@ -116,9 +118,10 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 	})
 }
 
-// writeStripe writes at least one frame, which has the manifest.
-func writeStripe(response *transport.BulkConn, part Part, stripe, stripeCount int) error {
+// writeStripe writes at least one frame, which has the manifest. It calls yield before each.
+func writeStripe(response *transport.BulkConn, part Part, stripe, stripeCount int, yield func()) error {
 	for index := stripe; index == stripe || index < CountChunks(part.countElements()); index += stripeCount {
+		yield()
 		next, err := part.getChunk(index, acquireFrame)
 		if err != nil {
 			return err

@@ -23,6 +23,8 @@
 // Hop 1 has one Peel task for each lane, and every other mix stage has P tasks. A Shuffle task divides its output into
 // min(P, 8) consecutive slices of equal size. Peel task p of the next hop takes slice s of Shuffle task (p + s) mod P, in
 // the order of s. Replies retrace the slices. If the reply pass fails, the entry sends no reply, and clients ask again.
+//
+// The table shows the write class. The others have no tags, trailers, Rows or Segments. See class.go.
 package dataflow
 
 import (
@@ -34,6 +36,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 // The stages, in the order that data flows. proto/hush/v1/round.proto describes each.
@@ -106,10 +109,14 @@ func HashPlan(plan *hushpb.RoundPlan) [32]byte {
 
 // CountInputPartitions returns the number of Peel tasks, and of Wrap tasks, that hop has in a round.
 func CountInputPartitions(plan *hushpb.RoundPlan, hop directory.Operator) uint32 {
-	if hop == directory.Entry {
+	switch {
+	case hop != directory.Entry:
+		return plan.PartitionCount
+	case GetClass(plan) == onion.ClassWrite:
 		return uint32(len(plan.EntryShards)) * LaneCount
+	default:
+		return uint32(len(plan.Lanes))
 	}
-	return plan.PartitionCount
 }
 
 // FindEntryPartition returns hop 1's input partition for a lane, or false if plan omits the shard.
@@ -153,8 +160,7 @@ func (t Task) findConsumer() directory.Operator {
 
 // existsIn reports whether the task is part of a well-formed plan.
 func (t Task) existsIn(plan *hushpb.RoundPlan) bool {
-	if plan.GetPartitionCount() == 0 || plan.PartitionCount > directory.MaxPartitionCount ||
-		len(plan.EntryShards) == 0 || len(plan.EntryShards) > directory.MaxPartitionCount {
+	if !isWellFormed(plan) {
 		return false
 	}
 	switch t.Stage {
@@ -183,6 +189,9 @@ func (t Task) listNodes(placed placement, callerName string) []string {
 	}
 	if t.Stage == Results || t.Stage == Rows {
 		return placed.sortBySite(transport.RotateNodes(topology.FindShard(t.Partition).GetReplicas(), int(plan.Round%(1<<30))))
+	}
+	if t.runsInLane(plan) {
+		return []string{plan.Lanes[t.Partition].NodeName}
 	}
 	if t.Operator == directory.Entry && !t.runsOnWorker() {
 		replicas := placed.listLaneReplicas(SplitEntryPartition(plan, t.Partition))

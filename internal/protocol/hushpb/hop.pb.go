@@ -23,12 +23,14 @@ const (
 
 // Binding fixes one input partition of one pass of a round.
 type Binding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	PlanDigest    []byte                 `protobuf:"bytes,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
-	ReplyPass     bool                   `protobuf:"varint,3,opt,name=reply_pass,json=replyPass,proto3" json:"reply_pass,omitempty"`
-	Partition     uint32                 `protobuf:"varint,4,opt,name=partition,proto3" json:"partition,omitempty"`
-	InputDigest   []byte                 `protobuf:"bytes,5,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The top byte is the onion.Class. To a replica of a release without classes, that makes a round
+	// in the future: it refuses to propose the binding, and applies it as the others do.
+	Round         uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	PlanDigest    []byte `protobuf:"bytes,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
+	ReplyPass     bool   `protobuf:"varint,3,opt,name=reply_pass,json=replyPass,proto3" json:"reply_pass,omitempty"`
+	Partition     uint32 `protobuf:"varint,4,opt,name=partition,proto3" json:"partition,omitempty"`
+	InputDigest   []byte `protobuf:"bytes,5,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

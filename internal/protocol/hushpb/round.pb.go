@@ -98,7 +98,7 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_hush_v1_round_proto_rawDescGZIP(), []int{0}
 }
 
-// RoundPlan describes an opened round. The entry's control group commits it.
+// RoundPlan describes an opened round. The entry's control group commits that of a write round.
 type RoundPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -115,8 +115,14 @@ type RoundPlan struct {
 	// The rosters of all hops. They choose the workers that run the tasks, and affect no output.
 	UnavailableWorkers []string `protobuf:"bytes,8,rep,name=unavailable_workers,json=unavailableWorkers,proto3" json:"unavailable_workers,omitempty"`
 	SlowWorkers        []string `protobuf:"bytes,9,rep,name=slow_workers,json=slowWorkers,proto3" json:"slow_workers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An onion.Class. A class other than write has the following fields instead of previous_round, entry_shards and shard_quota.
+	TrafficClass uint32 `protobuf:"varint,10,opt,name=traffic_class,json=trafficClass,proto3" json:"traffic_class,omitempty"`
+	// The committed write round as of which the mailbox shards answer.
+	AsOf uint64 `protobuf:"varint,11,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// Hop 1's input partitions.
+	Lanes         []*RoundPlan_Lane `protobuf:"bytes,12,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoundPlan) Reset() {
@@ -208,6 +214,27 @@ func (x *RoundPlan) GetUnavailableWorkers() []string {
 func (x *RoundPlan) GetSlowWorkers() []string {
 	if x != nil {
 		return x.SlowWorkers
+	}
+	return nil
+}
+
+func (x *RoundPlan) GetTrafficClass() uint32 {
+	if x != nil {
+		return x.TrafficClass
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *RoundPlan) GetLanes() []*RoundPlan_Lane {
+	if x != nil {
+		return x.Lanes
 	}
 	return nil
 }
@@ -600,11 +627,65 @@ func (x *Manifest) GetDigest() []byte {
 	return nil
 }
 
+// Lane is the onions that one entry replica holds in memory.
+type RoundPlan_Lane struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// The most onions that it seals.
+	Quota         uint32 `protobuf:"varint,2,opt,name=quota,proto3" json:"quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundPlan_Lane) Reset() {
+	*x = RoundPlan_Lane{}
+	mi := &file_hush_v1_round_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundPlan_Lane) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundPlan_Lane) ProtoMessage() {}
+
+func (x *RoundPlan_Lane) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_round_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundPlan_Lane.ProtoReflect.Descriptor instead.
+func (*RoundPlan_Lane) Descriptor() ([]byte, []int) {
+	return file_hush_v1_round_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *RoundPlan_Lane) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *RoundPlan_Lane) GetQuota() uint32 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
+}
+
 var File_hush_v1_round_proto protoreflect.FileDescriptor
 
 const file_hush_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x13hush/v1/round.proto\x12\ahush.v1\"\xd9\x02\n" +
+	"\x13hush/v1/round.proto\x12\ahush.v1\"\xfd\x03\n" +
 	"\tRoundPlan\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12)\n" +
@@ -615,7 +696,14 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"shardQuota\x12#\n" +
 	"\rrotates_sites\x18\a \x01(\bR\frotatesSites\x12/\n" +
 	"\x13unavailable_workers\x18\b \x03(\tR\x12unavailableWorkers\x12!\n" +
-	"\fslow_workers\x18\t \x03(\tR\vslowWorkers\"\x8c\x01\n" +
+	"\fslow_workers\x18\t \x03(\tR\vslowWorkers\x12#\n" +
+	"\rtraffic_class\x18\n" +
+	" \x01(\rR\ftrafficClass\x12\x13\n" +
+	"\x05as_of\x18\v \x01(\x04R\x04asOf\x12-\n" +
+	"\x05lanes\x18\f \x03(\v2\x17.hush.v1.RoundPlan.LaneR\x05lanes\x1a9\n" +
+	"\x04Lane\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
+	"\x05quota\x18\x02 \x01(\rR\x05quota\"\x8c\x01\n" +
 	"\bDecision\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12\x1c\n" +
@@ -674,27 +762,29 @@ func file_hush_v1_round_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_round_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_hush_v1_round_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_hush_v1_round_proto_goTypes = []any{
-	(Stage)(0),            // 0: hush.v1.Stage
-	(*RoundPlan)(nil),     // 1: hush.v1.RoundPlan
-	(*Decision)(nil),      // 2: hush.v1.Decision
-	(*FetchRequest)(nil),  // 3: hush.v1.FetchRequest
-	(*Selector)(nil),      // 4: hush.v1.Selector
-	(*FetchResponse)(nil), // 5: hush.v1.FetchResponse
-	(*Manifest)(nil),      // 6: hush.v1.Manifest
+	(Stage)(0),             // 0: hush.v1.Stage
+	(*RoundPlan)(nil),      // 1: hush.v1.RoundPlan
+	(*Decision)(nil),       // 2: hush.v1.Decision
+	(*FetchRequest)(nil),   // 3: hush.v1.FetchRequest
+	(*Selector)(nil),       // 4: hush.v1.Selector
+	(*FetchResponse)(nil),  // 5: hush.v1.FetchResponse
+	(*Manifest)(nil),       // 6: hush.v1.Manifest
+	(*RoundPlan_Lane)(nil), // 7: hush.v1.RoundPlan.Lane
 }
 var file_hush_v1_round_proto_depIdxs = []int32{
-	1, // 0: hush.v1.FetchRequest.plan:type_name -> hush.v1.RoundPlan
-	0, // 1: hush.v1.FetchRequest.stage:type_name -> hush.v1.Stage
-	4, // 2: hush.v1.FetchRequest.selector:type_name -> hush.v1.Selector
-	6, // 3: hush.v1.FetchResponse.manifest:type_name -> hush.v1.Manifest
-	6, // 4: hush.v1.Manifest.upstream:type_name -> hush.v1.Manifest
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 0: hush.v1.RoundPlan.lanes:type_name -> hush.v1.RoundPlan.Lane
+	1, // 1: hush.v1.FetchRequest.plan:type_name -> hush.v1.RoundPlan
+	0, // 2: hush.v1.FetchRequest.stage:type_name -> hush.v1.Stage
+	4, // 3: hush.v1.FetchRequest.selector:type_name -> hush.v1.Selector
+	6, // 4: hush.v1.FetchResponse.manifest:type_name -> hush.v1.Manifest
+	6, // 5: hush.v1.Manifest.upstream:type_name -> hush.v1.Manifest
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_round_proto_init() }
@@ -708,7 +798,7 @@ func file_hush_v1_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_round_proto_rawDesc), len(file_hush_v1_round_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

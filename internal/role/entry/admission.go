@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
+	"hushmarket.example/hush/internal/role/entry/lane"
 )
 
 // Admission rejects cheaply first. A connection's reader checks sizes and the replicated state, one
@@ -34,6 +35,7 @@ type submission struct {
 	received   time.Time
 	// heldDuration is how long after received the submission waited for its round to open.
 	heldDuration time.Duration
+	format       replyFormat
 }
 
 // admitter answers each submission with a receipt or a refusal. runner finishes those with a receipt.
@@ -48,6 +50,7 @@ type admitter struct {
 	metrics       *shardMetrics
 	workers       *sync.WaitGroup
 
+	reads *lane.Lane[*connection]
 	queue *admissionQueue
 	lead  leadEstimator
 }
@@ -66,6 +69,10 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 		conn:       conn,
 		isOnlyCopy: request.FirstAttempt,
 		received:   time.Now(),
+		format:     replyFormat{omitsDecision: request.OmitsDecision},
+	}
+	if request.ShortReplies {
+		sub.format.shortSize = a.env.Network.OnionLayout.ShortReplySize()
 	}
 	if request.FirstAttempt {
 		computeDeadline := func(delayMs uint32, maxRounds time.Duration) time.Time {
@@ -135,7 +142,8 @@ func (a *admitter) answerFromState(ctx context.Context, sub *submission) bool {
 
 func (a *admitter) sendReceipt(sub *submission, saved entrystate.Admission) {
 	receipt, now := saved.SignReceipt(a.env.Network, a.env.IdentityKey), time.Now()
-	sub.conn.sendReceipt(receipt, now.Sub(sub.received), a.lead.getLead(), now.Add(a.env.Network.RoundInterval))
+	deadline := sub.conn.sendReceipt(receipt, now.Sub(sub.received), a.lead.getLead(), now.Add(a.env.Network.RoundInterval))
+	a.runner.flushes.scheduleFlush(sub.conn, deadline)
 	a.metrics.receiptedOnions.Add(float64(sub.SlotCount))
 	a.metrics.receiptLatency.Observe((now.Sub(sub.received) - sub.heldDuration).Seconds())
 }

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -46,6 +47,10 @@ type connection struct {
 	// The member's next receipt is expected at nextReceiptTime, one round after that for receiptRound.
 	receiptRound    uint64
 	nextReceiptTime time.Time
+	hold            answerHold
+	// heldReceipt, unless it is nil, has been in unsent since heldReceiptTime.
+	heldReceipt     *hushpb.ServerFrame
+	heldReceiptTime time.Time
 	// unsentAllowance, unless it is nil, goes with the next write, whenever that is.
 	unsentAllowance *hushpb.ServerFrame
 	// While isCorked, answers stay in unsent, and set needsFlush.
@@ -103,12 +108,19 @@ func (c *connection) sendIndex(frame *hushpb.ServerFrame, roundInterval time.Dur
 	return c.delayLocked(frame, c.indexDeadline)
 }
 
-// sendReceipt writes receipt at once, after any delayed frames. Its submission arrived submissionAge ago.
-func (c *connection) sendReceipt(receipt *hushpb.Receipt, submissionAge, sendLead time.Duration, nextReceiptTime time.Time) {
+// sendReceipt writes receipt after any delayed frames, and at once unless its round is held. Its submission
+// arrived submissionAge ago. The deadline is as for sendIndex.
+func (c *connection) sendReceipt(receipt *hushpb.Receipt, submissionAge, sendLead time.Duration, nextReceiptTime time.Time) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.receiptRound, c.nextReceiptTime = receipt.Round, nextReceiptTime
-	c.writeLocked(&hushpb.ServerFrame{Receipt: receipt, SubmissionAgeMs: uint32(submissionAge.Milliseconds()), SendLeadMs: uint32(sendLead.Milliseconds())})
+	frame := &hushpb.ServerFrame{Receipt: receipt, SubmissionAgeMs: uint32(submissionAge.Milliseconds()), SendLeadMs: uint32(sendLead.Milliseconds())}
+	if c.hold.coversRound(receipt.Round) && c.heldReceipt == nil {
+		c.heldReceipt, c.heldReceiptTime = frame, time.Now()
+		return c.delayLocked(frame, c.hold.deadline)
+	}
+	c.writeLocked(frame)
+	return time.Time{}
 }
 
 // sendReplies is finishSubmission, but leaves frame to the next write if the member allows the delay, or if the next
@@ -117,6 +129,10 @@ func (c *connection) sendReplies(frame *hushpb.ServerFrame) (deadline time.Time)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.finishLocked()
+	if c.hold.coversRound(frame.Replies.Round) {
+		c.hold.awaitsReplies = false
+		return c.sendHeldLocked(frame)
+	}
 	if time.Until(c.replyDeadline) >= flushInterval {
 		return c.delayLocked(frame, c.replyDeadline)
 	}
@@ -181,6 +197,10 @@ func (c *connection) sendAnswerLocked(frame *hushpb.ServerFrame) {
 }
 
 func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {
+	if c.heldReceipt != nil {
+		c.heldReceipt.SubmissionAgeMs += uint32(time.Since(c.heldReceiptTime).Milliseconds())
+		c.heldReceipt = nil
+	}
 	if c.unsentAllowance != nil {
 		c.unsent, c.unsentAllowance = append(c.unsent, c.unsentAllowance), nil
 	}
@@ -258,6 +278,9 @@ func (c *connection) startSubmission() *refusal {
 func (c *connection) finishSubmission(frame *hushpb.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.hold.round == cmp.Or(frame.Refusal.GetRound(), frame.Replies.GetRound()) {
+		c.hold = answerHold{}
+	}
 	c.sendAnswerLocked(frame)
 	c.finishLocked()
 }

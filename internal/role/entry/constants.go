@@ -98,6 +98,8 @@ const (
 	maxReplyDelay = 220 * time.Millisecond
 	// maxReplyDelayRounds bounds Submission.reply_delay_ms.
 	maxReplyDelayRounds = 2
+	// maxAnswerDelayRounds bounds Submission.answer_delay_ms.
+	maxAnswerDelayRounds = 4
 	// receiptJitter is how much more than a round interval two receipts of a member are normally apart.
 	receiptJitter = 70 * time.Millisecond
 

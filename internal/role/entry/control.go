@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
+	"hushmarket.example/hush/internal/role/entry/lane"
 )
 
 // roundsVersion is the replica.GroupConfig.Version of the rounds group.
@@ -33,6 +34,7 @@ type Control struct {
 	decisions *decisionFeed
 	reports   reportTable
 	metrics   controlMetrics
+	planner   *lane.Planner
 	// roundOpenedBeforeStart is nil until the mailbox tier has told this process its last opened round.
 	roundOpenedBeforeStart atomic.Pointer[uint64]
 
@@ -51,6 +53,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 		reports:   reportTable{byNode: map[string]timedReport{}},
 		governor:  newGovernor(env.Network.Schedule, env.Network.RoundInterval, env.Network.RoundTimeout),
 		metrics:   newControlMetrics(env.Metrics),
+		planner:   lane.NewPlanner(env),
 	}
 	var err error
 	c.group, err = env.StartGroup(role.RoundsGroup, roundsVersion, func(string) (replica.StateMachine, error) {
@@ -93,6 +96,8 @@ func (c *Control) Run(ctx context.Context) error {
 		for _, hop := range directory.Hops {
 			workers.Go(func() { term.rosters.followRoster(ctx, c.env, hop) })
 		}
+		c.planner.SetLeader(term)
+		defer c.planner.SetLeader(nil)
 		term.openRounds(ctx)
 	})
 	return nil

@@ -140,8 +140,8 @@ func (s *memberServer) handleRequest(ctx context.Context, conn *connection, fram
 		s.registry.admitConnection(conn)
 	}
 	switch request := frame.Frame.(type) {
-	case *hushpb.ClientFrame_Submission:
-		s.admitter.receiveSubmission(ctx, conn, request.Submission)
+	case *hushpb.ClientFrame_Submission, nil:
+		return s.admitter.receiveSlots(ctx, conn, frame)
 	case *hushpb.ClientFrame_IndexRequest:
 		s.indexes.subscribeToIndex(ctx, conn, request.IndexRequest)
 	case *hushpb.ClientFrame_Directory:

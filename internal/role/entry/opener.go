@@ -105,10 +105,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		ShardQuota:      capacity / uint32(len(shards)),
 		RotatesSites:    needsAllSites,
 	}}
-	var previous *hushpb.RoundPlan
-	if undecided := o.state.GetState().Undecided; len(undecided) > 0 {
-		previous = undecided[len(undecided)-1]
-	}
+	previous := findNewestPlan(o.state.GetState())
 	o.rosters.applyRosters(o.env.Store, command.Plan, previous)
 	defer o.openings.observeCommit(time.Now())
 	if err := proposeCommand(ctx, o.group, entrystate.EncodeCommand(command)); err != nil || o.state.GetState().LastRound != round {

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,14 @@ type liveLane struct {
 type replyRecipient struct {
 	conn                    *connection
 	firstElement, slotCount int
+	format                  replyFormat
+}
+
+// replyFormat is what a Submission asks the entry to leave out.
+type replyFormat struct {
+	// shortSize, unless it is 0, is the size to which each reply is cut.
+	shortSize     int
+	omitsDecision bool
 }
 
 // laneResult is immutable.
@@ -55,15 +64,21 @@ type laneResult struct {
 }
 
 func (r *laneResult) buildFrame(recipient replyRecipient) *hushpb.ServerFrame {
-	replies := &hushpb.Replies{Round: r.round}
-	switch {
-	case len(r.replies) == 0:
-	case recipient.slotCount == 1:
-		replies.Data = r.replies[recipient.firstElement]
-	default:
-		replies.Data = slices.Concat(r.replies[recipient.firstElement:][:recipient.slotCount]...)
+	frame := &hushpb.ServerFrame{Decisions: r.decisions, Replies: &hushpb.Replies{Round: r.round}}
+	if len(r.replies) == 0 {
+		return frame
 	}
-	return &hushpb.ServerFrame{Decisions: r.decisions, Replies: replies}
+	if recipient.format.omitsDecision {
+		frame.Decisions = nil
+	}
+	for index, reply := range r.replies[recipient.firstElement:][:recipient.slotCount] {
+		if reply = slices.Clip(reply[:cmp.Or(recipient.format.shortSize, len(reply))]); index == 0 {
+			frame.Replies.Data = reply // A single reply is not copied.
+		} else {
+			frame.Replies.Data = append(frame.Replies.Data, reply...)
+		}
+	}
+	return frame
 }
 
 // subscribeToReplies finishes a saved submission with its round's decision and its replies. A
@@ -71,7 +86,7 @@ func (r *laneResult) buildFrame(recipient replyRecipient) *hushpb.ServerFrame {
 func (r *roundRunner) subscribeToReplies(ctx context.Context, sub *submission, saved entrystate.Admission) {
 	round := r.startRound(ctx, saved.Batch.Plan)
 	r.startReplyPass(ctx, round, saved.Batch.Lane)
-	recipient := replyRecipient{sub.conn, saved.FirstElement, sub.SlotCount}
+	recipient := replyRecipient{sub.conn, saved.FirstElement, sub.SlotCount, sub.format}
 	round.mutex.Lock()
 	defer round.mutex.Unlock()
 	if lane := &round.lanes[saved.Batch.Lane]; lane.result == nil {

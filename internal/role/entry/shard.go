@@ -53,13 +53,14 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		return nil, err
 	}
 	s := assembleShard(env, log)
+	s.admitter.reads = newReadLane(s)
 	s.port.front = front.New(env, s.registry.checkLiveMember)
 	hushrpc.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation, directory.Entry), suspensionService{log: log})
 	env.Dataflow.RegisterStage(dataflow.Sealed, s.runner.serveSealed)
 	return s, nil
 }
 
-// assembleShard returns a Shard whose port has no front.
+// assembleShard returns a Shard that has no front and no read lane.
 func assembleShard(env *role.Environment, log *shardLog) *Shard {
 	s := &Shard{env: env, log: log, decisions: newDecisionFeed(env)}
 	metrics, flushes, load := new(newShardMetrics(env.Metrics)), new(flushSchedule), new(loadMeter)
@@ -102,7 +103,7 @@ func (s *Shard) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context){
 		s.log.followSuspensions, s.log.copyPeerSuspensions, s.log.confirmSuspensionsByDecisions, s.admitter.batchSubmissions,
 		s.runner.startRounds, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
-		s.registry.announceStalls,
+		s.registry.announceStalls, s.admitter.reads.SweepBudgets,
 	} {
 		s.workers.Go(func() { run(ctx) })
 	}

@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
+	"hushmarket.example/hush/onion"
 )
 
 // Shard is a replica of one mailbox shard.
@@ -49,6 +50,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 	}, []string{"step"})}
 	env.Dataflow.RegisterStage(dataflow.Results, s.computeResults)
+	env.Dataflow.GetClassEngine(onion.ClassRead).RegisterStage(dataflow.Results, s.computePages)
 	env.Dataflow.RegisterStage(dataflow.Rows, s.computeRows)
 	env.Dataflow.RegisterStage(dataflow.Segments, s.computeSegments)
 	hushrpc.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), shardService{Shard: s})

@@ -20,6 +20,7 @@ import (
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
+	"hushmarket.example/hush/onion"
 )
 
 var errStagingRefused = errors.New("the shard has staged different content for the round")
@@ -68,23 +69,24 @@ func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssig
 
 func (s *Shard) fetchInput(ctx context.Context, plan *hushpb.RoundPlan, partitions []byte) (*shardstate.Input, error) {
 	return s.inputs.getInput(ctx, inputKey{dataflow.HashPlan(plan), string(partitions)}, func() (*shardstate.Input, error) {
-		return s.fetchFromExit(ctx, plan, partitions)
+		return s.fetchFromExit(ctx, s.config, plan, partitions)
 	})
 }
 
-func (s *Shard) fetchFromExit(ctx context.Context, plan *hushpb.RoundPlan, partitions []byte) (*shardstate.Input, error) {
+// fetchFromExit takes a config that has the layout of the plan's class.
+func (s *Shard) fetchFromExit(ctx context.Context, config shardstate.Config, plan *hushpb.RoundPlan, partitions []byte) (*shardstate.Input, error) {
 	if plan.PartitionCount == 0 || plan.PartitionCount > directory.MaxPartitionCount {
 		return nil, status.Errorf(codes.InvalidArgument, "partition_count is %d, expected 1 to %d", plan.PartitionCount, directory.MaxPartitionCount)
 	}
 	tasks := dataflow.ListTasks(directory.Exit, dataflow.Peel, plan.PartitionCount)
-	parts, err := s.env.Dataflow.FetchAll(ctx, plan, tasks, &hushpb.Selector{AddressPartitions: partitions})
+	parts, err := s.env.Dataflow.GetClassEngine(config.Layout.Class).FetchAll(ctx, plan, tasks, &hushpb.Selector{AddressPartitions: partitions})
 	if err != nil {
 		return nil, err
 	}
 	if err := dataflow.VerifyManifests(parts); err != nil {
 		return nil, err
 	}
-	input, err := s.config.ParseInput(parts)
+	input, err := config.ParseInput(parts)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -137,12 +139,14 @@ func (s *Shard) computeResults(ctx context.Context, plan *hushpb.RoundPlan, shar
 	var parts dataflow.Parts
 	err := s.readCommittedRound(ctx, plan, func(reader *kv.Reader, _ *shardstate.Round) {
 		if reader.SetError(fetchErr); fetchErr == nil {
-			parts = s.config.ComputeResults(reader, plan.Round, input, func(acknowledgements []*hushpb.ReportAcknowledgement) []*hushpb.Signed {
-				return directory.SignBatch(s.env.Network, s.env.IdentityKey, acknowledgements)
-			})
+			parts = s.config.ComputeResults(reader, plan.Round, input, s.signAcknowledgements)
 		}
 	})
 	return parts, err
+}
+
+func (s *Shard) signAcknowledgements(acknowledgements []*hushpb.ReportAcknowledgement) []*hushpb.Signed {
+	return directory.SignBatch(s.env.Network, s.env.IdentityKey, acknowledgements)
 }
 
 // checkStaged sends the caller to another replica if this one lags. A quorum has staged every committed round.
@@ -157,15 +161,16 @@ func (s *Shard) checkStaged(ctx context.Context, round uint64) error {
 	return nil
 }
 
-// readCommittedRound waits for the decision of plan, and calls read if its results can be computed.
+// readCommittedRound waits for the decision of the write round that answers plan, and calls read if its results can be computed.
 func (s *Shard) readCommittedRound(ctx context.Context, plan *hushpb.RoundPlan, read func(*kv.Reader, *shardstate.Round)) error {
-	return s.readAfterRound(ctx, plan.Round, func(reader *kv.Reader, head *shardstate.Head) {
-		round, planDigest := shardstate.FindRound(head.CommittedRounds, plan.Round), dataflow.HashPlan(plan)
+	number := dataflow.GetResultRound(plan)
+	return s.readAfterRound(ctx, number, func(reader *kv.Reader, head *shardstate.Head) {
+		round, planDigest := shardstate.FindRound(head.CommittedRounds, number), dataflow.HashPlan(plan)
 		switch {
-		case plan.Round < head.FirstResultRound:
-			reader.SetError(status.Errorf(codes.FailedPrecondition, "the results of round %d are no longer retained", plan.Round))
-		case !bytes.Equal(round.GetPlanDigest(), planDigest[:]):
-			reader.SetError(status.Errorf(codes.Aborted, "shard %d did not commit this plan of round %d", s.config.Shard, plan.Round))
+		case number < head.FirstResultRound:
+			reader.SetError(status.Errorf(codes.FailedPrecondition, "the results of round %d are no longer retained", number))
+		case round == nil, dataflow.GetClass(plan) == onion.ClassWrite && !bytes.Equal(round.PlanDigest, planDigest[:]):
+			reader.SetError(status.Errorf(codes.Aborted, "shard %d did not commit this plan of round %d", s.config.Shard, number))
 		default:
 			read(reader, round)
 		}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
@@ -67,10 +68,11 @@ func (c *Control) Run(ctx context.Context) error {
 
 // Bind implements hushrpc.HopControlServer.
 func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.BindResponse, error) {
-	if err := c.checkRound(binding.Round); err != nil {
+	round := hopstate.GetRound(binding)
+	if err := c.checkRound(round); err != nil {
 		return nil, err
 	}
-	earliest := c.env.Network.CloseTime(binding.Round).Add(-clockTolerance)
+	earliest := c.env.Network.CloseTime(round).Add(-clockTolerance)
 	if err := c.env.Clock.WaitUntil(ctx, earliest); err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.Bi
 			return nil, err
 		}
 		if !c.state.IsBound(binding) {
-			return nil, status.Errorf(codeStartedAfterRound, "round %d closed before this replica started", binding.Round)
+			return nil, status.Errorf(codeStartedAfterRound, "round %d closed before this replica started", round)
 		}
 	}
 	refusal, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: &hushpb.HopCommand_Bind{Bind: binding}})
@@ -89,8 +91,8 @@ func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.Bi
 		return nil, err
 	}
 	if len(refusal) > 0 {
-		c.env.Logger.Warn("refused an input", "round", binding.Round, "reply_pass", binding.ReplyPass, "reason", string(refusal))
-		return nil, status.Errorf(codes.FailedPrecondition, "round %d: %s", binding.Round, refusal)
+		c.env.Logger.Warn("refused an input", "class", binding.Round>>dataflow.RoundBits, "round", round, "reply_pass", binding.ReplyPass, "reason", string(refusal))
+		return nil, status.Errorf(codes.FailedPrecondition, "round %d: %s", round, refusal)
 	}
 	return &hushpb.BindResponse{Leader: c.group.Status().Leader}, nil
 }

@@ -21,15 +21,15 @@ import (
 // write, its trailer. Cover ends here. The exit does not shuffle, because its operator also runs the
 // mailbox tier, and it need not drop duplicates, because every operation is idempotent.
 func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, input []byte, scratch *chunkScratch) error {
-	layout, inputStride := t.network.OnionLayout, t.getElementSize()
-	operationSize, trailerOffset := layout.OperationSize(), layout.OnionSize(t.position)
+	layout, inputStride := t.layout, t.getElementSize()
+	operationSize, trailerSize := layout.OperationSize(), t.getTrailerSizeAfter(t.position)
 	operations := resizeBuffer(&scratch.operations, len(layers.Valid)*operationSize)
 	if err := t.peeler.PeelOnions(layers, input, inputStride, operations, operationSize); err != nil {
 		return err
 	}
 	// Every input is a leaf. In trees of writes only, a sender's leaf indexes would count the other writes.
-	trailers := resizeBuffer(&scratch.trailers, len(layers.Valid)*layout.TrailerSize)
-	if err := t.committer.CommitAndMask(layers.MaskSeeds, input[trailerOffset:], inputStride, trailers, layout.TrailerSize); err != nil {
+	trailers := resizeBuffer(&scratch.trailers, len(layers.Valid)*trailerSize)
+	if err := t.commitTrailers(layers, input, scratch, trailers, trailerSize); err != nil {
 		return err
 	}
 	for index, isValid := range layers.Valid {
@@ -41,7 +41,7 @@ func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, inpu
 		}
 		var trailer []byte
 		if operation.Kind == onion.OperationWrite {
-			trailer = trailers[index*layout.TrailerSize:][:layout.TrailerSize]
+			trailer = trailers[index*trailerSize:][:trailerSize]
 		}
 		element := make([]byte, dataflow.InputIndexSize, dataflow.InputIndexSize+operationSize+len(trailer))
 		element = append(element, encoded...)
@@ -88,16 +88,19 @@ func (o operationOutput) SelectPart(selector *hushpb.Selector) (dataflow.Part, e
 }
 
 // runExitWrap is the exit's Wrap stage: it seals the mailbox shards' results.
-func (w *Worker) runExitWrap(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
-	forward, err := w.env.Dataflow.Compute(ctx, plan, dataflow.Peel, partition)
+func (p *pipeline) runExitWrap(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	if err := p.startForwardTask(ctx, plan, dataflow.Peel, partition); err != nil {
+		return nil, err
+	}
+	sources, err := p.listResultTasks(ctx, dataflow.GetResultRound(plan))
 	if err != nil {
 		return nil, err
 	}
-	sources, err := w.listResultTasks(ctx, plan.Round)
+	parts, err := p.engine.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
 	if err != nil {
 		return nil, err
 	}
-	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
+	forward, err := p.engine.Compute(ctx, plan, dataflow.Peel, partition)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +109,7 @@ func (w *Worker) runExitWrap(ctx context.Context, plan *hushpb.RoundPlan, partit
 	if err != nil {
 		return nil, err
 	}
-	if err := w.bindInput(ctx, plan, true, partition, hashResults(results)); err != nil {
+	if err := p.bindInput(ctx, plan, true, partition, hashResults(results)); err != nil {
 		return nil, err
 	}
 	return peeled.sealResults(partition, results), nil
@@ -115,16 +118,16 @@ func (w *Worker) runExitWrap(ctx context.Context, plan *hushpb.RoundPlan, partit
 func (t *peelTask) sealResults(partition uint32, results [][]byte) dataflow.Parts {
 	hasReply := func(index int) bool { return t.isValid[index] }
 	return t.buildReplies(partition, hasReply, func(first, end int, output []byte) error {
-		return t.network.OnionLayout.SealReplies(t.replyKeys[first:end], results[first:end], output)
+		return t.layout.SealRepliesAsOf(t.plan.AsOf, t.replyKeys[first:end], results[first:end], output)
 	})
 }
 
-// listResultTasks waits for the round's decision, which names the shards that hold its results.
-func (w *Worker) listResultTasks(ctx context.Context, round uint64) ([]dataflow.Task, error) {
+// listResultTasks waits for a write round's decision, which names the shards that hold its results.
+func (p *pipeline) listResultTasks(ctx context.Context, round uint64) ([]dataflow.Task, error) {
 	defer dataflow.StartInputWait(ctx)()
-	decision, err := role.CallControl(ctx, w.env, directory.Mailbox,
+	decision, err := role.CallControl(ctx, p.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.Decision, error) {
-			decision, _, err := w.env.FetchDecision(ctx, connection, round-1, func(d *hushpb.Decision) bool { return d.Round >= round })
+			decision, _, err := p.env.FetchDecision(ctx, connection, round-1, func(d *hushpb.Decision) bool { return d.Round >= round })
 			return decision, err
 		})
 	if err != nil {

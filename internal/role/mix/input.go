@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 // chunkProcessor does a stage's work on the input that another operator sends.
@@ -40,16 +41,16 @@ type boundInput struct {
 }
 
 // processInput streams a task's input through processor, and returns its manifests once that input is bound.
-func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32, processor chunkProcessor) ([]*hushpb.Manifest, error) {
+func (p *pipeline) processInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32, processor chunkProcessor) ([]*hushpb.Manifest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	input := &boundInput{processor: processor, bindDigest: func(digest [sha256.Size]byte) error {
-		if stage == dataflow.Peel && w.env.Operator == directory.Entry {
+		if stage == dataflow.Peel && p.env.Operator == directory.Entry && p.class == onion.ClassWrite {
 			return nil // The seal is this binding: the shard has committed the lane and its plan, and seals a round only once.
 		}
-		return w.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest)
+		return p.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest)
 	}}
-	if err := w.env.Dataflow.StreamInput(ctx, plan, stage, partition, input); err != nil {
+	if err := p.engine.StreamInput(ctx, plan, stage, partition, input); err != nil {
 		return nil, err
 	}
 	return input.manifests, input.finishBinding()

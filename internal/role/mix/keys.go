@@ -13,6 +13,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
@@ -25,12 +26,25 @@ type hopKeys struct {
 	onionKey, frankingSeed, envelopeKey [32]byte
 	// directoryDigest identifies the directory that publishes them.
 	directoryDigest [32]byte
+	directory       *directory.Directory
 }
 
-// deriveRoundKey returns a secret for one purpose in one round. It derives from the onion key, so
+// getLayout returns the sizes of class under the keys' directory. The genesis fixes those of the write class.
+func (k *hopKeys) getLayout(network *directory.Network, class onion.Class) onion.Layout {
+	if class == onion.ClassWrite {
+		return network.OnionLayout
+	}
+	return k.directory.GetLayout(class)
+}
+
+// deriveRoundKey returns a secret for one purpose in one round of one class. It derives from the onion key, so
 // erasing that key also erases the round's permutation.
-func (k *hopKeys) deriveRoundKey(purpose string, round uint64) [32]byte {
-	key, err := hkdf.Key(sha256.New, k.onionKey[:], nil, fmt.Sprintf("hush/v1/mix/%s/%d", purpose, round), 32)
+func (k *hopKeys) deriveRoundKey(purpose string, plan *hushpb.RoundPlan) [32]byte {
+	info := fmt.Sprintf("hush/v1/mix/%s/%d", purpose, plan.Round)
+	if class := dataflow.GetClass(plan); class != onion.ClassWrite {
+		info += "/" + class.String()
+	}
+	key, err := hkdf.Key(sha256.New, k.onionKey[:], nil, info, 32)
 	if err != nil {
 		panic(err) // Only an invalid key length fails.
 	}
@@ -78,7 +92,7 @@ func (c *keyCache) getKeys(ctx context.Context, plan *hushpb.RoundPlan) (*hopKey
 	if err != nil {
 		return nil, err
 	}
-	keys := &hopKeys{directoryDigest: published.Digest}
+	keys := &hopKeys{directoryDigest: published.Digest, directory: published}
 	copy(keys.onionKey[:], secrets.OnionKey)
 	copy(keys.frankingSeed[:], secrets.FrankingSeed)
 	if copy(keys.envelopeKey[:], secrets.EnvelopeKey) != len(keys.envelopeKey) && c.env.Operator == directory.Entry {

@@ -30,14 +30,15 @@ type peelTask struct {
 	// Output is set by routeOutputs.
 	dataflow.Output
 
-	network        *directory.Network
-	position       int
-	round          uint64
-	partitionCount uint32
-	keys           *hopKeys
-	peeler         *onion.Peeler
-	committer      *franking.Committer
-	sortPRF        cipher.Block
+	network  *directory.Network
+	position int
+	plan     *hushpb.RoundPlan
+	layout   onion.Layout
+	keys     *hopKeys
+	peeler   *onion.Peeler
+	// committer is nil in a class that is not franked.
+	committer *franking.Committer
+	sortPRF   cipher.Block
 
 	// partSizes and partTables describe each part of the input. routeOutputs joins the latter into inputTable.
 	partSizes  []int
@@ -87,52 +88,64 @@ func resizeBuffer(buffer *[]byte, size int) []byte {
 	return *buffer
 }
 
-func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
-	keys, err := w.getKeys(ctx, plan)
+func (p *pipeline) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	keys, err := p.getKeys(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
-	task, err := newPeelTask(w.env.Network, int(w.env.Operator), plan, keys)
+	task, err := newPeelTask(p.env.Network, int(p.env.Operator), plan, keys)
 	if err != nil {
 		return nil, err
 	}
-	upstream, err := w.processInput(ctx, plan, dataflow.Peel, partition, task)
+	upstream, err := p.processInput(ctx, plan, dataflow.Peel, partition, task)
 	if err != nil {
 		return nil, err
 	}
 	manifest := task.routeOutputs()
-	if w.env.Operator != directory.Entry {
+	if p.env.Operator != directory.Entry {
 		manifest.Upstream = upstream[0] // Each Shuffle task's first slice has its counts.
 	}
-	w.onionCount.Add(float64(manifest.InputCount))
-	w.droppedCount.WithLabelValues("invalid").Add(float64(manifest.DroppedCount))
+	p.onionCount.Add(float64(manifest.InputCount))
+	p.droppedCount.WithLabelValues("invalid").Add(float64(manifest.DroppedCount))
 	return task, nil
 }
 
 func newPeelTask(network *directory.Network, position int, plan *hushpb.RoundPlan, keys *hopKeys) (*peelTask, error) {
-	round := plan.Round
+	layout := keys.getLayout(network, dataflow.GetClass(plan))
 	peeler, peelerError := onion.NewPeeler(onion.PeelerConfig{
-		Layout: network.OnionLayout, Network: network.ID, Position: position, Round: round,
+		Layout: layout, Network: network.ID, Position: position, Round: plan.Round,
 		DirectoryDigest: keys.directoryDigest, PrivateKey: keys.onionKey,
 	})
-	committer, committerError := franking.NewCommitter(franking.CommitterConfig{
-		Layout: network.FrankingLayout, Network: network.ID, Position: position, Round: round,
-		PrivateKey: keys.frankingSeed, PaddingKey: keys.deriveRoundKey("padding", round),
-	})
-	sortKey := keys.deriveRoundKey("sort", round)
+	sortKey := keys.deriveRoundKey("sort", plan)
 	sortPRF, prfError := aes.NewCipher(sortKey[:])
-	task := &peelTask{
-		network: network, position: position, round: round, partitionCount: plan.PartitionCount,
-		keys: keys, peeler: peeler, committer: committer, sortPRF: sortPRF,
+	task := &peelTask{network: network, position: position, plan: plan, layout: layout, keys: keys, peeler: peeler, sortPRF: sortPRF}
+	var committerError error
+	if layout.Class.IsFranked() {
+		task.committer, committerError = franking.NewCommitter(franking.CommitterConfig{
+			Layout: network.FrankingLayout, Network: network.ID, Position: position, Round: plan.Round,
+			PrivateKey: keys.frankingSeed, PaddingKey: keys.deriveRoundKey("padding", plan),
+		})
 	}
 	return task, errors.Join(peelerError, committerError, prfError)
 }
 
 func (t *peelTask) getElementSize() int {
-	if t.position == 1 {
-		return signedTagSize + t.network.OnionLayout.OnionSize(1)
+	return t.getTagSize() + t.layout.OnionSize(t.position) + t.getTrailerSizeAfter(t.position-1)
+}
+
+// getTagSize returns the size of what precedes the onion in each input.
+func (t *peelTask) getTagSize() int {
+	if t.position == 1 && t.layout.Class.IsFranked() {
+		return signedTagSize
 	}
-	return t.network.OnionLayout.OnionSize(t.position) + t.network.FrankingLayout.TrailerSizeAfter(t.position-1)
+	return 0
+}
+
+func (t *peelTask) getTrailerSizeAfter(position int) int {
+	if position == 0 || !t.layout.Class.IsFranked() {
+		return 0
+	}
+	return t.network.FrankingLayout.TrailerSizeAfter(position)
 }
 
 func (t *peelTask) allocateParts(partCount int) {
@@ -153,44 +166,48 @@ func (t *peelTask) processChunk(chunk dataflow.InputChunk) error {
 	if t.position == onion.HopCount {
 		return t.extractOperations(table, layers, input, scratch)
 	}
-	trailerOffset := sortKeySize + t.network.OnionLayout.OnionSize(t.position+1)
-	outputStride := trailerOffset + t.network.FrankingLayout.TrailerSizeAfter(t.position)
+	trailerOffset := sortKeySize + t.layout.OnionSize(t.position+1)
+	outputStride := trailerOffset + t.getTrailerSizeAfter(t.position)
 	output := make([]byte, count*outputStride)
 
-	onions := input
-	if t.position == 1 {
-		onions = input[signedTagSize:]
-	}
-	if err := t.peeler.PeelOnions(layers, onions, inputStride, output[sortKeySize:], outputStride); err != nil {
+	if err := t.peeler.PeelOnions(layers, input[t.getTagSize():], inputStride, output[sortKeySize:], outputStride); err != nil {
 		return err
 	}
-	trailers, trailerStride, err := t.getTrailers(layers, input, scratch)
-	if err != nil {
-		return err
-	}
-	if err := t.committer.CommitAndMask(layers.MaskSeeds, trailers, trailerStride, output[trailerOffset:], outputStride); err != nil {
+	if err := t.commitTrailers(layers, input, scratch, output[trailerOffset:], outputStride); err != nil {
 		return err
 	}
 	for index, isValid := range layers.Valid {
 		if isValid {
 			element := output[index*outputStride:][:outputStride]
 			t.computeSortKey(element[:sortKeySize], &layers.Encs[index])
-			table.outputs[index], table.destinations[index] = element, findOutputPartition(element, t.partitionCount)
+			table.outputs[index], table.destinations[index] = element, findOutputPartition(element, t.plan.PartitionCount)
 		}
 	}
 	return nil
+}
+
+// commitTrailers writes each input's next trailer to output. It does nothing in a class that is not franked.
+func (t *peelTask) commitTrailers(layers onion.Layers, input []byte, scratch *chunkScratch, output []byte, outputStride int) error {
+	if t.committer == nil {
+		return nil
+	}
+	trailers, trailerStride, err := t.getTrailers(layers, input, scratch)
+	if err != nil {
+		return err
+	}
+	return t.committer.CommitAndMask(layers.MaskSeeds, trailers, trailerStride, output, outputStride)
 }
 
 // getTrailers returns the trailers to which this hop commits. The entry creates them.
 func (t *peelTask) getTrailers(layers onion.Layers, input []byte, scratch *chunkScratch) (trailers []byte, stride int, err error) {
 	inputStride := t.getElementSize()
 	if t.position > 1 {
-		return input[t.network.OnionLayout.OnionSize(t.position):], inputStride, nil
+		return input[t.layout.OnionSize(t.position):], inputStride, nil
 	}
 	tags := scratch.tags[:len(layers.Valid)]
 	for index := range tags {
 		tag, element := &tags[index], input[index*inputStride:]
-		tag.Round = t.round
+		tag.Round = t.plan.Round
 		element = element[copy(tag.MemberKey[:], element):]
 		element = element[copy(tag.Tag[:], element):]
 		copy(tag.Signature[:], element)
@@ -229,12 +246,12 @@ func (t *peelTask) routeOutputs() *hushpb.Manifest {
 		t.Output = newOperationOutput(manifest, t.inputTable)
 		return manifest
 	}
-	if t.partitionCount == 1 {
+	if t.plan.PartitionCount == 1 {
 		t.outputs = slices.DeleteFunc(t.outputs, func(element []byte) bool { return element == nil })
 		t.Output = dataflow.Parts{{Manifest: manifest, Elements: t.outputs}}
 		return manifest
 	}
-	parts := make(dataflow.Parts, t.partitionCount)
+	parts := make(dataflow.Parts, t.plan.PartitionCount)
 	for index := range parts {
 		parts[index] = dataflow.Part{Manifest: manifest, Elements: make([][]byte, 0, len(t.outputs)/len(parts))}
 	}

@@ -46,13 +46,30 @@ func (c *replyCollector) getReply(index int) []byte {
 	return c.chunks[part][index/dataflow.ChunkSize][index%dataflow.ChunkSize*c.replySize:][:c.replySize]
 }
 
-func (w *Worker) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
-	forward, err := w.env.Dataflow.Compute(ctx, plan, dataflow.Shuffle, partition)
+// startForwardTask precedes a reply task's requests for its input. In the write class it waits for the forward task,
+// whose round the mailbox tier drives. In another class, those requests start the next hop, so they leave at once.
+func (p *pipeline) startForwardTask(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32) error {
+	if p.class != onion.ClassWrite {
+		return p.engine.StartTask(ctx, plan, stage, partition)
+	}
+	_, err := p.engine.Compute(ctx, plan, stage, partition)
+	return err
+}
+
+func (p *pipeline) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	if err := p.startForwardTask(ctx, plan, dataflow.Shuffle, partition); err != nil {
+		return nil, err
+	}
+	keys, err := p.getKeys(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
-	collector := &replyCollector{replySize: w.env.Network.OnionLayout.ReplySize()}
-	if _, err := w.processInput(ctx, plan, dataflow.Unshuffle, partition, collector); err != nil {
+	collector := &replyCollector{replySize: keys.getLayout(p.env.Network, p.class).ReplySize()}
+	if _, err := p.processInput(ctx, plan, dataflow.Unshuffle, partition, collector); err != nil {
+		return nil, err
+	}
+	forward, err := p.engine.Compute(ctx, plan, dataflow.Shuffle, partition)
+	if err != nil {
 		return nil, err
 	}
 	shuffled := forward.(*shuffleTask)
@@ -62,16 +79,19 @@ func (w *Worker) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, parti
 	return shuffled.unshuffleReplies(collector.getReply), nil
 }
 
-func (w *Worker) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
-	forward, err := w.env.Dataflow.Compute(ctx, plan, dataflow.Peel, partition)
+func (p *pipeline) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	if err := p.startForwardTask(ctx, plan, dataflow.Peel, partition); err != nil {
+		return nil, err
+	}
+	if err := p.waitForForwardPass(ctx, plan); err != nil {
+		return nil, err
+	}
+	sources := dataflow.ListTasks(p.env.Operator, dataflow.Unshuffle, plan.PartitionCount)
+	parts, err := p.engine.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
 	if err != nil {
 		return nil, err
 	}
-	if err := w.waitForForwardPass(ctx, plan); err != nil {
-		return nil, err
-	}
-	sources := dataflow.ListTasks(w.env.Operator, dataflow.Unshuffle, plan.PartitionCount)
-	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
+	forward, err := p.engine.Compute(ctx, plan, dataflow.Peel, partition)
 	if err != nil {
 		return nil, err
 	}
@@ -80,9 +100,12 @@ func (w *Worker) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partition 
 
 // waitForForwardPass follows a Peel task. It keeps the P² requests for replies out of this hop's forward transfers.
 // They still trail the forward pass by less than a hop, and so reach the exit before the decision.
-func (w *Worker) waitForForwardPass(ctx context.Context, plan *hushpb.RoundPlan) error {
+func (p *pipeline) waitForForwardPass(ctx context.Context, plan *hushpb.RoundPlan) error {
+	if p.class != onion.ClassWrite {
+		return nil
+	}
 	defer dataflow.StartInputWait(ctx)()
-	return notify.Sleep(ctx, min(time.Duration(plan.PartitionCount)*time.Millisecond, w.env.Network.RoundInterval/4))
+	return notify.Sleep(ctx, min(time.Duration(plan.PartitionCount)*time.Millisecond, p.env.Network.RoundInterval/4))
 }
 
 // wrapReplies adds this hop's layer to the replies, which parts holds in the order of the exchange.
@@ -100,7 +123,7 @@ func (t *peelTask) wrapReplies(partition uint32, parts []dataflow.Part) dataflow
 		}
 		return parts[t.destinations[index]].Elements[sourceIndexes[index]]
 	}
-	layout := t.network.OnionLayout
+	layout := t.layout
 	hasReply := func(index int) bool { return len(getReply(index)) == layout.ReplySize() }
 	return t.buildReplies(partition, hasReply, func(first, end int, output []byte) error {
 		for index := range end - first {
@@ -113,7 +136,7 @@ func (t *peelTask) wrapReplies(partition uint32, parts []dataflow.Part) dataflow
 // buildReplies returns exactly one reply for each input, in the input's parts. It calls encryptChunk to write
 // the replies of inputs first to end-1, and replaces those of inputs without a reply by filler.
 func (t *peelTask) buildReplies(partition uint32, hasReply func(index int) bool, encryptChunk func(first, end int, output []byte) error) dataflow.Parts {
-	replySize, fillerKey := t.network.OnionLayout.ReplySize(), t.keys.deriveRoundKey("filler", t.round)
+	replySize, fillerKey := t.layout.ReplySize(), t.keys.deriveRoundKey("filler", t.plan)
 	writeReplies := func(first, end int, output []byte) error {
 		err := encryptChunk(first, end, output)
 		for index := first; index < end; index++ {

@@ -30,13 +30,13 @@ type origin struct {
 	part, index             uint32
 }
 
-func (w *Worker) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
-	keys, err := w.getKeys(ctx, plan)
+func (p *pipeline) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	keys, err := p.getKeys(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
-	sources := dataflow.ListTasks(w.env.Operator, dataflow.Peel, dataflow.CountInputPartitions(plan, w.env.Operator))
-	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
+	sources := dataflow.ListTasks(p.env.Operator, dataflow.Peel, dataflow.CountInputPartitions(plan, p.env.Operator))
+	parts, err := p.engine.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func (w *Worker) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partiti
 		return nil, err
 	}
 	task, duplicateCount := shuffleParts(parts, plan.PartitionCount)
-	w.droppedCount.WithLabelValues("duplicate").Add(float64(duplicateCount))
+	p.droppedCount.WithLabelValues("duplicate").Add(float64(duplicateCount))
 	// Each Peel task's counts go into exactly one output partition's manifest.
 	manifest := &hushpb.Manifest{OutputCount: uint32(len(task.order)), DroppedCount: uint32(duplicateCount)}
 	for index := int(partition); index < len(parts); index += int(plan.PartitionCount) {
@@ -53,13 +53,13 @@ func (w *Worker) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partiti
 	}
 	// The masks cancel in the sum over all partitions. Unmasked, the count would tell the next hop
 	// which partition holds an onion that the previous hop has copied.
-	manifest.DroppedCount += deriveCountMask(keys, plan.Round, partition) - deriveCountMask(keys, plan.Round, (partition+1)%plan.PartitionCount)
+	manifest.DroppedCount += deriveCountMask(keys, plan, partition) - deriveCountMask(keys, plan, (partition+1)%plan.PartitionCount)
 	task.Parts[0].Manifest = manifest
 	return task, nil
 }
 
-func deriveCountMask(keys *hopKeys, round uint64, partition uint32) uint32 {
-	key := keys.deriveRoundKey(fmt.Sprint("count-mask-", partition), round)
+func deriveCountMask(keys *hopKeys, plan *hushpb.RoundPlan, partition uint32) uint32 {
+	key := keys.deriveRoundKey(fmt.Sprint("count-mask-", partition), plan)
 	return binary.BigEndian.Uint32(key[:])
 }
 

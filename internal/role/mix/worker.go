@@ -10,8 +10,8 @@
 // function of the hop's keys and that input (invariant I5). Workers write nothing to disk.
 //
 // An onion's sort key is the AES-256 CBC-MAC of its layer's enc, under a key that HKDF-SHA256 derives from the onion key
-// and the round. Its top 64 bits select the output partition. Sort keys never leave the operator. The exit commits to
-// every input, cover included, or a sender's leaf indexes would count the other writes.
+// and the round's class and number. Its top 64 bits select the output partition. Sort keys never leave the operator.
+// The exit commits to every input, cover included, or a sender's leaf indexes would count the other writes.
 package mix
 
 import (
@@ -33,47 +33,64 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/mix/hopstate"
+	"hushmarket.example/hush/onion"
 )
 
 // Worker runs one hop's stages on one node.
 type Worker struct {
 	*keyCache
-	env          *role.Environment
-	onionCount   prometheus.Counter
-	droppedCount *prometheus.CounterVec
+	env *role.Environment
 	// controlLeader is the leader that the last BindResponse named, or nil.
 	controlLeader atomic.Pointer[string]
 }
 
-// NewWorker registers the hop's stages.
+// pipeline runs the stages of one traffic class.
+type pipeline struct {
+	*Worker
+	class        onion.Class
+	engine       *dataflow.Engine
+	onionCount   prometheus.Counter
+	droppedCount *prometheus.CounterVec
+}
+
+// NewWorker registers the hop's stages of every class.
 func NewWorker(env *role.Environment) *Worker {
-	w := &Worker{
-		keyCache: &keyCache{env: env},
-		env:      env,
-		onionCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
-			Name: "hush_mix_onions_total", Help: "Onions that this node has peeled.",
+	w := &Worker{keyCache: &keyCache{env: env}, env: env}
+	hushrpc.RegisterWorkerDelaysServer(env.Server.AllowCallers(env.Operator), delayService{env: env})
+	for class := range onion.Class(onion.ClassCount) {
+		w.registerPipeline(class)
+	}
+	return w
+}
+
+func (w *Worker) registerPipeline(class onion.Class) {
+	p := &pipeline{
+		Worker: w, class: class, engine: w.env.Dataflow.GetClassEngine(class),
+		onionCount: promauto.With(w.env.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: dataflow.FormatMetricName(class, "mix_onions_total"), Help: "Onions that this node has peeled.",
 		}),
-		droppedCount: promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "hush_mix_dropped_onions_total", Help: "Onions that this node has dropped.",
+		droppedCount: promauto.With(w.env.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: dataflow.FormatMetricName(class, "mix_dropped_onions_total"), Help: "Onions that this node has dropped.",
 		}, []string{"reason"}),
 	}
-	hushrpc.RegisterWorkerDelaysServer(env.Server.AllowCallers(env.Operator), delayService{env: env})
-	env.Dataflow.RegisterStage(dataflow.Peel, w.runPeel)
-	if env.Operator == directory.Exit {
-		env.Dataflow.RegisterStage(dataflow.Wrap, w.runExitWrap)
-		return w
+	p.engine.RegisterStage(dataflow.Peel, p.runPeel)
+	if w.env.Operator == directory.Exit {
+		p.engine.RegisterStage(dataflow.Wrap, p.runExitWrap)
+		return
 	}
-	env.Dataflow.RegisterStage(dataflow.Shuffle, w.runShuffle)
-	env.Dataflow.RegisterStage(dataflow.Unshuffle, w.runUnshuffle)
-	env.Dataflow.RegisterStage(dataflow.Wrap, w.runWrap)
-	return w
+	p.engine.RegisterStage(dataflow.Shuffle, p.runShuffle)
+	p.engine.RegisterStage(dataflow.Unshuffle, p.runUnshuffle)
+	p.engine.RegisterStage(dataflow.Wrap, p.runWrap)
 }
 
 // bindInput returns nil only once the control group has committed this input, and no other.
 func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyPass bool, partition uint32, inputDigest [sha256.Size]byte) error {
 	planDigest := dataflow.HashPlan(plan)
-	binding := &hushpb.Binding{Round: plan.Round, PlanDigest: planDigest[:], ReplyPass: isReplyPass, Partition: partition, InputDigest: inputDigest[:]}
-	return w.requestBinding(ctx, binding)
+	return w.requestBinding(ctx, &hushpb.Binding{
+		Round:      hopstate.EncodeRound(dataflow.GetClass(plan), plan.Round),
+		PlanDigest: planDigest[:], ReplyPass: isReplyPass, Partition: partition, InputDigest: inputDigest[:],
+	})
 }
 
 // requestBinding fails with a final error once every control replica has started too late to add
@@ -88,7 +105,7 @@ func (w *Worker) requestBinding(ctx context.Context, binding *hushpb.Binding) er
 			mutex.Lock()
 			defer mutex.Unlock()
 			if lateReplicas[connection] = true; len(lateReplicas) >= len(replicas) {
-				err = status.Errorf(codes.Aborted, "round %d closed before any control replica of this hop started", binding.Round)
+				err = status.Errorf(codes.Aborted, "round %d closed before any control replica of this hop started", hopstate.GetRound(binding))
 			}
 		}
 		return response, err

@@ -121,11 +121,19 @@ func (c Config) selectLinks(v view, operation *Operation) selection {
 	if v.first < v.end {
 		s.recordCount = m.loadPublicIndex(v.end-1) + 1
 	}
-	if operation.Kind == onion.OperationRead {
+	switch pageSize := uint64(c.Layout.RecordsPerReply); operation.Kind {
+	case onion.OperationRead:
 		s.firstIndex = searchIndexes(v.first, v.end, func(index uint64) bool { return m.loadPublicIndex(index) >= operation.StartIndex })
-		end = min(v.end, s.firstIndex+uint64(c.Layout.RecordsPerReply))
-	} else if index, found := c.findRecord(m, operation.WriteID, v.round); found {
-		s.firstIndex, end = index, index+1
+		end = min(v.end, s.firstIndex+pageSize)
+	case onion.OperationReadNewest:
+		if operation.PageIndex <= (v.end-v.first)/pageSize {
+			end = v.end - operation.PageIndex*pageSize
+			s.firstIndex = end - min(end-v.first, pageSize)
+		}
+	default:
+		if index, found := c.findRecord(m, operation.WriteID, v.round); found {
+			s.firstIndex, end = index, index+1
+		}
 	}
 	for index := s.firstIndex; index < end; index++ {
 		s.links = append(s.links, m.loadLink(index))
@@ -138,7 +146,7 @@ func (c Config) selectLinks(v view, operation *Operation) selection {
 func (c Config) appendResult(destination []byte, reader *kv.Reader, s selection) (encoded []byte, acknowledgement *hushpb.ReportAcknowledgement) {
 	result := &onion.Result{RecordCount: s.recordCount}
 	switch {
-	case s.operation.Kind == onion.OperationRead:
+	case s.operation.Kind == onion.OperationRead, s.operation.Kind == onion.OperationReadNewest:
 		result.Kind = onion.ResultRecords
 		for offset, linked := range s.links {
 			body, trailer := c.splitRecord(slices.Clone(c.loadRecord(reader, linked.position)))

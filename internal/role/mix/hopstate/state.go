@@ -1,6 +1,6 @@
 // Package hopstate is the replicated state machine of a hop's control group.
 //
-// It binds each round to one plan, and each of its partitions to one input and one set of replies. It
+// It binds each round of each traffic class to one plan, and each of its partitions to one input and one set of replies. It
 // uses no clock, socket or randomness. Applying a command again, at any later time, is harmless.
 package hopstate
 
@@ -13,9 +13,11 @@ import (
 	"sync"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/onion"
 )
 
 const stateVersion = 1
@@ -75,9 +77,17 @@ func (s *State) Apply(index uint64, encoded []byte) ([]byte, error) {
 	return nil, nil
 }
 
+// EncodeRound returns the Binding.Round of a round of class. Each class has its own bindings, and all have one floor.
+func EncodeRound(class onion.Class, round uint64) uint64 {
+	return uint64(class)<<dataflow.RoundBits | round
+}
+
+// GetRound returns the round number of binding, without its class.
+func GetRound(binding *hushpb.Binding) uint64 { return binding.Round & (1<<dataflow.RoundBits - 1) }
+
 // bindInput enforces invariant I4, and returns the reason for a refusal.
 func (s *State) bindInput(binding *hushpb.Binding) string {
-	if binding.Round < s.state.Floor {
+	if GetRound(binding) < s.state.Floor {
 		return refusalBelowFloor
 	}
 	refusal, isBound := s.compareBinding(binding)
@@ -107,7 +117,7 @@ func (s *State) compareBinding(binding *hushpb.Binding) (refusal string, isBound
 	return "", false
 }
 
-// compareBindingKeys orders bindings by round, pass and partition.
+// compareBindingKeys orders bindings by class, round, pass and partition.
 func compareBindingKeys(a, b *hushpb.Binding) int {
 	getPass := func(binding *hushpb.Binding) int {
 		if binding.ReplyPass {
@@ -128,7 +138,7 @@ func (s *State) IsBound(binding *hushpb.Binding) bool {
 
 func (s *State) eraseBelowFloor() {
 	floor := s.state.Floor
-	s.state.Bindings = slices.DeleteFunc(s.state.Bindings, func(binding *hushpb.Binding) bool { return binding.Round < floor })
+	s.state.Bindings = slices.DeleteFunc(s.state.Bindings, func(binding *hushpb.Binding) bool { return GetRound(binding) < floor })
 	s.state.Secrets = slices.DeleteFunc(s.state.Secrets, func(secrets *hushpb.EpochSecrets) bool {
 		isExpired := secrets.Epoch < s.network.EpochOf(floor)
 		for index := range secrets.OnionKeys {

@@ -1,0 +1,176 @@
+// Package lane is the entry's part of the traffic classes that are neither franked nor replicated.
+//
+// Each shard replica has one [Lane] for each class, which holds its members' onions in memory. A lane that has onions
+// for a round joins it shortly before the close, and the [Planner] answers with a plan of all such lanes. So a failed
+// replica is not in the next plan, and a class without submissions sends nothing. The lane then seals the round (round.go),
+// and fetches its replies, which drives the round through the chain.
+//
+// A lane promises that:
+//   - each submission gets exactly one answer;
+//   - it seals a round once, under one plan, and serves it only until its reply pass has ended;
+//   - which onions it keeps depends only on the members' slot counts.
+//
+// docs/traffic-classes.md describes the protocol.
+package lane
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	// maxClockError is how much more than a round interval before its round opens a submission may arrive.
+	maxClockError = time.Second
+	// Beyond maxBufferedSize bytes of unsealed onions, a submission keeps only its first. Beyond twice that, it is refused.
+	maxBufferedSize = 64 << 20
+	// maxRunningRounds bounds the sealed rounds that await their replies. It is half of what an engine holds.
+	maxRunningRounds = 2 * directory.MaxUndecidedRounds
+	// budgetSweepInterval is how long a full token bucket may stay in memory.
+	budgetSweepInterval = 10 * time.Second
+)
+
+// MemberKey is a member's public key.
+type MemberKey = [32]byte
+
+type outcome = hushpb.LaneReplies_Outcome
+
+// Config connects a Lane to its replica. R identifies the recipient of an answer.
+type Config[R any] struct {
+	Env   *role.Environment
+	Class onion.Class
+	// Workers counts the goroutines of the rounds.
+	Workers *sync.WaitGroup
+	// WaitForWriteSeal returns once the write round of that number admits no more, so that both slots of a frame have one deadline.
+	WaitForWriteSeal func(ctx context.Context, round uint64)
+	// GetCommittedRound returns the newest committed write round that the replica knows.
+	GetCommittedRound func() uint64
+	// SendAnswers must not wait for the network.
+	SendAnswers func([]Answer[R])
+}
+
+// Answer ends one submission.
+type Answer[R any] struct {
+	Recipient R
+	round     uint64
+	outcome   outcome
+	replies   [][]byte
+}
+
+// BuildMessage returns the answer in its wire form.
+func (a Answer[R]) BuildMessage() *hushpb.LaneReplies {
+	message := &hushpb.LaneReplies{Round: a.round, Outcome: a.outcome}
+	if len(a.replies) == 1 {
+		message.Data = a.replies[0]
+	} else {
+		message.Data = slices.Concat(a.replies...)
+	}
+	return message
+}
+
+// Lane admits one replica's submissions of one class.
+type Lane[R any] struct {
+	Config[R]
+	engine  *dataflow.Engine
+	metrics metrics
+	// plannerName is the node that answered the last join, or nil.
+	plannerName atomic.Pointer[string]
+
+	mutex sync.Mutex
+	// rounds holds each round from its first submission until its answers.
+	rounds map[uint64]*round[R]
+	// closedRound is the newest round that has stopped admitting. No earlier one starts.
+	closedRound  uint64
+	bufferedSize int
+	budgets      budgetTable
+	// lastSample and lastSubmissionCount describe the last finished round and the last sealed one.
+	lastSample          *hushpb.LaneSample
+	lastSubmissionCount int
+}
+
+// New registers the Sealed stage of config.Class.
+func New[R any](config Config[R]) *Lane[R] {
+	l := &Lane[R]{
+		Config: config, engine: config.Env.Dataflow.GetClassEngine(config.Class), metrics: newMetrics(config.Env.Metrics, config.Class),
+		rounds: map[uint64]*round[R]{}, budgets: budgetTable{},
+	}
+	l.engine.RegisterStage(dataflow.Sealed, l.serveSealed)
+	return l
+}
+
+// SweepBudgets deletes the full token buckets until ctx ends, so that the replica does not remember who was online.
+func (l *Lane[R]) SweepBudgets(ctx context.Context) {
+	for notify.Sleep(ctx, budgetSweepInterval) == nil {
+		l.mutex.Lock()
+		l.budgets.deleteFullBuckets(l.Env.Clock.Now())
+		l.mutex.Unlock()
+	}
+}
+
+// Submit does not block, and retains request.Onions. ctx must last as long as the replica, because the round runs under it.
+func (l *Lane[R]) Submit(ctx context.Context, member MemberKey, recipient R, request *hushpb.LaneSubmission) {
+	if refusal, isAdmitted := l.admitSubmission(ctx, member, recipient, request); !isAdmitted {
+		l.sendAnswers([]Answer[R]{{Recipient: recipient, round: request.Round, outcome: refusal}})
+	}
+}
+
+func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, recipient R, request *hushpb.LaneSubmission) (_ outcome, ok bool) {
+	network, now := l.Env.Network, l.Env.Clock.Now()
+	if request.Round > network.RoundAt(now.Add(maxClockError))+1 || request.Round < network.RoundAt(now.Add(-network.RoundInterval/2)) {
+		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED, false
+	}
+	published := l.Env.Store.FindNewestDirectory(request.Round)
+	if published == nil || published.Serial != request.DirectorySerial {
+		return hushpb.LaneReplies_OUTCOME_STALE_DIRECTORY, false
+	}
+	class := published.GetClass(l.Class)
+	onionSize := class.Layout.OnionSize(int(directory.Entry))
+	slotCount := len(request.Onions) / onionSize
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	open := l.rounds[request.Round]
+	keptCount := min(slotCount, l.budgets.countSlots(member, class, network.CloseTime(request.Round)))
+	switch {
+	case slotCount == 0 || slotCount > class.MaxRoundSlots || len(request.Onions)%onionSize != 0 || open != nil && open.members[member]:
+		return hushpb.LaneReplies_OUTCOME_INVALID, false
+	case open == nil && request.Round <= l.closedRound, open != nil && open.members == nil:
+		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED, false
+	case keptCount <= 0:
+		return hushpb.LaneReplies_OUTCOME_OVER_BUDGET, false
+	case l.bufferedSize > 2*maxBufferedSize:
+		return hushpb.LaneReplies_OUTCOME_OVERLOADED, false
+	case l.bufferedSize > maxBufferedSize:
+		keptCount = 1
+	}
+	if open == nil {
+		open = &round[R]{number: request.Round, members: map[MemberKey]bool{}, closed: make(chan struct{})}
+		l.rounds[request.Round] = open
+		l.Workers.Go(func() { l.runRound(ctx, open) })
+	}
+	onions := request.Onions
+	if keptCount < slotCount {
+		onions = bytes.Clone(onions[:keptCount*onionSize])
+	}
+	l.bufferedSize += len(onions)
+	open.members[member] = true
+	open.submissions = append(open.submissions, submission[R]{member, recipient, published, onions})
+	return 0, true
+}
+
+func (l *Lane[R]) sendAnswers(answers []Answer[R]) {
+	for _, answer := range answers {
+		l.metrics.outcomes[answer.outcome].Inc()
+	}
+	l.SendAnswers(answers)
+}
