@@ -28,6 +28,7 @@ func (n *fakeNetwork) downgradeTables() {
 	database := testutil.RequireValue(pebblestate.Open(stateDirectory, pebblestate.Config{Apply: func(batch *pebble.Batch, _ uint64, _ []byte) ([]byte, error) {
 		return nil, errors.Join(
 			batch.DeleteRange([]byte("a"), []byte("b"), nil),
+			batch.DeleteRange([]byte("ranswered/"), []byte("ranswered0"), nil), // The reporters that version 4 retains.
 			batch.Set([]byte("Z"), binary.BigEndian.AppendUint64(nil, 2), nil),
 			batch.Set(binary.BigEndian.AppendUint64([]byte("U"), removedShard), hushpb.Marshal(&hushpb.IntakeCursor{Round: 1}), nil))
 	}}))
