@@ -18,28 +18,6 @@ func (m *member) discardEnvelope(message Message) {
 	}))
 }
 
-// loseRelease1Text sends "text", and then restores the servers from before it.
-func (s *simulation) loseRelease1Text(conversationID string, author, recipient *member, isRead bool) {
-	s.runRounds(4)
-	backupRound, message := s.round, author.sendText(conversationID, "text")
-	recipient.isOffline = !isRead
-	s.runUntilIdle()
-	author.discardEnvelope(message)
-	s.rollBackServers(backupRound)
-	s.announceLosses(1)
-	recipient.isOffline = false
-	s.runRounds(40)
-}
-
-func TestLostTextOfRelease1IsShownOnce(t *testing.T) {
-	for _, isRead := range []bool{false, true} {
-		s, alice, bob, id := newContactPair(t)
-		s.loseRelease1Text(id, alice, bob, isRead)
-		s.expectTexts(bob, id, "text")
-		expectEqual(t, "gaps", bob.formatGaps(id), "")
-	}
-}
-
 func TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade(t *testing.T) {
 	for _, delay := range []time.Duration{0, 20 * 24 * time.Hour} {
 		for _, isRenewalLate := range []bool{false, true} {

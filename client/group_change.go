@@ -61,9 +61,7 @@ func (c *groupChanges) applyVersion(conversation *conversationRecord, next *grou
 	}
 	if hasAddition {
 		c.welcomeAfterRestore(conversation, previous, !isOwn && isOwnAuthor)
-		c.outcomes.recordAddition(conversation, round)
 		c.finishSupersededRequests(conversation, previous, isOwn)
-		c.resender.requeuePosts(conversation)
 	}
 	if isRepeated && !isSwitch {
 		c.recordDelayedRemoval(conversation, previous, round, heardRound)
@@ -93,7 +91,6 @@ func (c *groupChanges) enforceRole(conversation *conversationRecord, deadline po
 	}
 	if g.state != nil && g.state.FindRole(self) < group.RolePoster {
 		c.outbox.abandonTexts(c.outcomes.setMatchingDeadlines(conversation, deadline, (*outboxEntry).isAttempted), MessageFailed)
-		c.outcomes.failRestrictedPosts(conversation)
 		c.resender.invalidateCopies(conversation, g.VersionRound)
 	}
 	c.intents.reconcileGroup(conversation)

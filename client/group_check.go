@@ -185,7 +185,6 @@ func (c *groupChecks) maintainGroups() {
 			continue
 		}
 		c.versions.releaseRetiredChannels(conversation)
-		c.outcomes.failRestrictedPosts(conversation)
 		c.outcomes.settlePosts(conversation)
 		if c.intents.retryLostIntents(conversation); conversation.Group.state == nil { // Either step can complete a departure.
 			continue

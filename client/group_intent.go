@@ -265,8 +265,6 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 		if entry.Route.Kind == routeFork {
 			gi.forks.enqueueRenewals(conversation)
 		}
-		gi.outcomes.recordCopy(conversation, entry, state)
-		gi.outcomes.deleteRewrite(conversation, entry)
 		gi.recordDeparture(conversation, entry)
 		gi.reconcileGroup(conversation)
 	}

@@ -161,7 +161,7 @@ func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntr
 	case permission == postWaiting || permission == postForbidden:
 		return false
 	case permission == postRestricted && entry.isGroupText() && entry.Deadline == nil:
-		return false // See failRestrictedPosts.
+		return false // See sendGate.isPostRefused.
 	}
 	return !conversation.Group.AwaitsAnnouncement || entry.IsAnnouncement
 }
@@ -177,7 +177,7 @@ func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 		conversation := o.conversations.byID[r.ownerID]
 		return conversation.Group.isCurrentFork(r.key) && !o.hasReadChanges(conversation, round-1)
 	case channelGroup:
-		return o.awaitsChanges(r, round) || o.mayFollowRepeatedChange(o.conversations.byID[r.ownerID], round)
+		return o.awaitsChanges(r, round) || o.awaitsAuthorProofs(r, round) || o.mayFollowRepeatedChange(o.conversations.byID[r.ownerID], round)
 	case channelChange:
 		return o.awaitsPosts(r, round) || o.awaitsRepetition(o.conversations.byID[r.ownerID], round, maxBacklogCount)
 	case channelSnapshot:

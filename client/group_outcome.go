@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -123,9 +122,7 @@ func (o *groupOutcomes) failUnwrittenIntents(conversation *conversationRecord) {
 
 // settlePosts finishes the stored texts for which the channel has shown whether a change preceded them.
 func (o *groupOutcomes) settlePosts(conversation *conversationRecord) {
-	entries := o.outbox.listEntries(conversation, routePost)
-	slices.SortStableFunc(entries, func(a, b *outboxEntry) int { return bytes.Compare(b.ResentID[:], a.ResentID[:]) }) // A text waits for its copy.
-	for _, entry := range entries {
+	for _, entry := range o.outbox.listEntries(conversation, routePost) {
 		if entry.isRemoved || !entry.isGroupText() || !entry.isStored() {
 			continue
 		}
@@ -133,25 +130,11 @@ func (o *groupOutcomes) settlePosts(conversation *conversationRecord) {
 		case deadline != nil && deadline.excludesEntry(entry):
 			o.outbox.finishEntry(entry, MessageFailed)
 		case deadline == nil && state != nil && o.groupOrder.mayLackChange(conversation, entry.getCompletionRound()-1):
-		case conversation.Group.lacksCopy(entry):
-			o.reconcileRewrite(conversation, entry)
 		default:
+			entry.awaitsCopy = o.missesNewMember(conversation, entry)
 			o.outbox.finishEntry(entry, MessageDelivered)
 		}
 	}
-}
-
-// failRestrictedPosts fails the unwritten texts of a member who may not post. A later change may have lifted the
-// restriction, so each text waits for the changes from before it was queued, and before the client came online.
-func (o *groupOutcomes) failRestrictedPosts(conversation *conversationRecord) {
-	g := conversation.Group
-	if !o.profile.isRestricted(g) {
-		return
-	}
-	unreadRound := o.groupOrder.findUnreadChangeRound(conversation)
-	o.outbox.abandonTexts(o.setMatchingDeadlines(conversation, postDeadline{g.state.Key, g.VersionRound}, func(entry *outboxEntry) bool {
-		return max(entry.readyRound, o.groupOrder.connection.status.SyncRound+1) <= unreadRound
-	}), MessageFailed)
 }
 
 // isRestricted reports whether g has a version, in which only others can post.

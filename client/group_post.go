@@ -185,9 +185,7 @@ func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post re
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.Content.Kind == franking.KindText:
-		if !p.screenReplacedPost(conversation, post) {
-			p.applyText(conversation, message)
-		}
+		p.applyText(conversation, message)
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.profile.MemberKey:
 		p.messages.insertName(conversation, message)
 	case message.unknownContent != nil && post.role >= group.RolePoster:

@@ -31,8 +31,6 @@ type groupRecord struct {
 	Retired []retiredChannel
 	// Removal is set from the change that removes this member, or from its departure, until the retired channels are read up to it.
 	Removal *removalRecord `cbor:",omitempty"`
-	// Rewrites holds this member's unfinished texts that a new member may be unable to read.
-	Rewrites []*rewriteRecord `cbor:",omitempty"`
 	// Departed holds the members of the roster who have asked to leave.
 	Departed [][32]byte
 	// Intents holds this member's changes until they have an outcome. ProposalID identifies the

@@ -33,7 +33,7 @@ func (o *groupOrder) mayFollowRepeatedChange(conversation *conversationRecord, r
 	if len(g.RetainedChannels) == 0 {
 		return false
 	}
-	if o.connection.isBackground && o.clock.BroadcastRound < o.connection.status.SyncRound {
+	if o.clock.BroadcastRound < o.connection.status.SyncRound {
 		return true // The fork channel has yet to be probed for the absence.
 	}
 	lastRound := g.GapRound

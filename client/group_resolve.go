@@ -202,7 +202,6 @@ func listRevertedRemovals(abandoned *group.Version, state *group.State) (memberK
 // resendAbandonedPosts takes this member's posts after round. If a removal is reverted, they were not meant for its member, and are held.
 func (c *groupChanges) resendAbandonedPosts(conversation *conversationRecord, round uint64, isRemovalReverted bool) {
 	if !isRemovalReverted {
-		c.resender.requeuePosts(conversation)
 		c.resender.resendPostsAfter(conversation, round)
 		return
 	}

@@ -119,7 +119,7 @@ func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord)
 // its removal keeps the history, because a lost change can still discard that removal.
 func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
 	g, readers := conversation.Group, v.forks.mapReaders(conversation)
-	closed := &groupRecord{VersionRound: g.VersionRound, Intents: g.Intents, Rewrites: g.Rewrites, NameRound: g.NameRound}
+	closed := &groupRecord{VersionRound: g.VersionRound, Intents: g.Intents, NameRound: g.NameRound}
 	if state == ConversationRemoved {
 		v.forks.markLossBeforeRemoval(conversation)
 		closed.AuthorSeed, closed.SettingKeySuffix = g.AuthorSeed, g.SettingKeySuffix

@@ -47,8 +47,6 @@ type messageRecord struct {
 	ExpiryMs     int64  `cbor:",omitzero"`
 	// IsUnsentInBackup is set on this member's disappearing text if a backup has it unsent. See recordSentMark.
 	IsUnsentInBackup bool `cbor:",omitzero"`
-	// HasReplacement is set on this member's post of release 1 once a loss has made it queue a replacement.
-	HasReplacement bool `cbor:",omitzero"`
 	// IsCollapsed is set on a text that is projection.Collapsed, until the member expands it.
 	IsCollapsed bool `cbor:",omitzero"`
 

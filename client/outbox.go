@@ -14,7 +14,7 @@ type routeKind uint8
 
 const (
 	routeContact      routeKind = 1  // The conversation's sending channel.
-	routePost         routeKind = 2  // The group's channel at the time of the attempt.
+	routePost         routeKind = 2  // The group's channel that findPostChannel selects for each attempt.
 	routeRequest      routeKind = 3  // A link's channel.
 	routeWelcome      routeKind = 4  // The channel that a group request named.
 	routeChange       routeKind = 5  // The channel of the group version that a change or a departure applies to.
@@ -58,6 +58,8 @@ type outboxEntry struct {
 	ResentID identifier `cbor:",omitzero"`
 	// OriginalRound is set on a copy of a post or of a contact's envelope. It completed the first copy. See splitBacklog.
 	OriginalRound uint64 `cbor:",omitzero"`
+	// OriginalKeyID is sentEnvelope.KeyID, on the copy of a post.
+	OriginalKeyID identifier `cbor:",omitzero"`
 	// LostRounds covers the rounds that the servers have lost since the first attempt. A record of those rounds may remain without its hint.
 	LostRounds roundRange `cbor:",omitzero"`
 	// IsAnnouncement marks a text that carries this member's name and its proof for the group's current version.
@@ -87,6 +89,8 @@ type outboxEntry struct {
 	// refusedRound is 0, or the round of the last attempt since a refusal that no acknowledgement has followed.
 	refusedRound uint64
 	isRemoved    bool
+	// awaitsCopy marks a finished post that a new member cannot read. Its retransmission makes it MessageDelivered.
+	awaitsCopy bool
 	// message is nil, or equals the stored record of MessageID. Only updateMessage changes that
 	// record while the entry exists.
 	message *messageRecord

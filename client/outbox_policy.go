@@ -17,6 +17,7 @@ type sendGate struct {
 	outbox        *outbox
 	log           *profileLog
 	sender        *messageSender
+	resender      *groupResender
 	recovery      *profileRecovery
 }
 
@@ -40,8 +41,11 @@ func (g *sendGate) applyVerdicts() {
 
 // decideSlot returns the verdict for entry in round, after applying it. Its facts include those that are too costly for each commit.
 func (g *sendGate) decideSlot(entry *outboxEntry, round uint64) sendpolicy.Verdict {
-	facts := g.collectFacts(entry)
-	facts.MustWait = g.mustWait(g.conversations.byID[entry.ConversationID], entry, round)
+	conversation, facts := g.conversations.byID[entry.ConversationID], g.collectFacts(entry)
+	if facts.MustWait = g.mustWait(conversation, entry, round); !facts.MustWait && entry.Route.Kind == routePost {
+		_, isOpen := g.resender.findPostChannel(conversation, entry, round)
+		facts.IsChannelClosed = !isOpen
+	}
 	if entry.OriginalRound != 0 && !entry.ResentID.isZero() && !g.db.HasKey(buildSentEnvelopeKey(entry.ConversationID, entry.ResentID)) {
 		facts.IsWithdrawn = true
 	}
@@ -63,6 +67,9 @@ func (g *sendGate) applyVerdict(entry *outboxEntry, verdict sendpolicy.Verdict) 
 		}
 		g.outbox.abandonEntry(entry, MessageCancelled)
 	case sendpolicy.Fail:
+		if conversation := g.conversations.byID[entry.ConversationID]; g.isPostRefused(conversation, entry) {
+			entry.Deadline = &postDeadline{conversation.Group.state.Key, conversation.Group.VersionRound}
+		}
 		g.outbox.abandonEntry(entry, MessageFailed)
 	}
 }
@@ -78,6 +85,7 @@ func (g *sendGate) collectFacts(entry *outboxEntry) sendpolicy.Facts {
 	facts := sendpolicy.Facts{
 		Kind: entry.getKind(), IsAbandoned: entry.AbandonedState != "",
 		IsSuspended: g.profile.IsSuspended, IsRecipientBlocked: g.profile.isContactBlocked(conversation),
+		IsPostRefused: g.isPostRefused(conversation, entry),
 	}
 	if entry.isOffer() {
 		link := g.findOfferedLink(entry)
@@ -88,6 +96,13 @@ func (g *sendGate) collectFacts(entry *outboxEntry) sendpolicy.Facts {
 		facts.Progress = entry.getProgress(g.profile.getOtherCopyRound())
 	}
 	return facts
+}
+
+// isPostRefused reports whether entry is a post, and only admins may post. A later change may have lifted that
+// restriction, so the result waits for the changes from before entry was queued, and before the client came online.
+func (g *sendGate) isPostRefused(conversation *conversationRecord, entry *outboxEntry) bool {
+	return entry.isGroupText() && entry.Deadline == nil && conversation.Group.Removal == nil && g.profile.isRestricted(conversation.Group) &&
+		max(entry.readyRound, g.connection.status.SyncRound+1) <= g.groupOrder.findUnreadChangeRound(conversation)
 }
 
 // mustWait reports whether a record that this member has yet to read or to write must precede entry.

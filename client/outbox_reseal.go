@@ -50,6 +50,10 @@ func (o *outbox) quotesOutdatedPost(entry *outboxEntry) bool {
 }
 
 func (g *sendGate) resealEntry(conversation *conversationRecord, entry *outboxEntry) {
+	if entry.IsResend {
+		g.resender.sealRetransmission(conversation, entry)
+		return
+	}
 	if !entry.MessageID.isZero() {
 		g.sender.resealPost(conversation, entry)
 		return

@@ -25,6 +25,8 @@ type sentEnvelope struct {
 	HintRound uint64 `cbor:",omitzero"`
 	// RenewalRound is when a post's newest renewal was queued, or 0.
 	RenewalRound uint64 `cbor:",omitzero"`
+	// KeyID identifies the channel that stored the last fragment of a post's first copy. Earlier releases omit it.
+	KeyID identifier `cbor:",omitzero"`
 	// OfferedLinkID is set on an offer.
 	OfferedLinkID identifier `cbor:",omitzero"`
 }
@@ -51,6 +53,9 @@ func newSentEnvelope(entry *outboxEntry) *sentEnvelope {
 	sent.OfferedLinkID = entry.OfferedLinkID
 	for _, fragment := range entry.Fragments {
 		sent.Fragments = append(sent.Fragments, fragment.Fragment)
+		if entry.Route.Kind == routePost && fragment.IsStored && fragment.StoredRound == sent.OriginalRound {
+			sent.KeyID = deriveKeyID(fragment.Mailbox.Key)
+		}
 	}
 	return sent
 }

@@ -111,6 +111,9 @@ func (o *outbox) setMessageState(entry *outboxEntry, state MessageState) {
 		message.State, message.IsCancelling = state, message.IsCancelling && !state.IsFinal()
 		switch state {
 		case MessageDelivered:
+			if entry.awaitsCopy {
+				message.State = MessageRetrying
+			}
 			tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
 			message.Round, message.Tag, message.completionRound = entry.StoredRound, tag[:], entry.getCompletionRound()
 			for _, fragment := range entry.Fragments {

@@ -41,16 +41,6 @@ func (re *resender) replaceMissingSeed(conversation *conversationRecord, id iden
 	re.renewText(conversation, message, math.MaxUint64)
 }
 
-// renewLostTexts renews this member's direct texts of release 1 from the lost rounds, whose envelopes it did not keep.
-// Release 2 asks for the renewal itself. The answer has that in LostIds, so its member is told of the loss.
-func (re *resender) renewLostTexts(conversation *conversationRecord, lost roundRange) {
-	if conversation.Contact != nil && conversation.isListed() && !re.profile.isBlocked(conversation.Contact.MemberKey) {
-		for _, message := range re.listTextsOfRounds(conversation, &hushpb.ResendRequest{FirstRound: lost.FirstRound, LastRound: lost.LastRound}) {
-			re.replaceMissingSeed(conversation, message.ID)
-		}
-	}
-}
-
 // findRenewedID returns the zero identifier unless e is a renewal.
 func (e *outboxEntry) findRenewedID() identifier {
 	if data := e.Fragments[0].Fragment.Data; e.Route.Kind == routeContact && len(data) == 1+len(identifier{}) && data[0] == typeResendRenewal {
@@ -79,7 +69,7 @@ func (re *resender) receiveRenewal(conversation *conversationRecord, envelope *r
 	renewed.id, renewed.head.Fragment = identifier(envelope.data[1:]), channel.Fragment{}
 	unreadable := re.resends.findUnreadable(conversation.ID, renewed.id[:])
 	if unreadable == nil {
-		// A history answer leads a restored profile to the renewal, and not to the original envelope. See also renewLostTexts.
+		// A history answer leads a restored profile to the renewal, and not to the original envelope.
 		if !re.messages.isDuplicate(conversation.ID, &renewed) {
 			re.resends.recordUnreadable(conversation, &renewed)
 		}

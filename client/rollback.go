@@ -31,7 +31,6 @@ type rollbackDetector struct {
 	resends       *resendTable
 	readers       *readerTable
 	outbox        *outbox
-	resender      *resender
 	postResender  *groupResender
 	groupChecks   *groupChecks
 	log           *profileLog
@@ -112,8 +111,6 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 	for id, conversation := range scanByID(d.conversations.byID) {
 		d.outbox.endBackloggedSession(conversation)
 		d.postResender.resendPosts(conversation, lostPosts[id])
-		d.postResender.replaceLostPosts(conversation, roundRange{firstRound, lastRound})
-		d.resender.renewLostTexts(conversation, roundRange{firstRound, lastRound})
 	}
 	d.groupChecks.recoverGroups(roundRange{firstRound, lastRound})
 	d.log.repeatRunEntry()

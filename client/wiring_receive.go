@@ -27,7 +27,7 @@ func (l *receiveLayer) wireComponents(env *environment, tables *tableLayer, chan
 	l.rollback = rollbackDetector{
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, readers: &channels.readers, outbox: &channels.outbox,
 		postResender: &groups.postResender, groupChecks: &groups.groupChecks, log: &account.log, reports: &tables.reports,
-		resends: &tables.resends, resender: &direct.resender,
+		resends: &tables.resends,
 	}
 	l.liveReceiver = liveReceiver{
 		environment: env, live: &channels.live, readers: &channels.readers, readPolicy: &channels.readPolicy, consumer: &l.consumer,

@@ -30,7 +30,7 @@ func (l *slotLayer) wireComponents(env *environment, s *session.Session, tables 
 	l.gate = sendGate{
 		environment: env, conversations: &tables.conversations, connection: &channels.connection, links: &channels.links,
 		groupOrder: &channels.groupOrder, outbox: &channels.outbox, log: &account.log,
-		sender: &account.sender, recovery: &account.recovery,
+		sender: &account.sender, resender: &groups.postResender, recovery: &account.recovery,
 	}
 	l.tokens = priorityTokens{environment: env, session: s, reports: &tables.reports}
 	l.reportSender = reportSender{environment: env, reports: &tables.reports, connection: &channels.connection, tokens: &l.tokens}

@@ -136,7 +136,7 @@ func (e *outboxEntry) hasExhaustedWrites(fragment *outboxFragment) bool {
 func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *outboxEntry, round uint64) channel.Mailbox {
 	destination := entry.Route
 	if destination.Kind == routePost {
-		destination.Key = conversation.Group.state.Key
+		destination.Key, _ = s.gate.resender.findPostChannel(conversation, entry, round)
 	}
 	// A contact who has not yet accepted ignores our hints, and will find daily mailboxes by probing.
 	isDaily := destination.Kind != routeContact || conversation.State == ConversationPending

@@ -50,6 +50,8 @@ type Facts struct {
 	MayLackSettings bool
 	// MustWait means that another record must be read or stored first.
 	MustWait bool
+	// IsChannelClosed means that nobody reads the channel of a retransmission any longer.
+	IsChannelClosed bool
 }
 
 // Verdict is what to do with an envelope. Only Write lets its bytes leave the device.
@@ -64,7 +66,7 @@ const (
 	Query
 	// Hold keeps the envelope outside the queue, until the member's action ends the cause.
 	Hold
-	// Reseal replaces the envelope with one that has the current display name.
+	// Reseal replaces the envelope with one for the current display name, or for the current channel.
 	Reseal
 	// Cancel ends an envelope that the member has withdrawn.
 	Cancel
@@ -90,6 +92,8 @@ func Decide(facts Facts) Verdict {
 		return decideReplacedName(facts)
 	case facts.MustWait:
 		return Wait
+	case facts.IsChannelClosed:
+		return Reseal
 	}
 	return Write
 }

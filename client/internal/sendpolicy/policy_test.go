@@ -5,7 +5,7 @@ import "testing"
 func listFlags(facts *Facts) []*bool {
 	return []*bool{
 		&facts.IsAbandoned, &facts.IsWithdrawn, &facts.HasReplacedName, &facts.IsUnconfirmed, &facts.IsSuspended,
-		&facts.IsRecipientBlocked, &facts.IsPostRefused, &facts.MayLackSettings, &facts.MustWait,
+		&facts.IsRecipientBlocked, &facts.IsPostRefused, &facts.MayLackSettings, &facts.MustWait, &facts.IsChannelClosed,
 	}
 }
 
@@ -39,15 +39,15 @@ func TestProperties(t *testing.T) {
 		"a block ends no retransmission": func(f Facts, verdict Verdict) bool {
 			return verdict != Cancel || f.Kind != KindRetransmission || f.IsWithdrawn
 		},
-		"only an envelope that nobody has is resealed": func(f Facts, verdict Verdict) bool {
-			return verdict != Reseal || f.Progress == Unsent && !f.MayLackSettings
+		"a name is replaced only in an envelope that nobody has": func(f Facts, verdict Verdict) bool {
+			return verdict != Reseal || f.IsChannelClosed || f.Progress == Unsent && !f.MayLackSettings
 		},
 		"an envelope without an obstacle is written": func(f Facts, verdict Verdict) bool {
 			return verdict == Write || f != Facts{Kind: f.Kind, Progress: f.Progress, MayLackSettings: f.MayLackSettings}
 		},
-		"MustWait only turns Write into Wait": func(f Facts, verdict Verdict) bool {
+		"MustWait delays a write, and ends nothing": func(f Facts, verdict Verdict) bool {
 			f.MustWait = true
-			return Decide(f) == verdict && verdict != Write || verdict == Write && Decide(f) == Wait
+			return Decide(f) == verdict && verdict != Write || Decide(f) == Wait && (verdict == Write || verdict == Reseal)
 		},
 	} {
 		for _, facts := range listAllFacts() {
