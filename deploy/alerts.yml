@@ -67,6 +67,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The entry refuses submissions for lack of capacity."}
+      - alert: HushSuspensionListStale
+        expr: hush_entry_suspension_list_age_seconds > 10
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Moderation has not confirmed the suspension list of {{ $labels.instance }}, which enforces no later sanction."}
       - alert: HushSlowReceipts
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(hush_entry_receipt_seconds_bucket[5m]))) > 0.25
         for: 10m

@@ -16,7 +16,23 @@ The first version asked only other shards. An existing test of the front showed 
 | Keep the list, or its version, at another operator | On paper: that operator would learn who is sanctioned, or when |
 
 **Cost.** If every shard is rolled back while moderation is down, delivery waits for moderation. A shard with intact disks that only missed rounds, for example while it was stopped, has the same evidence as a rolled-back one. So it also waits for moderation, unless it reaches a replica that is serving. A replica that starts while it reaches neither moderation, the mailbox tier nor a serving replica is not ready.
-`GetHeldSuspensionsResponse` has a new field. One case remains, in which no running server differs from one that never saw the suspension: no round that the mailbox tier holds committed after the disks were copied.
-Its disks, and all that it can reach, are then those of a plain restart. Every rule therefore admits the member in both runs, or nobody in either.
+`GetHeldSuspensionsResponse` has a new field.
 
-**Test.** `TestRolledBackShardAdmitsNoSuspendedMember` and `TestRolledBackShardsDoNotConfirmEachOthersList` in `internal/role/entry`. `TestRollbackWithoutALaterCommitAdmitsNoSuspendedMember` shows the remaining case, as an expected failure.
+**The case that remained.** If no round had committed after the disks were copied, nothing that the entry could reach differed from a plain restart. This entry first called that impossible to fix.
+It is only impossible while no third operator knows the list's version, and the reason against that was wrong: the version can be encrypted for the entry, and its time can be hidden.
+
+Moderation now stores such a *checkpoint* on the control replicas of hops 2 to 5 and of the mailbox tier, before it answers a moderator. It does so for a dismissal too, and at random times. A starting replica
+that reaches neither moderation nor a serving replica reads a majority of each of those operators' replicas. No round commits without those, so that costs no delivery.
+
+| Rejected, on paper | Reason |
+| --- | --- |
+| A flag with which an operator who restores disks makes the shard wait | It is not a default, and a restored virtual machine has no such operator |
+| Only the mailbox tier as a witness | It misses a sanction from while that tier is down |
+| A checkpoint on a fixed tick only | A sanction is unprotected until the next tick, or each action waits for it |
+| Signed checkpoints by gossip | Every node would rewrite its store for each, or learn the time of each sanction |
+| Enforce a sanction only once a witness has it | A partition from the witnesses would then stop suspensions, which is likelier than a rollback |
+
+One case is left, and moderation's status names it while it lasts: moderation reaches none of the five operators from the sanction until it stops. No running server can then know of the sanction.
+
+**Test.** `TestRolledBackShardAdmitsNoSuspendedMember` and `TestRolledBackShardsDoNotConfirmEachOthersList` in `internal/role/entry`.
+`TestRollbackWithoutALaterCommitAdmitsNoSuspendedMember` and `TestEntryThatHasEverySanctionRestartsWithoutModeration` in `internal/role/moderation`.

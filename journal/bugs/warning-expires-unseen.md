@@ -6,8 +6,8 @@
 
 **Cause.** The suspension list dropped a warning after 30 days.
 
-**Fix.** Older warnings stay in the list. Keeping them all would let the list outgrow a message, which would stop suspensions too. So beyond 20,000, each new version holds one part, chosen by its minute.
+**Fix.** Older warnings stay in the list. At first, those beyond 20,000 rotated by the minute, lest the list outgrow a message. Since the list has [pages](../suspension-deltas.md), it holds them all.
 
-**Cost.** Up to 1 MB in each list. The entry can always tell who was ever warned, and a restored profile can show an old warning again. Beyond 20,000, a member must be online while their part is listed.
+**Cost.** The entry can always tell who was ever warned, and a restored profile can show an old warning again.
 
 **Test.** `state.TestOlderWarningsStayInTheList`.

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/role/mix"
 	"hushmarket.example/hush/internal/role/moderation"
 	"hushmarket.example/hush/internal/role/share"
+	"hushmarket.example/hush/internal/role/witness"
 )
 
 // BuildRoles constructs the roles that the topology assigns to env's node.
@@ -29,6 +30,9 @@ func BuildRoles(env *role.Environment) ([]role.Role, error) {
 			return nil, err
 		}
 		roles = append(roles, built)
+	}
+	if slices.Contains(role.WitnessOperators, env.Operator) && slices.Contains(env.Topology().Control, env.NodeName) {
+		roles = append(roles, witness.New(env))
 	}
 	// A node serves before it is listed in fronts, so that it can be added without an interruption.
 	if topology := env.Topology(); env.Operator == directory.Entry && topology.FindNode(env.NodeName).GetPublicAddress() != "" &&

@@ -476,6 +476,7 @@ type EntryShardCommand struct {
 	//	*EntryShardCommand_Abandon
 	//	*EntryShardCommand_Release
 	//	*EntryShardCommand_Suspensions
+	//	*EntryShardCommand_SuspensionDelta
 	Command       isEntryShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -572,6 +573,15 @@ func (x *EntryShardCommand) GetSuspensions() *Signed {
 	return nil
 }
 
+func (x *EntryShardCommand) GetSuspensionDelta() *SuspensionDelta {
+	if x != nil {
+		if x, ok := x.Command.(*EntryShardCommand_SuspensionDelta); ok {
+			return x.SuspensionDelta
+		}
+	}
+	return nil
+}
+
 type isEntryShardCommand_Command interface {
 	isEntryShardCommand_Command()
 }
@@ -600,8 +610,12 @@ type EntryShardCommand_Release struct {
 }
 
 type EntryShardCommand_Suspensions struct {
-	// A signed SuspensionList. The highest version wins.
+	// In the logs of versions 1 and 2: a signed SuspensionList with every row. The highest version wins.
 	Suspensions *Signed `protobuf:"bytes,6,opt,name=suspensions,proto3,oneof"`
+}
+
+type EntryShardCommand_SuspensionDelta struct {
+	SuspensionDelta *SuspensionDelta `protobuf:"bytes,20,opt,name=suspension_delta,json=suspensionDelta,proto3,oneof"`
 }
 
 func (*EntryShardCommand_Open) isEntryShardCommand_Command() {}
@@ -615,6 +629,8 @@ func (*EntryShardCommand_Abandon) isEntryShardCommand_Command() {}
 func (*EntryShardCommand_Release) isEntryShardCommand_Command() {}
 
 func (*EntryShardCommand_Suspensions) isEntryShardCommand_Command() {}
+
+func (*EntryShardCommand_SuspensionDelta) isEntryShardCommand_Command() {}
 
 // EntryAdmission describes verified submissions. Their STAGE_SEALED elements follow the header.
 type EntryAdmission struct {
@@ -692,10 +708,11 @@ type EntryShardState struct {
 	ReleasedRound uint64                 `protobuf:"varint,1,opt,name=released_round,json=releasedRound,proto3" json:"released_round,omitempty"`
 	Suspensions   *Signed                `protobuf:"bytes,2,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
 	// The slot budgets that are not full, after the command at budget_index.
-	Budgets       []*EntryShardState_Budget `protobuf:"bytes,3,rep,name=budgets,proto3" json:"budgets,omitempty"`
-	BudgetIndex   uint64                    `protobuf:"varint,4,opt,name=budget_index,json=budgetIndex,proto3" json:"budget_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Budgets         []*EntryShardState_Budget `protobuf:"bytes,3,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	BudgetIndex     uint64                    `protobuf:"varint,4,opt,name=budget_index,json=budgetIndex,proto3" json:"budget_index,omitempty"`
+	SuspensionPages []*Signed                 `protobuf:"bytes,20,rep,name=suspension_pages,json=suspensionPages,proto3" json:"suspension_pages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EntryShardState) Reset() {
@@ -754,6 +771,13 @@ func (x *EntryShardState) GetBudgetIndex() uint64 {
 		return x.BudgetIndex
 	}
 	return 0
+}
+
+func (x *EntryShardState) GetSuspensionPages() []*Signed {
+	if x != nil {
+		return x.SuspensionPages
+	}
+	return nil
 }
 
 type ListShardReportsResponse_Entry struct {
@@ -873,7 +897,7 @@ var File_hush_v1_entry_proto protoreflect.FileDescriptor
 
 const file_hush_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x13hush/v1/entry.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x13hush/v1/round.proto\"4\n" +
+	"\x13hush/v1/entry.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x13hush/v1/round.proto\"4\n" +
 	"\x11WatchPlansRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\"\x99\x01\n" +
@@ -913,26 +937,28 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"last_round\x18\x01 \x01(\x04R\tlastRound\x120\n" +
 	"\tundecided\x18\x02 \x03(\v2\x12.hush.v1.RoundPlanR\tundecided\x124\n" +
 	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12%\n" +
-	"\x0eslot_allowance\x18\x04 \x01(\rR\rslotAllowance\"\xfc\x01\n" +
+	"\x0eslot_allowance\x18\x04 \x01(\rR\rslotAllowance\"\xc3\x02\n" +
 	"\x11EntryShardCommand\x12(\n" +
 	"\x04open\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanH\x00R\x04open\x12/\n" +
 	"\x05admit\x18\x02 \x01(\v2\x17.hush.v1.EntryAdmissionH\x00R\x05admit\x12\x14\n" +
 	"\x04seal\x18\x03 \x01(\x04H\x00R\x04seal\x12\x1a\n" +
 	"\aabandon\x18\x04 \x01(\x04H\x00R\aabandon\x12\x1a\n" +
 	"\arelease\x18\x05 \x01(\x04H\x00R\arelease\x123\n" +
-	"\vsuspensions\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\vsuspensionsB\t\n" +
+	"\vsuspensions\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\vsuspensions\x12E\n" +
+	"\x10suspension_delta\x18\x14 \x01(\v2\x18.hush.v1.SuspensionDeltaH\x00R\x0fsuspensionDeltaB\t\n" +
 	"\acommand\"u\n" +
 	"\x0eEntryAdmission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x18\n" +
 	"\adigests\x18\x03 \x01(\fR\adigests\x12\x1f\n" +
 	"\vslot_counts\x18\x04 \x03(\rR\n" +
-	"slotCounts\"\x93\x02\n" +
+	"slotCounts\"\xcf\x02\n" +
 	"\x0fEntryShardState\x12%\n" +
 	"\x0ereleased_round\x18\x01 \x01(\x04R\rreleasedRound\x121\n" +
 	"\vsuspensions\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\vsuspensions\x129\n" +
 	"\abudgets\x18\x03 \x03(\v2\x1f.hush.v1.EntryShardState.BudgetR\abudgets\x12!\n" +
-	"\fbudget_index\x18\x04 \x01(\x04R\vbudgetIndex\x1aH\n" +
+	"\fbudget_index\x18\x04 \x01(\x04R\vbudgetIndex\x12:\n" +
+	"\x10suspension_pages\x18\x14 \x03(\v2\x0f.hush.v1.SignedR\x0fsuspensionPages\x1aH\n" +
 	"\x06Budget\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1f\n" +
@@ -976,6 +1002,7 @@ var file_hush_v1_entry_proto_goTypes = []any{
 	(*EntryShardState_Budget)(nil),         // 14: hush.v1.EntryShardState.Budget
 	(*RoundPlan)(nil),                      // 15: hush.v1.RoundPlan
 	(*Signed)(nil),                         // 16: hush.v1.Signed
+	(*SuspensionDelta)(nil),                // 17: hush.v1.SuspensionDelta
 }
 var file_hush_v1_entry_proto_depIdxs = []int32{
 	15, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
@@ -990,20 +1017,22 @@ var file_hush_v1_entry_proto_depIdxs = []int32{
 	15, // 9: hush.v1.EntryShardCommand.open:type_name -> hush.v1.RoundPlan
 	9,  // 10: hush.v1.EntryShardCommand.admit:type_name -> hush.v1.EntryAdmission
 	16, // 11: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
-	16, // 12: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
-	14, // 13: hush.v1.EntryShardState.budgets:type_name -> hush.v1.EntryShardState.Budget
-	2,  // 14: hush.v1.ListShardReportsResponse.Entry.report:type_name -> hush.v1.ShardReport
-	0,  // 15: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
-	2,  // 16: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
-	4,  // 17: hush.v1.EntryControl.ListShardReports:input_type -> hush.v1.ListShardReportsRequest
-	1,  // 18: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
-	3,  // 19: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
-	5,  // 20: hush.v1.EntryControl.ListShardReports:output_type -> hush.v1.ListShardReportsResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 12: hush.v1.EntryShardCommand.suspension_delta:type_name -> hush.v1.SuspensionDelta
+	16, // 13: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
+	14, // 14: hush.v1.EntryShardState.budgets:type_name -> hush.v1.EntryShardState.Budget
+	16, // 15: hush.v1.EntryShardState.suspension_pages:type_name -> hush.v1.Signed
+	2,  // 16: hush.v1.ListShardReportsResponse.Entry.report:type_name -> hush.v1.ShardReport
+	0,  // 17: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
+	2,  // 18: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
+	4,  // 19: hush.v1.EntryControl.ListShardReports:input_type -> hush.v1.ListShardReportsRequest
+	1,  // 20: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
+	3,  // 21: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
+	5,  // 22: hush.v1.EntryControl.ListShardReports:output_type -> hush.v1.ListShardReportsResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_entry_proto_init() }
@@ -1012,6 +1041,7 @@ func file_hush_v1_entry_proto_init() {
 		return
 	}
 	file_hush_v1_directory_proto_init()
+	file_hush_v1_moderation_proto_init()
 	file_hush_v1_round_proto_init()
 	file_hush_v1_entry_proto_msgTypes[8].OneofWrappers = []any{
 		(*EntryShardCommand_Open)(nil),
@@ -1020,6 +1050,7 @@ func file_hush_v1_entry_proto_init() {
 		(*EntryShardCommand_Abandon)(nil),
 		(*EntryShardCommand_Release)(nil),
 		(*EntryShardCommand_Suspensions)(nil),
+		(*EntryShardCommand_SuspensionDelta)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

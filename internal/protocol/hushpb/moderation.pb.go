@@ -66,21 +66,24 @@ func (x *MemberCertificate) GetMemberKey() []byte {
 	return nil
 }
 
-// SuspensionList holds the standing of every member who was ever suspended, or was recently warned.
-// Moderation signs it.
+// SuspensionList is the head of the suspension list, whose rows are in SuspensionPages. Whoever holds a head also holds the
+// pages of its version, or later ones. Moderation signs it. The first three releases put every row in this message.
 type SuspensionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least the time of the last change in Unix milliseconds. It never decreases, and the highest version wins.
-	Version   uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Standings []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
-	// The entry only stores these, so that a rollback of moderation revives nothing.
-	Revocations []*Revocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// As in SuspensionPage. They are empty if is_paged is set.
+	Standings   []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
+	Revocations []*Revocation     `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// Signed ModerationContact, if the administrator has set one.
 	Contact *Signed `protobuf:"bytes,10,opt,name=contact,proto3" json:"contact,omitempty"`
 	// When a member was last admitted. It shows moderation that a rollback has lost a use of an invite.
 	LastAdmissionUnixMs uint64 `protobuf:"varint,20,opt,name=last_admission_unix_ms,json=lastAdmissionUnixMs,proto3" json:"last_admission_unix_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	IsPaged             bool   `protobuf:"varint,21,opt,name=is_paged,json=isPaged,proto3" json:"is_paged,omitempty"`
+	// The key that opens a SuspensionCheckpoint. It never changes.
+	CheckpointKey []byte `protobuf:"bytes,22,opt,name=checkpoint_key,json=checkpointKey,proto3" json:"checkpoint_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SuspensionList) Reset() {
@@ -148,6 +151,146 @@ func (x *SuspensionList) GetLastAdmissionUnixMs() uint64 {
 	return 0
 }
 
+func (x *SuspensionList) GetIsPaged() bool {
+	if x != nil {
+		return x.IsPaged
+	}
+	return false
+}
+
+func (x *SuspensionList) GetCheckpointKey() []byte {
+	if x != nil {
+		return x.CheckpointKey
+	}
+	return nil
+}
+
+// SuspensionPage holds the rows of one of 4,096 ranges of fingerprints and digests. Moderation signs it.
+type SuspensionPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It increases with each change of the page, and is 0 before the first.
+	Version   uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Standings []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
+	// The entry only stores these, so that a rollback of moderation revives nothing.
+	Revocations   []*Revocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Number        uint32        `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspensionPage) Reset() {
+	*x = SuspensionPage{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspensionPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspensionPage) ProtoMessage() {}
+
+func (x *SuspensionPage) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspensionPage.ProtoReflect.Descriptor instead.
+func (*SuspensionPage) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SuspensionPage) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SuspensionPage) GetStandings() []*MemberStanding {
+	if x != nil {
+		return x.Standings
+	}
+	return nil
+}
+
+func (x *SuspensionPage) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *SuspensionPage) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// SuspensionDelta replaces some pages of a copy of the suspension list, and then its head.
+type SuspensionDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A signed SuspensionList, in the last delta of a series only.
+	List *Signed `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	// Signed SuspensionPages.
+	Pages         []*Signed `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspensionDelta) Reset() {
+	*x = SuspensionDelta{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspensionDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspensionDelta) ProtoMessage() {}
+
+func (x *SuspensionDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspensionDelta.ProtoReflect.Descriptor instead.
+func (*SuspensionDelta) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SuspensionDelta) GetList() *Signed {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *SuspensionDelta) GetPages() []*Signed {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
 // ModerationContact tells a warned or suspended member whom to ask. Moderation signs it.
 type ModerationContact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +303,7 @@ type ModerationContact struct {
 
 func (x *ModerationContact) Reset() {
 	*x = ModerationContact{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	mi := &file_hush_v1_moderation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +315,7 @@ func (x *ModerationContact) String() string {
 func (*ModerationContact) ProtoMessage() {}
 
 func (x *ModerationContact) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	mi := &file_hush_v1_moderation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +328,7 @@ func (x *ModerationContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationContact.ProtoReflect.Descriptor instead.
 func (*ModerationContact) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ModerationContact) GetText() string {
@@ -207,7 +350,7 @@ type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the invite's ID or of the token's hash.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// When the invite expires, and the revocation leaves the list. 0 for a credential.
+	// When the invite expires. 0 for a credential.
 	ExpiresUnixMs uint64 `protobuf:"varint,2,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -215,7 +358,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +370,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +383,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Revocation) GetDigest() []byte {
@@ -257,17 +400,54 @@ func (x *Revocation) GetExpiresUnixMs() uint64 {
 	return 0
 }
 
+type OfferSuspensionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferSuspensionsResponse) Reset() {
+	*x = OfferSuspensionsResponse{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferSuspensionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferSuspensionsResponse) ProtoMessage() {}
+
+func (x *OfferSuspensionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferSuspensionsResponse.ProtoReflect.Descriptor instead.
+func (*OfferSuspensionsResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
+}
+
 type GetHeldSuspensionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A signed SuspensionList that the shard commits first, if it supersedes the shard's.
-	OfferedList   *Signed `protobuf:"bytes,1,opt,name=offered_list,json=offeredList,proto3" json:"offered_list,omitempty"`
+	// The version of each of the caller's pages.
+	PageVersions  []uint64 `protobuf:"varint,2,rep,packed,name=page_versions,json=pageVersions,proto3" json:"page_versions,omitempty"`
+	FirstPage     uint32   `protobuf:"varint,3,opt,name=first_page,json=firstPage,proto3" json:"first_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHeldSuspensionsRequest) Reset() {
 	*x = GetHeldSuspensionsRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +459,7 @@ func (x *GetHeldSuspensionsRequest) String() string {
 func (*GetHeldSuspensionsRequest) ProtoMessage() {}
 
 func (x *GetHeldSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,31 +472,42 @@ func (x *GetHeldSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeldSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeldSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *GetHeldSuspensionsRequest) GetOfferedList() *Signed {
+func (x *GetHeldSuspensionsRequest) GetPageVersions() []uint64 {
 	if x != nil {
-		return x.OfferedList
+		return x.PageVersions
 	}
 	return nil
 }
 
+func (x *GetHeldSuspensionsRequest) GetFirstPage() uint32 {
+	if x != nil {
+		return x.FirstPage
+	}
+	return 0
+}
+
 type GetHeldSuspensionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest signed SuspensionList that the shard has committed, if any.
+	// The newest signed SuspensionList that the shard has committed, if any. It is set only if first_page is 0.
 	List *Signed `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
 	// The agreed time since which this replica has been running, or 0 if it is still starting.
 	StartUnixMs uint64 `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
 	// The replica has yet to learn that its shard has lost no newer list.
 	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// Signed SuspensionPages, from first_page on, whose versions differ from the caller's.
+	Pages []*Signed `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	// The first_page of the next call, or 0 after the last.
+	NextPage      uint32 `protobuf:"varint,5,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHeldSuspensionsResponse) Reset() {
 	*x = GetHeldSuspensionsResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +519,7 @@ func (x *GetHeldSuspensionsResponse) String() string {
 func (*GetHeldSuspensionsResponse) ProtoMessage() {}
 
 func (x *GetHeldSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +532,7 @@ func (x *GetHeldSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeldSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*GetHeldSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetHeldSuspensionsResponse) GetList() *Signed {
@@ -365,6 +556,20 @@ func (x *GetHeldSuspensionsResponse) GetIsUnconfirmed() bool {
 	return false
 }
 
+func (x *GetHeldSuspensionsResponse) GetPages() []*Signed {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *GetHeldSuspensionsResponse) GetNextPage() uint32 {
+	if x != nil {
+		return x.NextPage
+	}
+	return 0
+}
+
 // MemberStanding is one member's sanctions. Two standings merge by their times, so the entry's copy
 // of the list repairs a rollback of moderation.
 type MemberStanding struct {
@@ -386,7 +591,7 @@ type MemberStanding struct {
 
 func (x *MemberStanding) Reset() {
 	*x = MemberStanding{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +603,7 @@ func (x *MemberStanding) String() string {
 func (*MemberStanding) ProtoMessage() {}
 
 func (x *MemberStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +616,7 @@ func (x *MemberStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStanding.ProtoReflect.Descriptor instead.
 func (*MemberStanding) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberStanding) GetMemberKey() []byte {
@@ -473,7 +678,7 @@ type PublishKeysRequest struct {
 
 func (x *PublishKeysRequest) Reset() {
 	*x = PublishKeysRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +690,7 @@ func (x *PublishKeysRequest) String() string {
 func (*PublishKeysRequest) ProtoMessage() {}
 
 func (x *PublishKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +703,7 @@ func (x *PublishKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishKeysRequest.ProtoReflect.Descriptor instead.
 func (*PublishKeysRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PublishKeysRequest) GetKeys() *Signed {
@@ -518,7 +723,7 @@ type PublishKeysResponse struct {
 
 func (x *PublishKeysResponse) Reset() {
 	*x = PublishKeysResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +735,7 @@ func (x *PublishKeysResponse) String() string {
 func (*PublishKeysResponse) ProtoMessage() {}
 
 func (x *PublishKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +748,7 @@ func (x *PublishKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishKeysResponse.ProtoReflect.Descriptor instead.
 func (*PublishKeysResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PublishKeysResponse) GetEnvelopeKey() []byte {
@@ -562,7 +767,7 @@ type CertifyRequest struct {
 
 func (x *CertifyRequest) Reset() {
 	*x = CertifyRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +779,7 @@ func (x *CertifyRequest) String() string {
 func (*CertifyRequest) ProtoMessage() {}
 
 func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +792,7 @@ func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyRequest.ProtoReflect.Descriptor instead.
 func (*CertifyRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CertifyRequest) GetSealedRequests() [][]byte {
@@ -607,7 +812,7 @@ type CertifyResponse struct {
 
 func (x *CertifyResponse) Reset() {
 	*x = CertifyResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +824,7 @@ func (x *CertifyResponse) String() string {
 func (*CertifyResponse) ProtoMessage() {}
 
 func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +837,7 @@ func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyResponse.ProtoReflect.Descriptor instead.
 func (*CertifyResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CertifyResponse) GetResults() []*JoinResult {
@@ -657,7 +862,7 @@ type JoinResult struct {
 
 func (x *JoinResult) Reset() {
 	*x = JoinResult{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +874,7 @@ func (x *JoinResult) String() string {
 func (*JoinResult) ProtoMessage() {}
 
 func (x *JoinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +887,7 @@ func (x *JoinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResult.ProtoReflect.Descriptor instead.
 func (*JoinResult) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinResult) GetCertificate() *Signed {
@@ -716,14 +921,18 @@ func (x *JoinResult) GetPriorityCredential() []byte {
 type WatchSuspensionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed SuspensionList that the caller holds, if any.
-	HeldList      *Signed `protobuf:"bytes,1,opt,name=held_list,json=heldList,proto3" json:"held_list,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeldList *Signed `protobuf:"bytes,1,opt,name=held_list,json=heldList,proto3" json:"held_list,omitempty"`
+	// The version of each of the caller's pages. An entry of the first three releases sends none, and gets every row in list.
+	PageVersions []uint64 `protobuf:"varint,2,rep,packed,name=page_versions,json=pageVersions,proto3" json:"page_versions,omitempty"`
+	// Signed SuspensionPages that the previous stream did not supersede. Moderation merges them first.
+	ConflictingPages []*Signed `protobuf:"bytes,3,rep,name=conflicting_pages,json=conflictingPages,proto3" json:"conflicting_pages,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchSuspensionsRequest) Reset() {
 	*x = WatchSuspensionsRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +944,7 @@ func (x *WatchSuspensionsRequest) String() string {
 func (*WatchSuspensionsRequest) ProtoMessage() {}
 
 func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +957,7 @@ func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchSuspensionsRequest) GetHeldList() *Signed {
@@ -758,17 +967,34 @@ func (x *WatchSuspensionsRequest) GetHeldList() *Signed {
 	return nil
 }
 
+func (x *WatchSuspensionsRequest) GetPageVersions() []uint64 {
+	if x != nil {
+		return x.PageVersions
+	}
+	return nil
+}
+
+func (x *WatchSuspensionsRequest) GetConflictingPages() []*Signed {
+	if x != nil {
+		return x.ConflictingPages
+	}
+	return nil
+}
+
 type WatchSuspensionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if the caller's version is current.
-	List          *Signed `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	// As in SuspensionDelta.
+	List  *Signed   `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	Pages []*Signed `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	// The caller's list is not yet current after this response.
+	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchSuspensionsResponse) Reset() {
 	*x = WatchSuspensionsResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +1006,7 @@ func (x *WatchSuspensionsResponse) String() string {
 func (*WatchSuspensionsResponse) ProtoMessage() {}
 
 func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,12 +1019,206 @@ func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchSuspensionsResponse) GetList() *Signed {
 	if x != nil {
 		return x.List
+	}
+	return nil
+}
+
+func (x *WatchSuspensionsResponse) GetPages() []*Signed {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *WatchSuspensionsResponse) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+// SuspensionCheckpoint shows the entry which version of the suspension list it must hold, and shows its witness nothing.
+type SuspensionCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the first head that includes every page's last change, sealed under SuspensionList.checkpoint_key.
+	SealedVersion []byte `protobuf:"bytes,1,opt,name=sealed_version,json=sealedVersion,proto3" json:"sealed_version,omitempty"`
+	// Of the checkpoints of one process, that with the highest sequence wins.
+	ProcessId     uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspensionCheckpoint) Reset() {
+	*x = SuspensionCheckpoint{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspensionCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspensionCheckpoint) ProtoMessage() {}
+
+func (x *SuspensionCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspensionCheckpoint.ProtoReflect.Descriptor instead.
+func (*SuspensionCheckpoint) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SuspensionCheckpoint) GetSealedVersion() []byte {
+	if x != nil {
+		return x.SealedVersion
+	}
+	return nil
+}
+
+func (x *SuspensionCheckpoint) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *SuspensionCheckpoint) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type StoreCheckpointResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreCheckpointResponse) Reset() {
+	*x = StoreCheckpointResponse{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreCheckpointResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreCheckpointResponse) ProtoMessage() {}
+
+func (x *StoreCheckpointResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreCheckpointResponse.ProtoReflect.Descriptor instead.
+func (*StoreCheckpointResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{18}
+}
+
+type ListCheckpointsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCheckpointsRequest) Reset() {
+	*x = ListCheckpointsRequest{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCheckpointsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCheckpointsRequest) ProtoMessage() {}
+
+func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
+func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{19}
+}
+
+type SuspensionCheckpoints struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the name of the moderation node that sent it.
+	Checkpoints   map[string]*SuspensionCheckpoint `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspensionCheckpoints) Reset() {
+	*x = SuspensionCheckpoints{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspensionCheckpoints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspensionCheckpoints) ProtoMessage() {}
+
+func (x *SuspensionCheckpoints) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspensionCheckpoints.ProtoReflect.Descriptor instead.
+func (*SuspensionCheckpoints) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SuspensionCheckpoints) GetCheckpoints() map[string]*SuspensionCheckpoint {
+	if x != nil {
+		return x.Checkpoints
 	}
 	return nil
 }
@@ -810,27 +1230,42 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x18hush/v1/moderation.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"2\n" +
 	"\x11MemberCertificate\x12\x1d\n" +
 	"\n" +
-	"member_key\x18\x01 \x01(\fR\tmemberKey\"\xf8\x01\n" +
+	"member_key\x18\x01 \x01(\fR\tmemberKey\"\xba\x02\n" +
 	"\x0eSuspensionList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\tstandings\x18\x02 \x03(\v2\x17.hush.v1.MemberStandingR\tstandings\x125\n" +
 	"\vrevocations\x18\x03 \x03(\v2\x13.hush.v1.RevocationR\vrevocations\x12)\n" +
 	"\acontact\x18\n" +
 	" \x01(\v2\x0f.hush.v1.SignedR\acontact\x123\n" +
-	"\x16last_admission_unix_ms\x18\x14 \x01(\x04R\x13lastAdmissionUnixMs\"O\n" +
+	"\x16last_admission_unix_ms\x18\x14 \x01(\x04R\x13lastAdmissionUnixMs\x12\x19\n" +
+	"\bis_paged\x18\x15 \x01(\bR\aisPaged\x12%\n" +
+	"\x0echeckpoint_key\x18\x16 \x01(\fR\rcheckpointKey\"\xb0\x01\n" +
+	"\x0eSuspensionPage\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
+	"\tstandings\x18\x02 \x03(\v2\x17.hush.v1.MemberStandingR\tstandings\x125\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x13.hush.v1.RevocationR\vrevocations\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\rR\x06number\"]\n" +
+	"\x0fSuspensionDelta\x12#\n" +
+	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\x12%\n" +
+	"\x05pages\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\x05pages\"O\n" +
 	"\x11ModerationContact\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12&\n" +
 	"\x0fchanged_unix_ms\x18\x02 \x01(\x04R\rchangedUnixMs\"L\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
-	"\x0fexpires_unix_ms\x18\x02 \x01(\x04R\rexpiresUnixMs\"O\n" +
-	"\x19GetHeldSuspensionsRequest\x122\n" +
-	"\foffered_list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vofferedList\"\x8c\x01\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x04R\rexpiresUnixMs\"\x1a\n" +
+	"\x18OfferSuspensionsResponse\"e\n" +
+	"\x19GetHeldSuspensionsRequest\x12#\n" +
+	"\rpage_versions\x18\x02 \x03(\x04R\fpageVersions\x12\x1d\n" +
+	"\n" +
+	"first_page\x18\x03 \x01(\rR\tfirstPageJ\x04\b\x01\x10\x02\"\xd0\x01\n" +
 	"\x1aGetHeldSuspensionsResponse\x12#\n" +
 	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x12%\n" +
-	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\x91\x02\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12%\n" +
+	"\x05pages\x18\x04 \x03(\v2\x0f.hush.v1.SignedR\x05pages\x12\x1b\n" +
+	"\tnext_page\x18\x05 \x01(\rR\bnextPage\"\x91\x02\n" +
 	"\x0eMemberStanding\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1c\n" +
@@ -853,18 +1288,39 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\"\n" +
 	"\ris_new_member\x18\x03 \x01(\bR\visNewMember\x12/\n" +
-	"\x13priority_credential\x18\x04 \x01(\fR\x12priorityCredential\"G\n" +
+	"\x13priority_credential\x18\x04 \x01(\fR\x12priorityCredential\"\xaa\x01\n" +
 	"\x17WatchSuspensionsRequest\x12,\n" +
-	"\theld_list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bheldList\"?\n" +
+	"\theld_list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bheldList\x12#\n" +
+	"\rpage_versions\x18\x02 \x03(\x04R\fpageVersions\x12<\n" +
+	"\x11conflicting_pages\x18\x03 \x03(\v2\x0f.hush.v1.SignedR\x10conflictingPages\"\x85\x01\n" +
 	"\x18WatchSuspensionsResponse\x12#\n" +
-	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list2q\n" +
+	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\x12%\n" +
+	"\x05pages\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\x05pages\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"x\n" +
+	"\x14SuspensionCheckpoint\x12%\n" +
+	"\x0esealed_version\x18\x01 \x01(\fR\rsealedVersion\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x19\n" +
+	"\x17StoreCheckpointResponse\"\x18\n" +
+	"\x16ListCheckpointsRequest\"\xc9\x01\n" +
+	"\x15SuspensionCheckpoints\x12Q\n" +
+	"\vcheckpoints\x18\x01 \x03(\v2/.hush.v1.SuspensionCheckpoints.CheckpointsEntryR\vcheckpoints\x1a]\n" +
+	"\x10CheckpointsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.hush.v1.SuspensionCheckpointR\x05value:\x028\x012\xc2\x01\n" +
 	"\x10EntrySuspensions\x12]\n" +
-	"\x12GetHeldSuspensions\x12\".hush.v1.GetHeldSuspensionsRequest\x1a#.hush.v1.GetHeldSuspensionsResponse2_\n" +
+	"\x12GetHeldSuspensions\x12\".hush.v1.GetHeldSuspensionsRequest\x1a#.hush.v1.GetHeldSuspensionsResponse\x12O\n" +
+	"\x10OfferSuspensions\x12\x18.hush.v1.SuspensionDelta\x1a!.hush.v1.OfferSuspensionsResponse2_\n" +
 	"\x13ModerationDirectory\x12H\n" +
 	"\vPublishKeys\x12\x1b.hush.v1.PublishKeysRequest\x1a\x1c.hush.v1.PublishKeysResponse2\xac\x01\n" +
 	"\x11ModerationMembers\x12<\n" +
 	"\aCertify\x12\x17.hush.v1.CertifyRequest\x1a\x18.hush.v1.CertifyResponse\x12Y\n" +
-	"\x10WatchSuspensions\x12 .hush.v1.WatchSuspensionsRequest\x1a!.hush.v1.WatchSuspensionsResponse0\x01B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\x10WatchSuspensions\x12 .hush.v1.WatchSuspensionsRequest\x1a!.hush.v1.WatchSuspensionsResponse0\x012\xbb\x01\n" +
+	"\x11SuspensionWitness\x12R\n" +
+	"\x0fStoreCheckpoint\x12\x1d.hush.v1.SuspensionCheckpoint\x1a .hush.v1.StoreCheckpointResponse\x12R\n" +
+	"\x0fListCheckpoints\x12\x1f.hush.v1.ListCheckpointsRequest\x1a\x1e.hush.v1.SuspensionCheckpointsB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_moderation_proto_rawDescOnce sync.Once
@@ -878,48 +1334,70 @@ func file_hush_v1_moderation_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_proto_rawDescData
 }
 
-var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_hush_v1_moderation_proto_goTypes = []any{
 	(*MemberCertificate)(nil),          // 0: hush.v1.MemberCertificate
 	(*SuspensionList)(nil),             // 1: hush.v1.SuspensionList
-	(*ModerationContact)(nil),          // 2: hush.v1.ModerationContact
-	(*Revocation)(nil),                 // 3: hush.v1.Revocation
-	(*GetHeldSuspensionsRequest)(nil),  // 4: hush.v1.GetHeldSuspensionsRequest
-	(*GetHeldSuspensionsResponse)(nil), // 5: hush.v1.GetHeldSuspensionsResponse
-	(*MemberStanding)(nil),             // 6: hush.v1.MemberStanding
-	(*PublishKeysRequest)(nil),         // 7: hush.v1.PublishKeysRequest
-	(*PublishKeysResponse)(nil),        // 8: hush.v1.PublishKeysResponse
-	(*CertifyRequest)(nil),             // 9: hush.v1.CertifyRequest
-	(*CertifyResponse)(nil),            // 10: hush.v1.CertifyResponse
-	(*JoinResult)(nil),                 // 11: hush.v1.JoinResult
-	(*WatchSuspensionsRequest)(nil),    // 12: hush.v1.WatchSuspensionsRequest
-	(*WatchSuspensionsResponse)(nil),   // 13: hush.v1.WatchSuspensionsResponse
-	(*Signed)(nil),                     // 14: hush.v1.Signed
+	(*SuspensionPage)(nil),             // 2: hush.v1.SuspensionPage
+	(*SuspensionDelta)(nil),            // 3: hush.v1.SuspensionDelta
+	(*ModerationContact)(nil),          // 4: hush.v1.ModerationContact
+	(*Revocation)(nil),                 // 5: hush.v1.Revocation
+	(*OfferSuspensionsResponse)(nil),   // 6: hush.v1.OfferSuspensionsResponse
+	(*GetHeldSuspensionsRequest)(nil),  // 7: hush.v1.GetHeldSuspensionsRequest
+	(*GetHeldSuspensionsResponse)(nil), // 8: hush.v1.GetHeldSuspensionsResponse
+	(*MemberStanding)(nil),             // 9: hush.v1.MemberStanding
+	(*PublishKeysRequest)(nil),         // 10: hush.v1.PublishKeysRequest
+	(*PublishKeysResponse)(nil),        // 11: hush.v1.PublishKeysResponse
+	(*CertifyRequest)(nil),             // 12: hush.v1.CertifyRequest
+	(*CertifyResponse)(nil),            // 13: hush.v1.CertifyResponse
+	(*JoinResult)(nil),                 // 14: hush.v1.JoinResult
+	(*WatchSuspensionsRequest)(nil),    // 15: hush.v1.WatchSuspensionsRequest
+	(*WatchSuspensionsResponse)(nil),   // 16: hush.v1.WatchSuspensionsResponse
+	(*SuspensionCheckpoint)(nil),       // 17: hush.v1.SuspensionCheckpoint
+	(*StoreCheckpointResponse)(nil),    // 18: hush.v1.StoreCheckpointResponse
+	(*ListCheckpointsRequest)(nil),     // 19: hush.v1.ListCheckpointsRequest
+	(*SuspensionCheckpoints)(nil),      // 20: hush.v1.SuspensionCheckpoints
+	nil,                                // 21: hush.v1.SuspensionCheckpoints.CheckpointsEntry
+	(*Signed)(nil),                     // 22: hush.v1.Signed
 }
 var file_hush_v1_moderation_proto_depIdxs = []int32{
-	6,  // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
-	3,  // 1: hush.v1.SuspensionList.revocations:type_name -> hush.v1.Revocation
-	14, // 2: hush.v1.SuspensionList.contact:type_name -> hush.v1.Signed
-	14, // 3: hush.v1.GetHeldSuspensionsRequest.offered_list:type_name -> hush.v1.Signed
-	14, // 4: hush.v1.GetHeldSuspensionsResponse.list:type_name -> hush.v1.Signed
-	14, // 5: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
-	11, // 6: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
-	14, // 7: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
-	14, // 8: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
-	14, // 9: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
-	4,  // 10: hush.v1.EntrySuspensions.GetHeldSuspensions:input_type -> hush.v1.GetHeldSuspensionsRequest
-	7,  // 11: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
-	9,  // 12: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
-	12, // 13: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
-	5,  // 14: hush.v1.EntrySuspensions.GetHeldSuspensions:output_type -> hush.v1.GetHeldSuspensionsResponse
-	8,  // 15: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
-	10, // 16: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
-	13, // 17: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
+	5,  // 1: hush.v1.SuspensionList.revocations:type_name -> hush.v1.Revocation
+	22, // 2: hush.v1.SuspensionList.contact:type_name -> hush.v1.Signed
+	9,  // 3: hush.v1.SuspensionPage.standings:type_name -> hush.v1.MemberStanding
+	5,  // 4: hush.v1.SuspensionPage.revocations:type_name -> hush.v1.Revocation
+	22, // 5: hush.v1.SuspensionDelta.list:type_name -> hush.v1.Signed
+	22, // 6: hush.v1.SuspensionDelta.pages:type_name -> hush.v1.Signed
+	22, // 7: hush.v1.GetHeldSuspensionsResponse.list:type_name -> hush.v1.Signed
+	22, // 8: hush.v1.GetHeldSuspensionsResponse.pages:type_name -> hush.v1.Signed
+	22, // 9: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
+	14, // 10: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
+	22, // 11: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
+	22, // 12: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
+	22, // 13: hush.v1.WatchSuspensionsRequest.conflicting_pages:type_name -> hush.v1.Signed
+	22, // 14: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
+	22, // 15: hush.v1.WatchSuspensionsResponse.pages:type_name -> hush.v1.Signed
+	21, // 16: hush.v1.SuspensionCheckpoints.checkpoints:type_name -> hush.v1.SuspensionCheckpoints.CheckpointsEntry
+	17, // 17: hush.v1.SuspensionCheckpoints.CheckpointsEntry.value:type_name -> hush.v1.SuspensionCheckpoint
+	7,  // 18: hush.v1.EntrySuspensions.GetHeldSuspensions:input_type -> hush.v1.GetHeldSuspensionsRequest
+	3,  // 19: hush.v1.EntrySuspensions.OfferSuspensions:input_type -> hush.v1.SuspensionDelta
+	10, // 20: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
+	12, // 21: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
+	15, // 22: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
+	17, // 23: hush.v1.SuspensionWitness.StoreCheckpoint:input_type -> hush.v1.SuspensionCheckpoint
+	19, // 24: hush.v1.SuspensionWitness.ListCheckpoints:input_type -> hush.v1.ListCheckpointsRequest
+	8,  // 25: hush.v1.EntrySuspensions.GetHeldSuspensions:output_type -> hush.v1.GetHeldSuspensionsResponse
+	6,  // 26: hush.v1.EntrySuspensions.OfferSuspensions:output_type -> hush.v1.OfferSuspensionsResponse
+	11, // 27: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
+	13, // 28: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
+	16, // 29: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
+	18, // 30: hush.v1.SuspensionWitness.StoreCheckpoint:output_type -> hush.v1.StoreCheckpointResponse
+	20, // 31: hush.v1.SuspensionWitness.ListCheckpoints:output_type -> hush.v1.SuspensionCheckpoints
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_proto_init() }
@@ -934,9 +1412,9 @@ func file_hush_v1_moderation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_proto_rawDesc), len(file_hush_v1_moderation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   22,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_hush_v1_moderation_proto_goTypes,
 		DependencyIndexes: file_hush_v1_moderation_proto_depIdxs,

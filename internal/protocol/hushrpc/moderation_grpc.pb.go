@@ -21,15 +21,18 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	EntrySuspensions_GetHeldSuspensions_FullMethodName = "/hush.v1.EntrySuspensions/GetHeldSuspensions"
+	EntrySuspensions_OfferSuspensions_FullMethodName   = "/hush.v1.EntrySuspensions/OfferSuspensions"
 )
 
 // EntrySuspensionsClient is the client API for EntrySuspensions service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// EntrySuspensions is served by each entry shard replica to moderation.
+// EntrySuspensions is served by each entry shard replica to moderation and to the entry's other nodes.
 type EntrySuspensionsClient interface {
 	GetHeldSuspensions(ctx context.Context, in *GetHeldSuspensionsRequest, opts ...grpc.CallOption) (*GetHeldSuspensionsResponse, error)
+	// Commits the parts of a delta that supersede the shard's.
+	OfferSuspensions(ctx context.Context, in *SuspensionDelta, opts ...grpc.CallOption) (*OfferSuspensionsResponse, error)
 }
 
 type entrySuspensionsClient struct {
@@ -50,13 +53,25 @@ func (c *entrySuspensionsClient) GetHeldSuspensions(ctx context.Context, in *Get
 	return out, nil
 }
 
+func (c *entrySuspensionsClient) OfferSuspensions(ctx context.Context, in *SuspensionDelta, opts ...grpc.CallOption) (*OfferSuspensionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OfferSuspensionsResponse)
+	err := c.cc.Invoke(ctx, EntrySuspensions_OfferSuspensions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // EntrySuspensionsServer is the server API for EntrySuspensions service.
 // All implementations must embed UnimplementedEntrySuspensionsServer
 // for forward compatibility.
 //
-// EntrySuspensions is served by each entry shard replica to moderation.
+// EntrySuspensions is served by each entry shard replica to moderation and to the entry's other nodes.
 type EntrySuspensionsServer interface {
 	GetHeldSuspensions(context.Context, *GetHeldSuspensionsRequest) (*GetHeldSuspensionsResponse, error)
+	// Commits the parts of a delta that supersede the shard's.
+	OfferSuspensions(context.Context, *SuspensionDelta) (*OfferSuspensionsResponse, error)
 	mustEmbedUnimplementedEntrySuspensionsServer()
 }
 
@@ -69,6 +84,9 @@ type UnimplementedEntrySuspensionsServer struct{}
 
 func (UnimplementedEntrySuspensionsServer) GetHeldSuspensions(context.Context, *GetHeldSuspensionsRequest) (*GetHeldSuspensionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetHeldSuspensions not implemented")
+}
+func (UnimplementedEntrySuspensionsServer) OfferSuspensions(context.Context, *SuspensionDelta) (*OfferSuspensionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OfferSuspensions not implemented")
 }
 func (UnimplementedEntrySuspensionsServer) mustEmbedUnimplementedEntrySuspensionsServer() {}
 func (UnimplementedEntrySuspensionsServer) testEmbeddedByValue()                          {}
@@ -109,6 +127,24 @@ func _EntrySuspensions_GetHeldSuspensions_Handler(srv interface{}, ctx context.C
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EntrySuspensions_OfferSuspensions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuspensionDelta)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EntrySuspensionsServer).OfferSuspensions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EntrySuspensions_OfferSuspensions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EntrySuspensionsServer).OfferSuspensions(ctx, req.(*SuspensionDelta))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // EntrySuspensions_ServiceDesc is the grpc.ServiceDesc for EntrySuspensions service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -119,6 +155,10 @@ var EntrySuspensions_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetHeldSuspensions",
 			Handler:    _EntrySuspensions_GetHeldSuspensions_Handler,
+		},
+		{
+			MethodName: "OfferSuspensions",
+			Handler:    _EntrySuspensions_OfferSuspensions_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
@@ -248,8 +288,8 @@ const (
 type ModerationMembersClient interface {
 	// Redeems invites, in order. No request's refusal affects another.
 	Certify(ctx context.Context, in *CertifyRequest, opts ...grpc.CallOption) (*CertifyResponse, error)
-	// Streams the signed SuspensionList at once, and again after each change. An idle stream carries
-	// an empty response each second.
+	// Streams the pages whose versions differ from the caller's, newest first, and then the head. It does so again after
+	// each change. An idle stream carries a response each second.
 	WatchSuspensions(ctx context.Context, in *WatchSuspensionsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchSuspensionsResponse], error)
 }
 
@@ -298,8 +338,8 @@ type ModerationMembers_WatchSuspensionsClient = grpc.ServerStreamingClient[Watch
 type ModerationMembersServer interface {
 	// Redeems invites, in order. No request's refusal affects another.
 	Certify(context.Context, *CertifyRequest) (*CertifyResponse, error)
-	// Streams the signed SuspensionList at once, and again after each change. An idle stream carries
-	// an empty response each second.
+	// Streams the pages whose versions differ from the caller's, newest first, and then the head. It does so again after
+	// each change. An idle stream carries a response each second.
 	WatchSuspensions(*WatchSuspensionsRequest, grpc.ServerStreamingServer[WatchSuspensionsResponse]) error
 	mustEmbedUnimplementedModerationMembersServer()
 }
@@ -386,5 +426,153 @@ var ModerationMembers_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
+	Metadata: "hush/v1/moderation.proto",
+}
+
+const (
+	SuspensionWitness_StoreCheckpoint_FullMethodName = "/hush.v1.SuspensionWitness/StoreCheckpoint"
+	SuspensionWitness_ListCheckpoints_FullMethodName = "/hush.v1.SuspensionWitness/ListCheckpoints"
+)
+
+// SuspensionWitnessClient is the client API for SuspensionWitness service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// SuspensionWitness is served by the control replicas of hops 2 to 5 and of the mailbox tier.
+type SuspensionWitnessClient interface {
+	// For moderation: replaces the calling node's checkpoint, durably.
+	StoreCheckpoint(ctx context.Context, in *SuspensionCheckpoint, opts ...grpc.CallOption) (*StoreCheckpointResponse, error)
+	// For the entry.
+	ListCheckpoints(ctx context.Context, in *ListCheckpointsRequest, opts ...grpc.CallOption) (*SuspensionCheckpoints, error)
+}
+
+type suspensionWitnessClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewSuspensionWitnessClient(cc grpc.ClientConnInterface) SuspensionWitnessClient {
+	return &suspensionWitnessClient{cc}
+}
+
+func (c *suspensionWitnessClient) StoreCheckpoint(ctx context.Context, in *SuspensionCheckpoint, opts ...grpc.CallOption) (*StoreCheckpointResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreCheckpointResponse)
+	err := c.cc.Invoke(ctx, SuspensionWitness_StoreCheckpoint_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *suspensionWitnessClient) ListCheckpoints(ctx context.Context, in *ListCheckpointsRequest, opts ...grpc.CallOption) (*SuspensionCheckpoints, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SuspensionCheckpoints)
+	err := c.cc.Invoke(ctx, SuspensionWitness_ListCheckpoints_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// SuspensionWitnessServer is the server API for SuspensionWitness service.
+// All implementations must embed UnimplementedSuspensionWitnessServer
+// for forward compatibility.
+//
+// SuspensionWitness is served by the control replicas of hops 2 to 5 and of the mailbox tier.
+type SuspensionWitnessServer interface {
+	// For moderation: replaces the calling node's checkpoint, durably.
+	StoreCheckpoint(context.Context, *SuspensionCheckpoint) (*StoreCheckpointResponse, error)
+	// For the entry.
+	ListCheckpoints(context.Context, *ListCheckpointsRequest) (*SuspensionCheckpoints, error)
+	mustEmbedUnimplementedSuspensionWitnessServer()
+}
+
+// UnimplementedSuspensionWitnessServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedSuspensionWitnessServer struct{}
+
+func (UnimplementedSuspensionWitnessServer) StoreCheckpoint(context.Context, *SuspensionCheckpoint) (*StoreCheckpointResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StoreCheckpoint not implemented")
+}
+func (UnimplementedSuspensionWitnessServer) ListCheckpoints(context.Context, *ListCheckpointsRequest) (*SuspensionCheckpoints, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCheckpoints not implemented")
+}
+func (UnimplementedSuspensionWitnessServer) mustEmbedUnimplementedSuspensionWitnessServer() {}
+func (UnimplementedSuspensionWitnessServer) testEmbeddedByValue()                           {}
+
+// UnsafeSuspensionWitnessServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to SuspensionWitnessServer will
+// result in compilation errors.
+type UnsafeSuspensionWitnessServer interface {
+	mustEmbedUnimplementedSuspensionWitnessServer()
+}
+
+func RegisterSuspensionWitnessServer(s grpc.ServiceRegistrar, srv SuspensionWitnessServer) {
+	// If the following call panics, it indicates UnimplementedSuspensionWitnessServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&SuspensionWitness_ServiceDesc, srv)
+}
+
+func _SuspensionWitness_StoreCheckpoint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuspensionCheckpoint)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SuspensionWitnessServer).StoreCheckpoint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SuspensionWitness_StoreCheckpoint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SuspensionWitnessServer).StoreCheckpoint(ctx, req.(*SuspensionCheckpoint))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _SuspensionWitness_ListCheckpoints_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListCheckpointsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SuspensionWitnessServer).ListCheckpoints(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SuspensionWitness_ListCheckpoints_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SuspensionWitnessServer).ListCheckpoints(ctx, req.(*ListCheckpointsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// SuspensionWitness_ServiceDesc is the grpc.ServiceDesc for SuspensionWitness service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var SuspensionWitness_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "hush.v1.SuspensionWitness",
+	HandlerType: (*SuspensionWitnessServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "StoreCheckpoint",
+			Handler:    _SuspensionWitness_StoreCheckpoint_Handler,
+		},
+		{
+			MethodName: "ListCheckpoints",
+			Handler:    _SuspensionWitness_ListCheckpoints_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "hush/v1/moderation.proto",
 }

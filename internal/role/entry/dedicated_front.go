@@ -2,8 +2,6 @@ package entry
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +12,6 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/role/entry/entrystate"
 	"hushmarket.example/hush/internal/role/front"
 )
 
@@ -26,15 +23,15 @@ type DedicatedFront struct {
 	// server only authenticates members and forwards joins.
 	server    memberServer
 	decisions *decisionFeed
-	// suspensions is set before isServing is.
-	suspensions atomic.Pointer[entrystate.SuspensionList]
+	// suspensions is loaded before isServing is set.
+	suspensions *frontSuspensions
 	isServing   atomic.Bool
 	planCount   atomic.Uint64
 }
 
 // NewDedicatedFront registers the front's services.
 func NewDedicatedFront(env *role.Environment) *DedicatedFront {
-	d := &DedicatedFront{env: env, decisions: newDecisionFeed(env)}
+	d := &DedicatedFront{env: env, decisions: newDecisionFeed(env), suspensions: newFrontSuspensions(env)}
 	d.server = memberServer{env: env, sendWelcome: d.sendWelcome, joins: newJoinForwarder(env)}
 	d.port = memberPort{env: env, front: front.New(env, d.checkMember), serveMember: d.refuseMember}
 	return d
@@ -62,43 +59,17 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 			return nil
 		})
 	})
-	// A shard's copy outlives an outage of moderation, during which a restart must not lift a suspension.
-	for attemptCount := 0; d.loadSuspensions(ctx, attemptCount, nil) != nil; attemptCount++ {
-		if notify.Sleep(ctx, resubscribeDelay) != nil {
-			return nil
-		}
+	if d.suspensions.loadList(ctx) != nil {
+		return nil
 	}
-	workers.Go(func() {
-		followSuspensions(ctx, d.env, d.suspensions.Load, func(signed *hushpb.Signed, list *hushpb.SuspensionList) error {
-			// The shard may not have this list yet. It is enforced even if the shard is unreachable.
-			_ = d.loadSuspensions(ctx, 0, signed)
-			return d.storeSuspensions(signed, list)
-		}, func() {})
-	})
+	workers.Go(func() { d.suspensions.followModeration(ctx, func() {}) })
+	workers.Go(func() { d.suspensions.offerChanges(ctx) })
 	d.monitorHealth(ctx)
 	return nil
 }
 
-// loadSuspensions asks the shards in turn, starting with the one that this node's name is assigned to.
-func (d *DedicatedFront) loadSuspensions(ctx context.Context, attemptCount int, offeredList *hushpb.Signed) error {
-	topology := d.env.Topology()
-	firstIndex := slices.Index(topology.Shards, topology.AssignShard([]byte(d.env.NodeName)))
-	response, list, err := fetchHeldSuspensions(ctx, d.env, topology.Shards[(firstIndex+attemptCount)%len(topology.Shards)].Replicas, offeredList)
-	if err != nil {
-		return err
-	}
-	if response.IsUnconfirmed {
-		return errors.New("the entry shard's suspension list is unconfirmed")
-	}
-	return d.storeSuspensions(response.List, list)
-}
-
-func (d *DedicatedFront) storeSuspensions(signed *hushpb.Signed, list *hushpb.SuspensionList) error {
-	if held := d.suspensions.Load(); held == nil || held.Version < list.Version {
-		d.suspensions.Store(entrystate.NewSuspensionList(signed, list))
-	}
-	return nil
-}
+// DescribeProblem implements role.ProblemReporter.
+func (d *DedicatedFront) DescribeProblem() string { return d.suspensions.describeProblem() }
 
 // monitorHealth sends members to other fronts while this one is cut off from the plans or the decisions, or is much slower than its peers.
 func (d *DedicatedFront) monitorHealth(ctx context.Context) {
@@ -119,7 +90,7 @@ func (d *DedicatedFront) checkMember(member [32]byte) *refusal {
 	if !d.isServing.Load() {
 		return errNotServing
 	}
-	return d.suspensions.Load().FindRefusal(member)
+	return d.suspensions.enforced.Load().FindRefusal(member)
 }
 
 // refuseMember is the memberPort.serveMember of a node without a shard replica. The node may have had one, and

@@ -18,6 +18,17 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
+// copyDisks stops the nodes, replaces their directories in destination with those in source, and starts them.
+func copyDisks(t *testing.T, cluster *nodetest.Cluster, nodeNames []string, source, destination string) {
+	t.Helper()
+	runOnNodes(nodeNames, cluster.StopNode)
+	for _, name := range nodeNames {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(destination, name)))
+		testutil.RequireNoError(t, os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(source, name))))
+	}
+	runOnNodes(nodeNames, cluster.StartNode)
+}
+
 func TestEmptyShardAdmitsNoSuspendedMember(t *testing.T) {
 	t.Parallel()
 	moderation := new(fakeModeration)
@@ -128,17 +139,19 @@ func TestNewerListOfAPeerErasesNoSuspension(t *testing.T) {
 		return nil, nil
 	}})
 	members, identityKey := []*testMember{newMember(t, cluster, 1), newMember(t, cluster, 2)}, cluster.IdentityKeys[directory.Moderation]
-	publishSuspension := func(version uint64, member *testMember, nodeName string) {
+	publishSuspension := func(version uint64, member *testMember, stoppedNodes []string, nodeName string) {
 		key := member.getPublicKey()
 		moderation.list.Store(cluster.Network.Sign(identityKey, &hushpb.SuspensionList{Version: version, Standings: []*hushpb.MemberStanding{{MemberKey: key[:], Suspended: true}}}))
+		runOnNodes(stoppedNodes, cluster.StartNode)
 		nodetest.WaitUntil(t, "the shard has the suspension", func() bool {
 			_, answer := member.sendHello(nodeName)
 			return answer.Refusal.GetReason() == hushpb.Refusal_REASON_SUSPENDED
 		})
 	}
-	publishSuspension(1, members[1], secondShard[0])
+	runOnNodes(firstShard, cluster.StopNode) // A shard that held the first list would refuse the second.
+	publishSuspension(1, members[1], nil, secondShard[0])
 	runOnNodes(secondShard, cluster.StopNode)
-	publishSuspension(2, members[0], firstShard[0])
+	publishSuspension(2, members[0], firstShard, firstShard[0])
 	runOnNodes(cluster.ListNodes(directory.Moderation), cluster.StopNode)
 	runOnNodes(secondShard, cluster.StartNode)
 	for range 20 {

@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/suspensionlist"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
@@ -87,7 +88,7 @@ func (m *memberRegistry) registerMember(conn *connection, hello *hushpb.Hello) e
 		conn.sendFrames(&hushpb.ServerFrame{SlotAllowance: allowance})
 		sentAllowance = allowance
 	}
-	sendWarning(conn, new(entrystate.SuspensionList), m.log.state.GetSuspensions())
+	sendWarning(conn, new(suspensionlist.List), m.log.state.GetSuspensions())
 	if cause := m.checkMember(conn.member); cause != nil {
 		conn.closeWithRefusal(cause)
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -17,9 +15,6 @@ import (
 func (c *Control) fetchOpenedRound(ctx context.Context) error {
 	round, err := callControl(ctx, c.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (uint64, error) {
 		response, err := hushrpc.NewMailboxRoundsClient(connection).GetLastOpenedRound(ctx, new(hushpb.GetLastOpenedRoundRequest))
-		if status.Code(err) == codes.Unimplemented { // The mailbox tier runs an earlier release.
-			err = nil
-		}
 		return response.GetRound(), err
 	})
 	if err == nil {

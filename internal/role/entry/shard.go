@@ -20,8 +20,9 @@ import (
 	"hushmarket.example/hush/internal/role/front"
 )
 
-// shardVersion is the replica.GroupConfig.Version of an entry shard. Version 1 admits no slots beyond Schedule.SlotLimit.
-const shardVersion = 2
+// shardVersion is the replica.GroupConfig.Version of an entry shard. Version 1 admits no slots beyond Schedule.SlotLimit,
+// and version 2 holds the suspension list as one document.
+const shardVersion = 3
 
 // Shard is one replica of an entry shard. It only assembles its parts, each of which owns its state and
 // refers only to parts that are declared above it. A submission passes through port, server, admitter and runner.
@@ -52,6 +53,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	if err != nil {
 		return nil, err
 	}
+	log.suspensions = log.copySuspensions()
 	s := assembleShard(env, log)
 	s.admitter.reads = newReadLane(s)
 	s.port.front = front.New(env, s.registry.checkLiveMember)
@@ -101,7 +103,7 @@ func (s *Shard) Run(ctx context.Context) error {
 	s.log.hasRecovered.Store(true)
 	s.log.startUnixMs.Store(uint64(s.env.Clock.Now().UnixMilli()))
 	for _, run := range []func(context.Context){
-		s.log.followSuspensions, s.log.copyPeerSuspensions, s.log.confirmSuspensionsByDecisions, s.admitter.batchSubmissions,
+		s.log.followSuspensions, s.log.copyPeerSuspensions, s.log.confirmSuspensionsByWitnesses, s.admitter.batchSubmissions,
 		s.runner.startRounds, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
 		s.registry.announceStalls, s.admitter.reads.SweepBudgets,
 	} {
@@ -115,12 +117,10 @@ func (s *Shard) Run(ctx context.Context) error {
 }
 
 // DescribeWait implements role.Waiter.
-func (s *Shard) DescribeWait() string {
-	if s.log.hasSuspensions() {
-		return ""
-	}
-	return suspensionWait
-}
+func (s *Shard) DescribeWait() string { return s.log.describeSuspensionWait() }
+
+// DescribeProblem implements role.ProblemReporter.
+func (s *Shard) DescribeProblem() string { return s.log.suspensions.describeProblem() }
 
 // publishDecision serves the front first, because its answers wait for the round key.
 func (s *Shard) publishDecision(ctx context.Context, next decision, response *hushpb.WatchDecisionsResponse) {

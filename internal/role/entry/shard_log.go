@@ -36,6 +36,8 @@ type shardLog struct {
 	// confirmationSignal is broadcast when areSuspensionsConfirmed is set.
 	areSuspensionsConfirmed atomic.Bool
 	confirmationSignal      notify.Signal
+	isBehindCheckpoint      atomic.Bool
+	suspensions             *suspensionCopy
 }
 
 // getLane returns the lane to which this replica admits onions.

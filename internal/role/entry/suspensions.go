@@ -4,33 +4,38 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/base/notify"
-	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
+	"hushmarket.example/hush/internal/protocol/suspensionlist"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
 // A new, wiped or rolled-back shard may lack suspensions. So a starting replica serves only once its list is confirmed: by
-// moderation, by a serving replica, or by the mailbox tier's decisions. Until then it opens no round, which would hide a rollback.
+// moderation, by a serving replica, or by the other five operators. Until then it opens no round, which would hide a rollback.
 
-// suspensionWait is the role.Waiter.DescribeWait of a shard without a confirmed suspension list.
-const suspensionWait = "waits for the suspension list, from moderation or from an entry shard that holds it"
+// The values of role.Waiter.DescribeWait of a shard without a confirmed suspension list.
+const (
+	suspensionWait         = "waits for the suspension list, from moderation or from an entry shard that holds it"
+	outdatedSuspensionWait = suspensionWait + ": its own copy lacks a later sanction or revocation"
+)
 
-// followSuspensions copies moderation's suspension list into the log, where it outlives restarts.
-func (l *shardLog) followSuspensions(ctx context.Context) {
-	followSuspensions(ctx, l.env, l.state.GetSuspensions, func(signed *hushpb.Signed, _ *hushpb.SuspensionList) error {
-		return l.proposeSuspensions(ctx, signed)
-	}, l.confirmSuspensions)
+// copySuspensions returns the copy of the list that is in the log, where it outlives restarts.
+func (l *shardLog) copySuspensions() *suspensionCopy {
+	return newSuspensionCopy(l.env, l.state.GetSuspensions, func(ctx context.Context, delta *hushpb.SuspensionDelta, _ *suspensionlist.List) error {
+		return l.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_SuspensionDelta{SuspensionDelta: delta}})
+	})
 }
 
-func (l *shardLog) proposeSuspensions(ctx context.Context, signed *hushpb.Signed) error {
-	return l.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: signed}})
+func (l *shardLog) followSuspensions(ctx context.Context) {
+	l.suspensions.followModeration(ctx, l.confirmSuspensions)
 }
 
 // confirmSuspensions has no effect without a list.
@@ -43,16 +48,49 @@ func (l *shardLog) confirmSuspensions() {
 // hasSuspensions is false while this replica must not admit members.
 func (l *shardLog) hasSuspensions() bool { return l.areSuspensionsConfirmed.Load() }
 
-// confirmSuspensionsByDecisions confirms the list once the log has the newest committed round.
-func (l *shardLog) confirmSuspensionsByDecisions(ctx context.Context) {
+func (l *shardLog) describeSuspensionWait() string {
+	switch {
+	case l.hasSuspensions():
+		return ""
+	case l.isBehindCheckpoint.Load():
+		return outdatedSuspensionWait
+	default:
+		return suspensionWait
+	}
+}
+
+// confirmSuspensionsByWitnesses confirms the list once no checkpoint is ahead of it, and the log has the newest committed round.
+// The round shows a rollback even if moderation could reach only the entry.
+func (l *shardLog) confirmSuspensionsByWitnesses(ctx context.Context) {
 	for !l.hasSuspensions() {
-		if hasMissed, err := l.hasMissedCommittedRound(ctx); err == nil && !hasMissed {
-			l.confirmSuspensions()
+		if l.coversCheckpoints(ctx) {
+			if hasMissed, err := l.hasMissedCommittedRound(ctx); err == nil && !hasMissed {
+				l.confirmSuspensions()
+			}
 		}
 		if notify.Sleep(ctx, resubscribeDelay) != nil {
 			return
 		}
 	}
+}
+
+// coversCheckpoints reads a majority of the control replicas of every witness operator. No round commits without those.
+func (l *shardLog) coversCheckpoints(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	list := l.state.GetSuspensions()
+	var isBehind atomic.Bool
+	hasAnswers := l.env.CallWitnesses(ctx, len(role.WitnessOperators), func(connection grpc.ClientConnInterface) error {
+		response, err := hushrpc.NewSuspensionWitnessClient(connection).ListCheckpoints(ctx, new(hushpb.ListCheckpointsRequest))
+		for _, checkpoint := range response.GetCheckpoints() {
+			if list.IsBehind(checkpoint.GetSealedVersion()) {
+				isBehind.Store(true)
+			}
+		}
+		return err
+	})
+	l.isBehindCheckpoint.Store(isBehind.Load() && list.Signed != nil)
+	return hasAnswers && !isBehind.Load()
 }
 
 func (l *shardLog) hasMissedCommittedRound(ctx context.Context) (bool, error) {
@@ -73,15 +111,20 @@ func (l *shardLog) hasMissedCommittedRound(ctx context.Context) (bool, error) {
 // copyPeerSuspensions asks each other shard, and each replica of this one, because moderation may be down.
 // It repeats that until the list is confirmed.
 func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
+	adoptList := func(replicas []string) {
+		if l.suspensions.copyFromShard(ctx, replicas) == nil {
+			l.confirmSuspensions()
+		}
+	}
 	for {
 		var calls sync.WaitGroup
 		for _, shard := range l.env.Topology().Shards {
 			if shard.Number != l.number {
-				calls.Go(func() { l.adoptSuspensions(ctx, shard.Replicas) })
+				calls.Go(func() { adoptList(shard.Replicas) })
 				continue
 			}
 			for _, nodeName := range shard.Replicas {
-				calls.Go(func() { l.adoptSuspensions(ctx, []string{nodeName}) })
+				calls.Go(func() { adoptList([]string{nodeName}) })
 			}
 		}
 		calls.Wait()
@@ -89,66 +132,6 @@ func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// adoptSuspensions takes a superseding list, and a confirmation, from any of replicas.
-func (l *shardLog) adoptSuspensions(ctx context.Context, replicas []string) {
-	response, list, err := fetchHeldSuspensions(ctx, l.env, replicas, nil)
-	if err == nil {
-		err = l.proposeSupersedingList(ctx, response.List, list)
-	}
-	if err == nil && !response.IsUnconfirmed {
-		l.confirmSuspensions()
-	}
-}
-
-// proposeSupersedingList has no effect unless the verified list supersedes the held one.
-func (l *shardLog) proposeSupersedingList(ctx context.Context, signed *hushpb.Signed, list *hushpb.SuspensionList) error {
-	if !l.state.GetSuspensions().IsSupersededBy(list) {
-		return nil
-	}
-	return l.proposeSuspensions(ctx, signed)
-}
-
-// fetchHeldSuspensions returns the verified list of the shard with replicas, or an error if it has none. offeredList may be nil.
-func fetchHeldSuspensions(ctx context.Context, env *role.Environment, replicas []string, offeredList *hushpb.Signed) (*hushpb.GetHeldSuspensionsResponse, *hushpb.SuspensionList, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	response, err := transport.Call(ctx, env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
-		return hushrpc.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{OfferedList: offeredList})
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	if response.List == nil {
-		return nil, nil, errors.New("the entry shard holds no suspension list")
-	}
-	list := new(hushpb.SuspensionList)
-	return response, list, env.Network.Verify(directory.Moderation, response.List, list)
-}
-
-// followSuspensions passes each verified list that is newer than getHeld's to storeList, until ctx ends. It calls
-// confirmList whenever the held list is moderation's newest.
-func followSuspensions(ctx context.Context, env *role.Environment, getHeld func() *entrystate.SuspensionList, storeList func(*hushpb.Signed, *hushpb.SuspensionList) error, confirmList func()) {
-	role.FollowStream(ctx, env, "suspensions", resubscribeDelay, transport.Subscription[hushpb.WatchSuspensionsResponse]{
-		ListNodes:   func() []string { return env.Store.Topology(directory.Moderation).Control },
-		IdleTimeout: suspensionIdleTimeout,
-		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchSuspensionsResponse], error) {
-			return hushrpc.NewModerationMembersClient(connection).WatchSuspensions(ctx, &hushpb.WatchSuspensionsRequest{HeldList: getHeld().Signed})
-		},
-		Handle: func(response *hushpb.WatchSuspensionsResponse) error {
-			var err error
-			if list := new(hushpb.SuspensionList); response.List != nil {
-				if err = env.Network.Verify(directory.Moderation, response.List, list); err == nil && list.Version > getHeld().Version {
-					err = storeList(response.List, list)
-				}
-			}
-			if err == nil {
-				confirmList()
-			}
-			return err
-		},
-	})
 }
 
 type suspensionService struct {
@@ -161,24 +144,43 @@ func (s suspensionService) GetHeldSuspensions(ctx context.Context, request *hush
 	if err := s.log.group.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	if list := new(hushpb.SuspensionList); request.OfferedList != nil {
-		if err := s.log.env.Network.Verify(directory.Moderation, request.OfferedList, list); err != nil {
-			return nil, err
-		}
-		if err := s.log.proposeSupersedingList(ctx, request.OfferedList, list); err != nil {
-			return nil, err
-		}
+	// A confirmation follows the list that it confirms.
+	response := &hushpb.GetHeldSuspensionsResponse{StartUnixMs: s.log.startUnixMs.Load(), IsUnconfirmed: !s.log.hasSuspensions()}
+	list := s.log.state.GetSuspensions()
+	if request.FirstPage == 0 {
+		response.List = list.Signed
 	}
-	isUnconfirmed := !s.log.hasSuspensions() // A confirmation follows the list that it confirms.
-	return &hushpb.GetHeldSuspensionsResponse{List: s.log.state.GetSuspensions().Signed, StartUnixMs: s.log.startUnixMs.Load(), IsUnconfirmed: isUnconfirmed}, nil
+	// A caller of an earlier release sends no versions, and would take a head for an empty list.
+	if count := len(request.PageVersions); count == suspensionlist.PageCount {
+		response.Pages, response.NextPage = list.SelectPages(request.PageVersions, request.FirstPage)
+	} else if len(list.ListPages()) > 0 {
+		return nil, status.Errorf(codes.InvalidArgument, "page_versions has %d elements, expected %d", count, suspensionlist.PageCount)
+	}
+	return response, nil
 }
+
+// OfferSuspensions implements hushrpc.EntrySuspensionsServer.
+func (s suspensionService) OfferSuspensions(ctx context.Context, delta *hushpb.SuspensionDelta) (*hushpb.OfferSuspensionsResponse, error) {
+	if err := s.log.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	outcome, err := s.log.suspensions.applyDelta(ctx, delta)
+	if err == nil && outcome.IsIncomplete {
+		err = errConflictingPages
+	}
+	return new(hushpb.OfferSuspensionsResponse), err
+}
+
+var errConflictingPages = errors.New("two copies of the suspension list conflict until moderation has merged them")
 
 // enforceSuspensions passes on warnings, and ends the connections of suspended members.
 func (m *memberRegistry) enforceSuspensions(ctx context.Context) {
-	enforced := new(entrystate.SuspensionList)
+	enforced := new(suspensionlist.List)
 	for m.log.state.WaitUntil(ctx, func() bool { return m.log.state.GetSuspensions() != enforced }) == nil {
 		previous := enforced
-		enforced = m.log.state.GetSuspensions()
+		if enforced = m.log.state.GetSuspensions(); enforced.HasSameRows(previous) {
+			continue
+		}
 		for _, conn := range m.members.listConnections() {
 			sendWarning(conn, previous, enforced)
 			if cause := enforced.FindRefusal(conn.member); cause != nil {
@@ -188,8 +190,9 @@ func (m *memberRegistry) enforceSuspensions(ctx context.Context) {
 	}
 }
 
-func sendWarning(conn *connection, previous, current *entrystate.SuspensionList) {
-	if standing := current.FindStanding(conn.member); standing.GetWarnedUnixMs() > previous.FindStanding(conn.member).GetWarnedUnixMs() {
+func sendWarning(conn *connection, previous, current *suspensionlist.List) {
+	standing := current.FindStanding(conn.member)
+	if standing != nil && standing.WarnedUnixMs > previous.FindStanding(conn.member).GetWarnedUnixMs() {
 		conn.sendFrames(&hushpb.ServerFrame{WarnedUnixMs: standing.WarnedUnixMs, Warning: &hushpb.Sanction{Reason: standing.WarningReason, Contact: current.Contact}})
 	}
 }

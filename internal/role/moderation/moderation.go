@@ -36,6 +36,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/base/notify"
@@ -44,6 +45,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
+	"hushmarket.example/hush/internal/protocol/suspensionlist"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
@@ -77,11 +79,15 @@ type Moderation struct {
 	revocationsRecovered chan struct{}
 	keys                 atomic.Pointer[loadedKeys]
 	unusedShards         atomic.Pointer[unusedShards]
+	merger               listMerger
+	checkpointKey        []byte
+	checkpoints          checkpointQueue
 }
 
 // New starts the replica and registers its services.
 func New(env *role.Environment) (*Moderation, error) {
 	m := &Moderation{env: env, issuer: ratelimit.NewIssuer(env.IdentityKey.Seed()), recovered: make(chan struct{}), revocationsRecovered: make(chan struct{})}
+	m.merger.slot, m.checkpointKey = semaphore.NewWeighted(1), suspensionlist.DeriveCheckpointKey(env.IdentityKey.Seed())
 	m.keys.Store(&loadedKeys{cache: keyring.NewCache(nil)})
 	var err error
 	m.group, err = env.StartGroup(role.ControlGroup, state.Version, func(stateDirectory string) (_ replica.StateMachine, err error) {
@@ -118,6 +124,7 @@ func (m *Moderation) Run(parent context.Context) error {
 		close(m.recovered)
 		tasks.Go(func() error { return m.recoverRevocations(ctx) })
 		tasks.Go(func() error { return m.pollUnusedShards(ctx) })
+		tasks.Go(func() error { m.publishCheckpoints(ctx); return nil })
 		m.group.RunAsLeader(ctx, m.runLeaderTasks)
 		return nil
 	})
@@ -193,6 +200,9 @@ func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.Moder
 	result, err := m.group.Propose(ctx, hushpb.Marshal(command))
 	if err != nil {
 		return nil, err
+	}
+	if command.GetTakeAction() != nil { // Also a dismissal, so that a checkpoint does not show the kind of action.
+		m.waitForCheckpoint(ctx)
 	}
 	return state.ParseResult(result)
 }

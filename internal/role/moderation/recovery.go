@@ -19,7 +19,6 @@ import (
 
 	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/base/notify"
-	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
@@ -170,18 +169,6 @@ func (m *Moderation) fetchHeldList(ctx context.Context) error {
 	})
 }
 
-// mergeListFrom merges the list of the first of replicas that answers, and returns that replica's start time.
-func (m *Moderation) mergeListFrom(ctx context.Context, replicas []string) (startUnixMs uint64, err error) {
-	response, err := transport.Call(ctx, m.env.Pool, replicas,
-		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
-			return hushrpc.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{})
-		})
-	if err == nil {
-		_, err = m.mergeHeldList(ctx, response.List)
-	}
-	return response.GetStartUnixMs(), err
-}
-
 // findEarliestEntryStart returns the least of knownUnixMs and the start times of the replicas that answer in time. 0 means unknown.
 func (m *Moderation) findEarliestEntryStart(ctx context.Context, replicas []string, knownUnixMs uint64) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout/2)
@@ -273,7 +260,7 @@ func (m *Moderation) hasLostKeys(cache *keyring.Cache, totals *hushpb.Moderation
 // DescribeProblem implements role.ProblemReporter. The node stays ready, because an operator may have no backup.
 func (m *Moderation) DescribeProblem() string {
 	if loaded := m.keys.Load(); !m.hasLostKeys(loaded.cache, loaded.totals) {
-		return ""
+		return m.checkpoints.describeProblem()
 	}
 	return "has lost opening keys, and answers no report or join that needs them: run 'hush operator import-keys'"
 }

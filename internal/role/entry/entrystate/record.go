@@ -42,6 +42,20 @@ func decodeRecord(record []byte, header proto.Message) (body []byte, err error) 
 	return record[1+size:], proto.Unmarshal(encoded, header)
 }
 
+// recordSnapshot is a replica.Snapshot that encodes its immutable state only when it is written.
+type recordSnapshot struct {
+	index uint64
+	state proto.Message
+}
+
+func (s recordSnapshot) Index() uint64 { return s.index }
+func (s recordSnapshot) Close() error  { return nil }
+
+func (s recordSnapshot) WriteTo(writer io.Writer) (int64, error) {
+	size, err := writer.Write(encodeRecord(s.state, 0))
+	return int64(size), err
+}
+
 func readSnapshot(reader io.Reader, state proto.Message) error {
 	record, err := io.ReadAll(reader)
 	if err == nil {

@@ -14,15 +14,3 @@ var (
 	ErrStaleDirectory   = memberlink.NewRefusal(hushpb.Refusal_REASON_STALE_DIRECTORY, "the round runs under another directory")
 	ErrOutcomeUnknown   = memberlink.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this replica cannot tell whether the submission is in the round")
 )
-
-// FindRefusal returns nil unless the member is suspended.
-func (l *SuspensionList) FindRefusal(member MemberKey) *memberlink.Refusal {
-	standing := l.FindStanding(member)
-	if !standing.GetSuspended() {
-		return nil
-	}
-	return &memberlink.Refusal{
-		Reason: hushpb.Refusal_REASON_SUSPENDED, Detail: "a moderator has suspended the member",
-		Suspension: &hushpb.Sanction{Reason: standing.SuspensionReason, Contact: l.Contact},
-	}
-}

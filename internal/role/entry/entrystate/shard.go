@@ -9,12 +9,12 @@ import (
 	"slices"
 	"sync"
 
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/protocol/suspensionlist"
 	"hushmarket.example/hush/internal/replica"
 )
 
@@ -53,7 +53,7 @@ type Shard struct {
 	// rounds holds only rounds above releasedRound.
 	rounds        map[uint64]*shardRound
 	releasedRound uint64
-	suspensions   *SuspensionList
+	suspensions   *suspensionlist.List
 	ledger        budgetLedger
 	// recentMemberCounts holds the numbers of members in the last closed rounds. It is not replicated state.
 	recentMemberCounts [2]int
@@ -112,57 +112,10 @@ type Submission struct {
 	Slots []byte
 }
 
-// SuspensionList is immutable.
-type SuspensionList struct {
-	Signed  *hushpb.Signed
-	Version uint64
-	// Contact is the signed ModerationContact, or nil.
-	Contact   *hushpb.Signed
-	standings map[string]*hushpb.MemberStanding
-	// standingsByFingerprint holds the standings that have no member key.
-	standingsByFingerprint map[string]*hushpb.MemberStanding
-}
-
-// NewSuspensionList indexes list, which is the payload of signed.
-func NewSuspensionList(signed *hushpb.Signed, list *hushpb.SuspensionList) *SuspensionList {
-	indexed := &SuspensionList{signed, list.Version, list.Contact, make(map[string]*hushpb.MemberStanding, len(list.Standings)), map[string]*hushpb.MemberStanding{}}
-	for _, standing := range list.Standings {
-		if len(standing.MemberKey) == 0 {
-			indexed.standingsByFingerprint[standing.Fingerprint] = standing
-		} else {
-			indexed.standings[string(standing.MemberKey)] = standing
-		}
-	}
-	return indexed
-}
-
-// IsSupersededBy reports whether other is newer, and knows each suspension of l. After a rollback of
-// moderation, a newer list may lack a suspension of which l is the only record.
-func (l *SuspensionList) IsSupersededBy(other *hushpb.SuspensionList) bool {
-	indexed := NewSuspensionList(nil, other)
-	isCovered := func(held, others map[string]*hushpb.MemberStanding) bool {
-		for member, standing := range held {
-			if standing.Suspended && (others[member] == nil || others[member].ChangedUnixMs < standing.ChangedUnixMs) {
-				return false
-			}
-		}
-		return true
-	}
-	return other.Version > l.Version && isCovered(l.standings, indexed.standings) && isCovered(l.standingsByFingerprint, indexed.standingsByFingerprint)
-}
-
-// FindStanding returns nil for a member without sanctions.
-func (l *SuspensionList) FindStanding(member MemberKey) *hushpb.MemberStanding {
-	if standing := l.standings[string(member[:])]; standing != nil || len(l.standingsByFingerprint) == 0 {
-		return standing
-	}
-	return l.standingsByFingerprint[franking.FormatFingerprint(member)]
-}
-
 // NewShard returns the state before any command. slotSize is the size of a tag, its signature and an onion.
 func NewShard(slotSize int, schedule directory.Schedule) *Shard {
 	return &Shard{
-		schedule: schedule, elementSize: memberKeySize + slotSize, rounds: map[uint64]*shardRound{}, suspensions: new(SuspensionList),
+		schedule: schedule, elementSize: memberKeySize + slotSize, rounds: map[uint64]*shardRound{}, suspensions: new(suspensionlist.List),
 		ledger: budgetLedger{schedule: schedule, budgets: map[MemberKey]directory.SlotBudget{}},
 	}
 }
@@ -193,7 +146,9 @@ func (s *Shard) Apply(index uint64, record []byte) ([]byte, error) {
 		s.releasedRound = max(s.releasedRound, command.Release)
 		maps.DeleteFunc(s.rounds, func(number uint64, _ *shardRound) bool { return number <= s.releasedRound })
 	case *hushpb.EntryShardCommand_Suspensions:
-		err = s.updateSuspensions(command.Suspensions)
+		s.suspensions, err = s.suspensions.ReplaceHead(command.Suspensions)
+	case *hushpb.EntryShardCommand_SuspensionDelta:
+		err = s.updateSuspensions(command.SuspensionDelta)
 	default:
 		err = errors.New("unknown entry shard command")
 	}
@@ -287,13 +242,10 @@ func (r *shardRound) findOutcome(c *Submission, schedule *directory.Schedule) (A
 	}
 }
 
-func (s *Shard) updateSuspensions(signed *hushpb.Signed) error {
-	list, err := hushpb.Unmarshal[hushpb.SuspensionList](signed.GetPayload())
-	if err != nil || list.Version <= s.suspensions.Version {
-		return err
-	}
-	s.suspensions = NewSuspensionList(signed, list)
-	return nil
+func (s *Shard) updateSuspensions(delta *hushpb.SuspensionDelta) error {
+	outcome, err := s.suspensions.ApplyDelta(delta)
+	s.suspensions = outcome.List
+	return err
 }
 
 // Snapshot implements replica.StateMachine. Its content is newer than its index. Replay converges
@@ -305,9 +257,9 @@ func (s *Shard) Snapshot() (replica.Snapshot, error) {
 	for _, round := range s.rounds {
 		index = min(index, round.baseIndex)
 	}
-	state := &hushpb.EntryShardState{ReleasedRound: s.releasedRound, Suspensions: s.suspensions.Signed}
+	state := &hushpb.EntryShardState{ReleasedRound: s.releasedRound, Suspensions: s.suspensions.Signed, SuspensionPages: s.suspensions.ListPages()}
 	s.ledger.saveBudgets(state)
-	return replica.NewBytesSnapshot(index, encodeRecord(state, 0)), nil
+	return recordSnapshot{index, state}, nil
 }
 
 // Restore implements replica.StateMachine.
@@ -321,8 +273,8 @@ func (s *Shard) Restore(index uint64, reader io.Reader) error {
 	defer s.mutex.Unlock()
 	clear(s.rounds)
 	s.ledger.restoreBudgets(&state)
-	s.appliedIndex, s.releasedRound, s.suspensions = index, state.ReleasedRound, new(SuspensionList)
-	return s.updateSuspensions(state.Suspensions)
+	s.appliedIndex, s.releasedRound, s.suspensions = index, state.ReleasedRound, new(suspensionlist.List)
+	return s.updateSuspensions(&hushpb.SuspensionDelta{List: state.Suspensions, Pages: state.SuspensionPages})
 }
 
 // Close implements replica.StateMachine.
@@ -457,7 +409,7 @@ func (s *Shard) GetReleasedRound() uint64 {
 }
 
 // GetSuspensions returns the newest list, which is never nil.
-func (s *Shard) GetSuspensions() *SuspensionList {
+func (s *Shard) GetSuspensions() *suspensionlist.List {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.suspensions

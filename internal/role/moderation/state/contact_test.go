@@ -20,12 +20,12 @@ func TestReasonsAndContactSurviveRollback(t *testing.T) {
 		command.GetTakeAction().Reason = uint32(reason)
 		original.expectCode(codes.OK, command)
 	}
-	list := queryView(original, (*View).BuildSuspensionList)
+	list := queryView(original, (*View).BuildUnpagedList)
 	if standing := list.Standings[0]; standing.WarningReason != 0 || standing.SuspensionReason != uint32(reportwire.CategoryThreat) || list.Contact == nil {
 		t.Fatalf("list is %v, expected a contact, a warning without a reason, and a suspension for a threat", list)
 	}
 	rolledBack.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: list}})
-	merged := queryView(rolledBack, (*View).BuildSuspensionList)
+	merged := queryView(rolledBack, (*View).BuildUnpagedList)
 	if merged.Version = list.Version; !proto.Equal(merged, list) {
 		t.Errorf("merged list is %v, expected %v", merged, list)
 	}

@@ -21,7 +21,7 @@ func TestListFollowsACorrectedClock(t *testing.T) {
 		}
 		expectList := func(standingCount, revocationCount int, minVersion uint64) *hushpb.SuspensionList {
 			t.Helper()
-			list := queryView(m, (*View).BuildSuspensionList)
+			list := queryView(m, (*View).BuildUnpagedList)
 			if len(list.Standings) != standingCount || len(list.Revocations) != revocationCount || list.Version < minVersion {
 				t.Fatalf("command version %d: the list is %v, expected %d standings, %d revocations and a version from %d", version, list, standingCount, revocationCount, minVersion)
 			}
@@ -34,7 +34,7 @@ func TestListFollowsACorrectedClock(t *testing.T) {
 		revokeInvite("earlier")
 
 		applyAt(m.nowUnixMs+31*dayMs, buildMemberAction(senior, suspend, 2))
-		aheadVersion := queryView(m, (*View).BuildSuspensionList).Version
+		aheadVersion := queryView(m, (*View).BuildUnpagedList).Version
 		m.runDueTimers()
 		expectList(2, 1, aheadVersion+1)
 
@@ -45,7 +45,7 @@ func TestListFollowsACorrectedClock(t *testing.T) {
 		m.expectJoins("open", []int{4}, JoinAdmitted)
 		m.nowUnixMs += admissionPublishIntervalMs
 		m.runDueTimers()
-		if list := expectList(3, 0, aheadVersion+1); list.LastAdmissionUnixMs == 0 {
+		if list := expectList(3, 2, aheadVersion+1); list.LastAdmissionUnixMs == 0 {
 			t.Errorf("command version %d: the list lacks the admission", version)
 		}
 	}
@@ -71,35 +71,21 @@ func TestWarningByAClockThatIsBehindStaysInTheList(t *testing.T) {
 	m.expectCode(codes.OK, warning)
 	m.createInvite("invite", 3)
 	m.expectJoins("invite", []int{2}, JoinAdmitted)
-	if list := queryView(m, (*View).BuildSuspensionList); len(list.Standings) != 1 {
+	if list := queryView(m, (*View).BuildUnpagedList); len(list.Standings) != 1 {
 		t.Errorf("the list is %v, expected the warning", list)
 	}
 }
 
 func TestOlderWarningsStayInTheList(t *testing.T) {
-	for warningCount, listCount := range map[uint64]int{1: 1, maxOlderWarningCount + 1: 2} {
-		m, warned := newTestMachine(t), new(hushpb.SuspensionList)
-		for index := range warningCount {
-			warned.Standings = append(warned.Standings, &hushpb.MemberStanding{MemberKey: append(make([]byte, 24), encodeUint64(index)...), WarnedUnixMs: m.nowUnixMs})
-		}
-		m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: warned}})
-		m.nowUnixMs += 31 * dayMs
-		listed := map[string]bool{}
-		for range listCount {
-			m.nowUnixMs += warningRotationMs
-			command := &hushpb.ModerationCommand{Version: Version, UnixMs: m.nowUnixMs, Moderator: senior, Command: &hushpb.ModerationCommand_SetContact{SetContact: "contact"}}
-			m.expectCode(codes.OK, command)
-			m.nowUnixMs = command.UnixMs
-			standings := queryView(m, (*View).BuildSuspensionList).Standings
-			if len(standings) > maxOlderWarningCount {
-				t.Errorf("a list holds %d older warnings", len(standings))
-			}
-			for _, standing := range standings {
-				listed[string(standing.MemberKey)] = true
-			}
-		}
-		if uint64(len(listed)) != warningCount {
-			t.Errorf("%d lists hold %d of %d warnings", listCount, len(listed), warningCount)
-		}
+	const warningCount = 20_001
+	m, warned := newTestMachine(t), new(hushpb.SuspensionList)
+	for index := range warningCount {
+		warned.Standings = append(warned.Standings, &hushpb.MemberStanding{MemberKey: hashNumber(index), WarnedUnixMs: m.nowUnixMs})
+	}
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: warned}})
+	m.nowUnixMs += 31 * dayMs
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{Moderator: senior, Command: &hushpb.ModerationCommand_SetContact{SetContact: "contact"}})
+	if standingCount, _ := countRows(m.listPages()); standingCount != warningCount {
+		t.Errorf("the pages hold %d of %d warnings", standingCount, warningCount)
 	}
 }

@@ -1,6 +1,6 @@
 package state
 
-// The suspension list carries the time of the last admission, so the entry's copy shows whether a
+// The head of the suspension list carries the time of the last admission, so the entry's copy shows whether a
 // rollback has lost a join. It does not name the invite: the entry could then group the members by invite.
 //
 // If the entry is rolled back too, only a gap in the state's own time remains. So the state records a heartbeat
@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// admissionPublishIntervalMs bounds how often joins change the suspension list.
+	// admissionPublishIntervalMs bounds how often joins change the head of the suspension list.
 	admissionPublishIntervalMs = 1000
 	heartbeatIntervalMs        = 60_000
 	// maxHeartbeatGapMs is more than a restart takes, and less than a backup's age and its restore take together.

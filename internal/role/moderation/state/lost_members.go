@@ -8,8 +8,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // FingerprintPattern matches the output of franking.FormatFingerprint.
@@ -35,12 +33,4 @@ func (t *transaction) restoreMember(memberKey []byte) {
 	if t.getMemberKey(formatFingerprint(memberKey)) == nil {
 		t.insertMember(memberKey)
 	}
-}
-
-// formatStandingMember returns the fingerprint of the member of standing.
-func formatStandingMember(standing *hushpb.MemberStanding) string {
-	if len(standing.MemberKey) == 0 {
-		return standing.Fingerprint
-	}
-	return formatFingerprint(standing.MemberKey)
 }

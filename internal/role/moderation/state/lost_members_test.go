@@ -11,7 +11,7 @@ import (
 // mergeListFrom applies the entry's copy of the list of source.
 func (m *testMachine) mergeListFrom(source *testMachine) {
 	m.t.Helper()
-	m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: queryView(source, (*View).BuildSuspensionList)}})
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: queryView(source, (*View).BuildUnpagedList)}})
 }
 
 func (m *testMachine) listSuspended() []*hushpb.SuspendedMember {

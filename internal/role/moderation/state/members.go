@@ -2,24 +2,13 @@ package state
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-)
-
-// warningLifetimeMs is how long a warning is in every suspension list, for its member to collect.
-var warningLifetimeMs = uint64(directory.MessageLifetime.Milliseconds())
-
-const (
-	// Moderation does not learn who has collected a warning. So a list also holds up to maxOlderWarningCount
-	// older ones, and a larger set rotates by one part in each warningRotationMs.
-	maxOlderWarningCount = 20_000
-	warningRotationMs    = minuteMs
+	"hushmarket.example/hush/internal/protocol/suspensionlist"
 )
 
 func formatFingerprint(memberKey []byte) string {
@@ -91,46 +80,11 @@ func (v *View) getStanding(fingerprint string) *hushpb.MemberStanding {
 	return get[hushpb.MemberStanding](v, standingTable.buildKey([]byte(fingerprint)))
 }
 
-// BuildSuspensionList returns the list whose version is Totals.SuspensionVersion.
-func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
-	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.getListTime()), Contact: v.getSignedContact()}
-	list.LastAdmissionUnixMs = v.Totals.ListedAdmissionUnixMs
-	isOlderWarning := func(standing *hushpb.MemberStanding) bool {
-		return standing.ChangedUnixMs == 0 && standing.WarnedUnixMs+warningLifetimeMs <= v.getListTime()
-	}
-	var olderCount uint64
-	for _, value := range v.scanPrefix(standingTable.buildKey()) {
-		standing := decode[hushpb.MemberStanding](v, value)
-		if list.Standings = append(list.Standings, standing); isOlderWarning(standing) {
-			olderCount++
-		}
-	}
-	partCount, index := 1+olderCount/maxOlderWarningCount, v.getListTime()/warningRotationMs
-	list.Standings = slices.DeleteFunc(list.Standings, func(standing *hushpb.MemberStanding) bool {
-		if !isOlderWarning(standing) {
-			return false
-		}
-		index++
-		return index%partCount != 0
-	})
-	return list
-}
-
 // FindLostStandings returns the part of a list that is newer than this state, or nil. There is such
 // a part only after a rollback of every replica.
 func (v *View) FindLostStandings(list *hushpb.SuspensionList) *hushpb.SuspensionList {
 	lost := &hushpb.SuspensionList{Version: list.Version, LastAdmissionUnixMs: list.LastAdmissionUnixMs}
-	for _, standing := range list.Standings {
-		held := v.getStanding(formatStandingMember(standing))
-		if standing.ChangedUnixMs > held.GetChangedUnixMs() || standing.WarnedUnixMs > held.GetWarnedUnixMs() {
-			lost.Standings = append(lost.Standings, standing)
-		}
-	}
-	for _, revocation := range list.Revocations {
-		if !v.hasRevocation(revocation.Digest) {
-			lost.Revocations = append(lost.Revocations, revocation)
-		}
-	}
+	lost.Standings, lost.Revocations = v.selectLostRows(list.Standings, list.Revocations)
 	if v.decodeContact(list.Contact).ChangedUnixMs > v.decodeContact(v.getSignedContact()).ChangedUnixMs {
 		lost.Contact = list.Contact
 	}
@@ -138,6 +92,22 @@ func (v *View) FindLostStandings(list *hushpb.SuspensionList) *hushpb.Suspension
 		return nil
 	}
 	return lost
+}
+
+func (v *View) selectLostRows(standings []*hushpb.MemberStanding, revocations []*hushpb.Revocation) (
+	lostStandings []*hushpb.MemberStanding, lostRevocations []*hushpb.Revocation,
+) {
+	for _, standing := range standings {
+		if !suspensionlist.CoversStanding(v.getStanding(suspensionlist.FormatMember(standing)), standing) {
+			lostStandings = append(lostStandings, standing)
+		}
+	}
+	for _, revocation := range revocations {
+		if !v.hasRevocation(revocation.Digest) {
+			lostRevocations = append(lostRevocations, revocation)
+		}
+	}
+	return lostStandings, lostRevocations
 }
 
 func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
@@ -151,11 +121,15 @@ func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
 		t.putMessage(contactTable.buildKey(), lost.Contact)
 	}
 	t.revokeUncountedInvites(lost.LastAdmissionUnixMs)
-	for _, other := range lost.Standings {
+	t.restoreStandings(lost.Standings)
+}
+
+func (t *transaction) restoreStandings(lost []*hushpb.MemberStanding) {
+	for _, other := range lost {
 		if len(other.MemberKey) > 0 {
 			t.restoreMember(other.MemberKey)
 		}
-		member := formatStandingMember(other)
+		member := suspensionlist.FormatMember(other)
 		t.updateStanding(member, func(standing *hushpb.MemberStanding) {
 			if other.WarnedUnixMs > standing.WarnedUnixMs {
 				standing.WarnedUnixMs, standing.WarningReason = other.WarnedUnixMs, other.WarningReason
@@ -204,7 +178,7 @@ func (t *transaction) updateStanding(fingerprint string, update func(*hushpb.Mem
 	}
 	update(standing)
 	t.putMessage(standingTable.buildKey([]byte(fingerprint)), standing)
-	t.advanceListVersion()
+	t.advancePageVersion(suspensionlist.FindMemberPage(fingerprint), 0)
 }
 
 func (t *transaction) advanceListVersion() {
@@ -215,7 +189,7 @@ func (t *transaction) advanceListVersion() {
 	}
 }
 
-// getListTime returns the time at which the list's warnings and revocations are tested for expiry.
+// getListTime returns the time of the list's last change.
 func (v *View) getListTime() uint64 { return cmp.Or(v.Totals.ListUnixMs, v.Totals.SuspensionVersion) }
 
 // isListOutdated reports whether the clock was set back after the list's last change, or the list has no time. The

@@ -62,11 +62,11 @@ func TestStandingsMergeAfterRollback(t *testing.T) {
 	// A moderator acts before the entry has reconnected, so the lost list has the lower version.
 	rolledBack.nowUnixMs += 20
 	rolledBack.expectCode(codes.OK, buildMemberAction(senior, suspend, 2))
-	forkVersion := queryView(rolledBack, (*View).BuildSuspensionList).Version
+	forkVersion := queryView(rolledBack, (*View).BuildUnpagedList).Version
 
-	merge := &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: queryView(original, (*View).BuildSuspensionList)}}
+	merge := &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: queryView(original, (*View).BuildUnpagedList)}}
 	rolledBack.expectCode(codes.OK, merge)
-	merged, isSuspended := queryView(rolledBack, (*View).BuildSuspensionList), map[string]bool{}
+	merged, isSuspended := queryView(rolledBack, (*View).BuildUnpagedList), map[string]bool{}
 	for _, standing := range merged.Standings {
 		isSuspended[formatFingerprint(standing.MemberKey)] = standing.Suspended
 	}
@@ -75,7 +75,7 @@ func TestStandingsMergeAfterRollback(t *testing.T) {
 		t.Fatalf("list has version %d and %v, expected a version above %d and %v", merged.Version, isSuspended, forkVersion, expected)
 	}
 	rolledBack.expectCode(codes.OK, merge)
-	if version := queryView(rolledBack, (*View).BuildSuspensionList).Version; version != merged.Version {
+	if version := queryView(rolledBack, (*View).BuildUnpagedList).Version; version != merged.Version {
 		t.Errorf("a repeated merge changed the version from %d to %d", merged.Version, version)
 	}
 }

@@ -35,6 +35,9 @@ func (t *transaction) migrateTables() {
 			t.storeAnswer(decode[hushpb.CaseReporter](t.View, value), 0)
 		}
 	}
+	if tableVersion < pagedVersion && commandVersion >= pagedVersion {
+		t.indexPages()
+	}
 	t.putBytes(versionTable.buildKey(), encodeUint64(commandVersion))
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/suspensionlist"
 )
 
 const (
@@ -26,17 +27,7 @@ func (v *View) hasRevocation(digest []byte) bool {
 func (t *transaction) recordRevocation(rowKey []byte, expiresUnixMs uint64) {
 	digest := computeRevocationDigest(rowKey)
 	t.putMessage(revocationTable.buildKey(digest), &hushpb.Revocation{Digest: digest, ExpiresUnixMs: expiresUnixMs})
-	t.advanceListVersion()
-}
-
-// listRevocations omits those of invites that have expired by unixMs.
-func (v *View) listRevocations(unixMs uint64) (revocations []*hushpb.Revocation) {
-	for _, value := range v.scanPrefix(revocationTable.buildKey()) {
-		if revocation := decode[hushpb.Revocation](v, value); revocation.ExpiresUnixMs == 0 || revocation.ExpiresUnixMs > unixMs {
-			revocations = append(revocations, revocation)
-		}
-	}
-	return revocations
+	t.advancePageVersion(suspensionlist.FindRevocationPage(digest), 0)
 }
 
 // restoreRevocations repeats revocations that a rollback has lost. It reads every invite.
@@ -47,7 +38,9 @@ func (t *transaction) restoreRevocations(lost []*hushpb.Revocation) {
 	isLost := map[string]bool{}
 	for _, revocation := range lost {
 		t.putMessage(revocationTable.buildKey(revocation.Digest), revocation)
-		isLost[string(revocation.Digest)] = true
+		if isLost[string(revocation.Digest)] = true; t.command.Version >= pagedVersion {
+			t.advancePageVersion(suspensionlist.FindRevocationPage(revocation.Digest), 0)
+		}
 	}
 	for key, value := range t.scanPrefix(moderatorTable.buildKey()) {
 		if isLost[string(computeRevocationDigest(key))] {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/suspensionlist"
 )
 
 // AdministratorName is the name under which the administrator acts.
@@ -149,10 +150,10 @@ func (v *View) ListSuspended(viewer *hushpb.Moderator, request *hushpb.ListSuspe
 	hidden := v.listHiddenSequences(viewer)
 	members, token := readPage(v, standingTable.buildKey([]byte(request.MemberPrefix)), request.Page, func(value []byte) *hushpb.SuspendedMember {
 		standing := decode[hushpb.MemberStanding](v, value)
-		if !standing.Suspended || isSelf(viewer, formatStandingMember(standing)) {
+		if !standing.Suspended || isSelf(viewer, suspensionlist.FormatMember(standing)) {
 			return nil
 		}
-		listed := &hushpb.SuspendedMember{Member: formatStandingMember(standing), Standing: standing}
+		listed := &hushpb.SuspendedMember{Member: suspensionlist.FormatMember(standing), Standing: standing}
 		rulings := v.listRulings(listed.Member)
 		listed.Invite, listed.SeniorRuling = v.findAdmittingInvite(listed.Member), v.hasSeniorRuling(standing, rulings)
 		if suspensions := selectCurrentSuspensions(rulings); len(suspensions) > 0 {

@@ -86,6 +86,8 @@ func (t *transaction) executeCommand() error {
 		t.output = t.certifyMembers(command.Certify.Joins)
 	case *hushpb.ModerationCommand_MergeStandings:
 		t.mergeStandings(command.MergeStandings)
+	case *hushpb.ModerationCommand_MergePages_:
+		t.mergePages(command.MergePages.Pages)
 	case *hushpb.ModerationCommand_FileReports_:
 		t.fileReports(command.FileReports.Reports)
 	case *hushpb.ModerationCommand_AdvanceCursor_:

@@ -31,6 +31,7 @@ const (
 	memberTable      table = 'M' // fingerprint -> member key
 	holderTable      table = 'P' // fingerprint -> priority key
 	standingTable    table = 'S' // fingerprint -> MemberStanding
+	pageTable        table = 'V' // number of a page of the suspension list -> its version
 	moderatorTable   table = 'O' // token hash -> Moderator
 	contactTable     table = 'C' // () -> signed ModerationContact
 	revocationTable  table = 'X' // digest -> Revocation
