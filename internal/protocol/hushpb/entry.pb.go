@@ -963,10 +963,11 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1f\n" +
 	"\vslot_budget\x18\x02 \x01(\x04R\n" +
-	"slotBudget2V\n" +
+	"slotBudget2\x89\x01\n" +
 	"\vEntryRounds\x12G\n" +
 	"\n" +
-	"WatchPlans\x12\x1a.hush.v1.WatchPlansRequest\x1a\x1b.hush.v1.WatchPlansResponse0\x012\xaa\x01\n" +
+	"WatchPlans\x12\x1a.hush.v1.WatchPlansRequest\x1a\x1b.hush.v1.WatchPlansResponse0\x01\x121\n" +
+	"\rStoreDecision\x12\x0f.hush.v1.Signed\x1a\x0f.hush.v1.Signed2\xaa\x01\n" +
 	"\fEntryControl\x12A\n" +
 	"\vReportShard\x12\x14.hush.v1.ShardReport\x1a\x1c.hush.v1.ReportShardResponse\x12W\n" +
 	"\x10ListShardReports\x12 .hush.v1.ListShardReportsRequest\x1a!.hush.v1.ListShardReportsResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
@@ -1023,13 +1024,15 @@ var file_hush_v1_entry_proto_depIdxs = []int32{
 	16, // 15: hush.v1.EntryShardState.suspension_pages:type_name -> hush.v1.Signed
 	2,  // 16: hush.v1.ListShardReportsResponse.Entry.report:type_name -> hush.v1.ShardReport
 	0,  // 17: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
-	2,  // 18: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
-	4,  // 19: hush.v1.EntryControl.ListShardReports:input_type -> hush.v1.ListShardReportsRequest
-	1,  // 20: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
-	3,  // 21: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
-	5,  // 22: hush.v1.EntryControl.ListShardReports:output_type -> hush.v1.ListShardReportsResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
+	16, // 18: hush.v1.EntryRounds.StoreDecision:input_type -> hush.v1.Signed
+	2,  // 19: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
+	4,  // 20: hush.v1.EntryControl.ListShardReports:input_type -> hush.v1.ListShardReportsRequest
+	1,  // 21: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
+	16, // 22: hush.v1.EntryRounds.StoreDecision:output_type -> hush.v1.Signed
+	3,  // 23: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
+	5,  // 24: hush.v1.EntryControl.ListShardReports:output_type -> hush.v1.ListShardReportsResponse
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name

@@ -20,7 +20,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	EntryRounds_WatchPlans_FullMethodName = "/hush.v1.EntryRounds/WatchPlans"
+	EntryRounds_WatchPlans_FullMethodName    = "/hush.v1.EntryRounds/WatchPlans"
+	EntryRounds_StoreDecision_FullMethodName = "/hush.v1.EntryRounds/StoreDecision"
 )
 
 // EntryRoundsClient is the client API for EntryRounds service.
@@ -31,6 +32,9 @@ const (
 type EntryRoundsClient interface {
 	// Streams the retained plans after a round, in order, and then each new one. A plan is retained until it is decided.
 	WatchPlans(ctx context.Context, in *WatchPlansRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchPlansResponse], error)
+	// Commits a signed Decision unless the group holds that round's or a later one, and returns the one that it then holds.
+	// The mailbox tier releases a decision to nobody before this call has succeeded.
+	StoreDecision(ctx context.Context, in *Signed, opts ...grpc.CallOption) (*Signed, error)
 }
 
 type entryRoundsClient struct {
@@ -60,6 +64,16 @@ func (c *entryRoundsClient) WatchPlans(ctx context.Context, in *WatchPlansReques
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type EntryRounds_WatchPlansClient = grpc.ServerStreamingClient[WatchPlansResponse]
 
+func (c *entryRoundsClient) StoreDecision(ctx context.Context, in *Signed, opts ...grpc.CallOption) (*Signed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Signed)
+	err := c.cc.Invoke(ctx, EntryRounds_StoreDecision_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // EntryRoundsServer is the server API for EntryRounds service.
 // All implementations must embed UnimplementedEntryRoundsServer
 // for forward compatibility.
@@ -68,6 +82,9 @@ type EntryRounds_WatchPlansClient = grpc.ServerStreamingClient[WatchPlansRespons
 type EntryRoundsServer interface {
 	// Streams the retained plans after a round, in order, and then each new one. A plan is retained until it is decided.
 	WatchPlans(*WatchPlansRequest, grpc.ServerStreamingServer[WatchPlansResponse]) error
+	// Commits a signed Decision unless the group holds that round's or a later one, and returns the one that it then holds.
+	// The mailbox tier releases a decision to nobody before this call has succeeded.
+	StoreDecision(context.Context, *Signed) (*Signed, error)
 	mustEmbedUnimplementedEntryRoundsServer()
 }
 
@@ -80,6 +97,9 @@ type UnimplementedEntryRoundsServer struct{}
 
 func (UnimplementedEntryRoundsServer) WatchPlans(*WatchPlansRequest, grpc.ServerStreamingServer[WatchPlansResponse]) error {
 	return status.Error(codes.Unimplemented, "method WatchPlans not implemented")
+}
+func (UnimplementedEntryRoundsServer) StoreDecision(context.Context, *Signed) (*Signed, error) {
+	return nil, status.Error(codes.Unimplemented, "method StoreDecision not implemented")
 }
 func (UnimplementedEntryRoundsServer) mustEmbedUnimplementedEntryRoundsServer() {}
 func (UnimplementedEntryRoundsServer) testEmbeddedByValue()                     {}
@@ -113,13 +133,36 @@ func _EntryRounds_WatchPlans_Handler(srv interface{}, stream grpc.ServerStream) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type EntryRounds_WatchPlansServer = grpc.ServerStreamingServer[WatchPlansResponse]
 
+func _EntryRounds_StoreDecision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Signed)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EntryRoundsServer).StoreDecision(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EntryRounds_StoreDecision_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EntryRoundsServer).StoreDecision(ctx, req.(*Signed))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // EntryRounds_ServiceDesc is the grpc.ServiceDesc for EntryRounds service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var EntryRounds_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "hush.v1.EntryRounds",
 	HandlerType: (*EntryRoundsServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "StoreDecision",
+			Handler:    _EntryRounds_StoreDecision_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "WatchPlans",

@@ -36,6 +36,17 @@ type fakeChain struct {
 	plan         *hushpb.RoundPlan
 	lastDecision *hushpb.Signed
 	peel         dataflow.Handler
+	// storeDecision runs under mutex. Without it, the entry is of a release that has no StoreDecision.
+	storeDecision func(offered *hushpb.Signed) (held *hushpb.Signed, err error)
+}
+
+func (c *fakeChain) StoreDecision(ctx context.Context, offered *hushpb.Signed) (*hushpb.Signed, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.storeDecision == nil {
+		return c.UnimplementedEntryRoundsServer.StoreDecision(ctx, offered)
+	}
+	return c.storeDecision(offered)
 }
 
 func (c *fakeChain) updateState(update func()) {

@@ -30,8 +30,11 @@ type Control struct {
 	hasCheckedPeers atomic.Bool
 	// hasCheckedShards is set once this process has compared the state with that of every shard that owns a partition.
 	hasCheckedShards atomic.Bool
-	indexes          indexCache
-	disks            diskReports
+	// releasedRound is the newest decided round that the entry is known to hold. group.changed is broadcast after it increases.
+	releasedRound   atomic.Uint64
+	releaseDuration prometheus.Histogram
+	indexes         indexCache
+	disks           diskReports
 	// indexLookupSlots leaves half of the cores to rounds when many members return at once.
 	indexLookupSlots *semaphore.Weighted
 	futurePlanCount  prometheus.Counter
@@ -49,6 +52,11 @@ func NewControl(env *role.Environment) (*Control, error) {
 		Name: "hush_mailbox_future_plans_total",
 		Help: "Refusals of a plan whose round is in the future by this operator's clock.",
 	})}
+	c.releaseDuration = promauto.With(env.Metrics).NewHistogram(prometheus.HistogramOpts{
+		Name:    "hush_mailbox_release_duration_seconds",
+		Help:    "Time for which a decision waits until the entry has committed it.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+	})
 	service := controlService{Control: c}
 	hushrpc.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Operators...), service)
 	hushrpc.RegisterMailboxRoundsServer(env.Server.AllowCallers(directory.Entry), service)
@@ -77,6 +85,7 @@ func (c *Control) Run(ctx context.Context) error {
 		})
 	})
 	c.env.RetryStep(ctx, "check for a rollback", c.checkPeers)
+	monitor.Go(func() { c.env.RepeatStep(ctx, "store a decision at the entry", c.releaseDecisions) })
 	var checker sync.WaitGroup
 	defer checker.Wait()
 	checkContext, cancel := context.WithCancel(ctx)

@@ -40,11 +40,13 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 		if !s.group.Status().Ready {
 			return errNotReady
 		}
-		afterRound = s.group.head.Load().LastDecision.GetPreviousRound()
+		if err := s.waitForRelease(stream.Context(), 1); err != nil {
+			return err
+		}
+		afterRound = s.releasedRound.Load() - 1
 	}
 	for {
-		err := s.group.waitWhileReady(stream.Context(), func(head *controlstate.Head) bool { return head.LastDecision.GetRound() > afterRound })
-		if err != nil {
+		if err := s.waitForRelease(stream.Context(), afterRound+1); err != nil {
 			return err
 		}
 		var decisions []*hushpb.Decision // Never empty, because the last decision is always retained.
@@ -88,6 +90,10 @@ func (s controlService) GetIndexes(ctx context.Context, request *hushpb.GetIndex
 			return nil, err
 		}
 	}
+	lastRound := min(request.LastRound, s.group.head.Load().LastDecision.GetRound())
+	if err := s.waitForRelease(ctx, lastRound); err != nil {
+		return nil, err
+	}
 	if err := s.indexLookupSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -96,7 +102,7 @@ func (s controlService) GetIndexes(ctx context.Context, request *hushpb.GetIndex
 	response := &hushpb.GetIndexesResponse{LastRound: max(request.FirstRound, 1) - 1}
 	if err := s.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
 		for size := 0; size < maxIndexResponseBytes; {
-			index := controlstate.BuildRangeIndex(reader, head, request.BucketPrefix, response.LastRound+1, request.LastRound)
+			index := controlstate.BuildRangeIndex(reader, head, request.BucketPrefix, response.LastRound+1, lastRound)
 			if index == nil {
 				return
 			}

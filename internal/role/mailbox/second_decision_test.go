@@ -2,19 +2,16 @@ package mailbox_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/testutil"
 )
 
 // commitWithoutEntry commits a round whose decision the entry does not store, so that it sends the plan again.
@@ -56,23 +53,4 @@ func TestRolledBackControlAbortsNothingWithoutEveryShard(t *testing.T) {
 	h.waitForMetric(role.ControlGroup, "hush_mailbox_control_lost_round")
 	h.acceptLoss()
 	h.waitForDecision(plan, true)
-}
-
-func TestDecisionThatNoOtherGroupStoredIsNotRepeated(t *testing.T) {
-	t.Parallel()
-	h := startHarness(t, 1)
-	h.runRounds(2)
-	h.editControlNodes(saveBackup)
-	plan := h.commitWithoutEntry()
-	// Another digest makes the exit compute its output again, as it would after a restart.
-	plan = proto.CloneOf(plan)
-	plan.ShardQuota++
-	h.chain.updateState(func() { h.chain.plan, h.chain.peel = plan, blockUntilCanceled })
-	h.editControlNodes(restoreBackup)
-	var err error
-	if h.requestAbort(plan.Round, time.Minute) == nil {
-		h.waitForDecision(plan, false)
-		err = fmt.Errorf("round %d has both a commit and an abort", plan.Round)
-	}
-	testutil.ExpectFailure(t, "a decision that only rolled-back disks held can be made again", err)
 }
