@@ -162,7 +162,8 @@ func (g *Gossip) pullFrom(ctx context.Context, nodeName string) error {
 	return nil
 }
 
-// LoadCache adds to store the documents that an earlier process saved in dataDirectory, if any.
+// LoadCache adds to store the documents that an earlier process saved in dataDirectory, if any. A saved topology replaces
+// one of the same version in store: that is from the node's bundle, and the nodes may have discarded it since.
 func LoadCache(store *directory.Store, dataDirectory string) error {
 	data, err := os.ReadFile(filepath.Join(dataDirectory, cacheFileName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -176,6 +177,11 @@ func LoadCache(store *directory.Store, dataDirectory string) error {
 	documents, err := hushpb.Unmarshal[hushpb.PublicState](data[1:])
 	if err != nil {
 		return err
+	}
+	for _, signed := range documents.Topologies {
+		if saved, err := store.Network.ParseTopology(signed); err == nil {
+			store.ReplaceTopology(store.Topology(saved.Operator), saved)
+		}
 	}
 	return store.Merge(documents)
 }
