@@ -476,7 +476,9 @@ type Keyring struct {
 	// From an imported backup. They are deleted when the floor passes the backup's, which follows the intake of their reports.
 	CaseSenders []*CaseSender `protobuf:"bytes,2,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
 	// Set in a backup, except by the first two releases.
-	NetworkId     []byte `protobuf:"bytes,3,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	NetworkId []byte `protobuf:"bytes,3,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	// Set in a backup from while moderation lacked keys that it had lost, except by the first three releases.
+	IsIncomplete  bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *Keyring) GetNetworkId() []byte {
 		return x.NetworkId
 	}
 	return nil
+}
+
+func (x *Keyring) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // StagedSenders is one batch of an import that has not ended.
@@ -666,7 +675,7 @@ type ModerationTotals struct {
 	// The interval without a heartbeat that is not yet known to be an outage or a rollback, or 0.
 	GapStartUnixMs uint64 `protobuf:"varint,42,opt,name=gap_start_unix_ms,json=gapStartUnixMs,proto3" json:"gap_start_unix_ms,omitempty"`
 	GapEndUnixMs   uint64 `protobuf:"varint,43,opt,name=gap_end_unix_ms,json=gapEndUnixMs,proto3" json:"gap_end_unix_ms,omitempty"`
-	// When the group started without the keys of its earlier incarnation. 0 once it has gained any.
+	// When the group started without the keys of its earlier incarnation. 0 once it has imported a complete backup.
 	KeyLossUnixMs uint64 `protobuf:"varint,50,opt,name=key_loss_unix_ms,json=keyLossUnixMs,proto3" json:"key_loss_unix_ms,omitempty"`
 	// suspension_version after the last change of a page.
 	PageChangeVersion uint64 `protobuf:"varint,60,opt,name=page_change_version,json=pageChangeVersion,proto3" json:"page_change_version,omitempty"`
@@ -1320,7 +1329,9 @@ type ModerationCommand_AddRatchets struct {
 	CaseSenders []*CaseSender          `protobuf:"bytes,3,rep,name=case_senders,json=caseSenders,proto3" json:"case_senders,omitempty"`
 	Batch       *ImportBatch           `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The proposer was bootstrapped without state, for a later incarnation than the first.
-	FollowsLoss   bool `protobuf:"varint,5,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	FollowsLoss bool `protobuf:"varint,5,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	// The ratchets are not known to include those from before a loss.
+	IsIncomplete  bool `protobuf:"varint,6,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,6 +1397,13 @@ func (x *ModerationCommand_AddRatchets) GetBatch() *ImportBatch {
 func (x *ModerationCommand_AddRatchets) GetFollowsLoss() bool {
 	if x != nil {
 		return x.FollowsLoss
+	}
+	return false
+}
+
+func (x *ModerationCommand_AddRatchets) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
 	}
 	return false
 }
@@ -1849,7 +1867,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xd8\x14\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xfd\x14\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1885,13 +1903,14 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"MergePages\x12-\n" +
 	"\x05pages\x18\x01 \x03(\v2\x17.hush.v1.SuspensionPageR\x05pages\x1a1\n" +
 	"\tRunTimers\x12$\n" +
-	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a\xe6\x01\n" +
+	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a\x8b\x02\n" +
 	"\vAddRatchets\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x12\"\n" +
 	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\x126\n" +
 	"\fcase_senders\x18\x03 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\x12*\n" +
 	"\x05batch\x18\x04 \x01(\v2\x14.hush.v1.ImportBatchR\x05batch\x12!\n" +
-	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\x1a\xb0\x01\n" +
+	"\ffollows_loss\x18\x05 \x01(\bR\vfollowsLoss\x12#\n" +
+	"\ris_incomplete\x18\x06 \x01(\bR\fisIncomplete\x1a\xb0\x01\n" +
 	"\vPublishKeys\x12#\n" +
 	"\x03hop\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\x03hop\x12#\n" +
 	"\x04keys\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04keys\x12.\n" +
@@ -1929,12 +1948,13 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\acommand\"<\n" +
 	"\aRatchet\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"\x8e\x01\n" +
+	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"\xb3\x01\n" +
 	"\aKeyring\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x126\n" +
 	"\fcase_senders\x18\x02 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\x12\x1d\n" +
 	"\n" +
-	"network_id\x18\x03 \x01(\fR\tnetworkId\"`\n" +
+	"network_id\x18\x03 \x01(\fR\tnetworkId\x12#\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"`\n" +
 	"\rStagedSenders\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x126\n" +
 	"\fcase_senders\x18\x02 \x03(\v2\x13.hush.v1.CaseSenderR\vcaseSenders\"D\n" +

@@ -146,7 +146,8 @@ func (c *console) ExportKeys(ctx context.Context, _ *emptypb.Empty) (*hushpb.Key
 	return backup, c.readState(func(view *state.View) {
 		backup.IsIncomplete = c.hasLostKeys(cache, view.Totals)
 		senders := view.ListCaseSenders(view.Totals.FloorEpoch * c.env.Network.Parameters.EpochRounds)
-		backup.Code = keyring.AppendCaseSenders(keyring.EncodeNetworkBackup(c.env.Network.ID[:], view.ListRatchets()), senders)
+		keys := &hushpb.Keyring{Ratchets: view.ListRatchets(), NetworkId: c.env.Network.ID[:], IsIncomplete: backup.IsIncomplete}
+		backup.Code = keyring.AppendCaseSenders(keyring.EncodeNetworkBackup(keys), senders)
 	})
 }
 
@@ -166,6 +167,7 @@ func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*em
 		return nil, status.Error(codes.InvalidArgument, "this key backup is from another network")
 	}
 	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: c.selectUsedRatchets(parsed.Ratchets), CaseSenders: senders, Batch: backup.Batch}
+	command.IsIncomplete = parsed.IsIncomplete
 	if len(parsed.NetworkId) > 0 || backup.IsForced {
 		// Every server may have lost a ratchet's directories, which reporters then supply.
 		command.Ratchets = append(command.Ratchets, parsed.Ratchets...)

@@ -139,7 +139,7 @@ func TestBackupIsImportedAfterTheLossOfEveryServer(t *testing.T) {
 	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})}
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
 	c.wipeEveryServer()
-	foreign := keyring.EncodeNetworkBackup(make([]byte, 32), []*hushpb.Ratchet{keyring.GenerateRatchet()})
+	foreign := keyring.EncodeNetworkBackup(&hushpb.Keyring{NetworkId: make([]byte, 32), Ratchets: []*hushpb.Ratchet{keyring.GenerateRatchet()}})
 	if _, err := c.admin.ImportKeys(c.ctx, &hushpb.KeyBackup{Code: foreign, IsForced: true}); !strings.Contains(fmt.Sprint(err), "another network") {
 		t.Errorf("the import of another network's backup returned %v", err)
 	}
@@ -265,5 +265,17 @@ func TestStatusNamesNoLostKeysWithASurvivor(t *testing.T) {
 	}
 	c.startOperator(directory.Moderation)
 	c.WaitReady()
+	c.expectLostKeys(false)
+}
+
+func TestIncompleteBackupDoesNotClearTheLostKeys(t *testing.T) {
+	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
+	complete := c.expectLostKeys(false)
+	c.recoverEveryServer()
+	incomplete := c.expectLostKeys(true)
+	c.recoverEveryServer()
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, &hushpb.KeyBackup{Code: incomplete.Code}))
+	c.expectLostKeys(true)
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, complete))
 	c.expectLostKeys(false)
 }

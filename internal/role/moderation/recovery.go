@@ -242,7 +242,7 @@ func (m *Moderation) importSealedKeys(ctx context.Context) (madeProgress bool, e
 	if len(opened) == 0 {
 		return false, nil
 	}
-	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: opened}
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: opened, IsIncomplete: true}
 	return false, m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
 }
 

@@ -55,11 +55,13 @@ func Derives(earlier, later *hushpb.Ratchet) bool {
 }
 
 // EncodeBackup returns ratchets as a secret text code.
-func EncodeBackup(ratchets ...*hushpb.Ratchet) string { return EncodeNetworkBackup(nil, ratchets) }
+func EncodeBackup(ratchets ...*hushpb.Ratchet) string {
+	return EncodeNetworkBackup(&hushpb.Keyring{Ratchets: ratchets})
+}
 
 // EncodeNetworkBackup is EncodeBackup for a backup that names its network.
-func EncodeNetworkBackup(networkID []byte, ratchets []*hushpb.Ratchet) string {
-	return textcode.Encode(textcode.KeyBackup, backupVersion, hushpb.Marshal(&hushpb.Keyring{Ratchets: ratchets, NetworkId: networkID}))
+func EncodeNetworkBackup(backup *hushpb.Keyring) string {
+	return textcode.Encode(textcode.KeyBackup, backupVersion, hushpb.Marshal(backup))
 }
 
 // AppendCaseSenders adds senders to a result of EncodeBackup.

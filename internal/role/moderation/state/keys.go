@@ -80,8 +80,10 @@ func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets)
 		ratchets = append(slices.DeleteFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(added, held) }), added)
 		senders, addedSenders = append(senders, addedSenders...), nil
 		t.restartIntake()
-		if t.Totals.KeyLossUnixMs = 0; command.FollowsLoss && command.OnlyIfEmpty {
+		if command.FollowsLoss && command.OnlyIfEmpty {
 			t.Totals.KeyLossUnixMs = t.command.UnixMs
+		} else if !command.IsIncomplete {
+			t.Totals.KeyLossUnixMs = 0
 		}
 		if !command.OnlyIfEmpty {
 			t.recordLostMembers()
