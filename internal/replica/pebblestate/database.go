@@ -133,7 +133,10 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	options.Experimental.CompactionScheduler = scheduler
 	db.freezingFS = &freezingFS{FS: bufferedFS{options.FS}, fail: db.fail}
 	options.Lock, options.ErrorIfNotExists, options.FS = db.lock, mustExist, checkedFS{db.freezingFS, db}
+	cache := newBlockCache(path)
+	options.Cache = cache.Cache
 	if db.DB, err = pebble.Open(path, options); err != nil {
+		cache.Unref()
 		// Pebble does not mark every parse error as corruption. With valid options and the lock held, an error that
 		// does not come from the operating system is about the files' content. It can quote keys.
 		if db.freezingFS.checkFrozen() {
@@ -143,6 +146,7 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 		}
 		return nil, errors.Join(err, db.lock.Close())
 	}
+	go cache.followDataSize(scheduler.stopped)
 	if err := db.checkError(db.checkBlobFilesExist(path, names)); err != nil {
 		return nil, errors.Join(err, db.close())
 	}
@@ -155,7 +159,6 @@ func (s *State) newOptions(db *database) *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		MemTableSize:       64 << 20,
-		CacheSize:          computeCacheSize(s.getPath(db.generation)),
 		// The manifest names the first and last key of deleted tables too. Pebble now replaces it whenever it has more
 		// changes than tables.
 		MaxManifestFileSize: 1,
