@@ -30,9 +30,14 @@ func (c gatedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.A
 		socket.Close()
 		return nil, nil, err
 	}
+	release, err := c.server.connections.acquireSlot(parseCaller(authInfo))
+	if err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
 	if c.server.checkMembership(parseCaller(authInfo)) == nil {
 		connlimit.MarkAuthenticated(socket.LocalAddr())
 		tuneSocket(raw) // Only a node may fill a larger buffer.
 	}
-	return conn, authInfo, nil
+	return newCountedConn(conn, release), authInfo, nil
 }

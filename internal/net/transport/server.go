@@ -36,7 +36,8 @@ type Server struct {
 	unlistedLimiters map[string]map[directory.Operator]*rate.Limiter
 	bulkBudgets      memoryBudgets
 	// isClientStream has the full method names whose calls are not metered: one call carries any number of messages.
-	isClientStream map[string]bool
+	isClientStream                    map[string]bool
+	connections, calls, clientStreams *callerLimiter
 }
 
 // NewServer returns a server that presents certificate and admits the nodes listed in store.
@@ -45,6 +46,9 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	s := &Server{store: store, health: health.NewServer(), stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
 	s.unlistedLimiters = map[string]map[directory.Operator]*rate.Limiter{}
 	s.bulkBudgets, s.isClientStream = newMemoryBudgets(), map[string]bool{}
+	s.connections = newCallerLimiter("connections", maxNodeConnectionCount, maxOperatorConnectionCount)
+	s.calls = newCallerLimiter("calls", maxNodeCallCount, maxOperatorCallCount)
+	s.clientStreams = newCallerLimiter("client streams", maxNodeClientStreamCount, maxOperatorClientStreamCount)
 	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
 	gated := gatedCredentials{newCredentials(identitytls.NewMutualTLSConfig(store.Network, certificate, bulkProtocol)), connlimit.NewGate(unauthenticatedLimits), s}
 	s.server = grpc.NewServer(
@@ -61,11 +65,7 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		// Unlike an interceptor, this runs before a request is received.
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-			err := s.authorizeCall(ctx, info.FullMethodName)
-			if err == nil && !s.isClientStream[info.FullMethodName] {
-				meterCall(ctx)
-			}
-			return ctx, err
+			return ctx, s.admitCall(ctx, info.FullMethodName)
 		}),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 			operator, nodeName := GetCaller(stream.Context())
@@ -137,6 +137,25 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func parseServiceName(method string) string {
 	serviceName, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
 	return serviceName
+}
+
+// admitCall authorizes a gRPC call, and charges its caller for it until ctx ends.
+func (s *Server) admitCall(ctx context.Context, method string) error {
+	if err := s.authorizeCall(ctx, method); err != nil {
+		return err
+	}
+	limiter := s.calls
+	if s.isClientStream[method] {
+		limiter = s.clientStreams
+	}
+	release, err := limiter.acquireSlot(GetCaller(ctx))
+	if err != nil {
+		return err
+	}
+	if context.AfterFunc(ctx, release); limiter == s.calls {
+		meterCall(ctx)
+	}
+	return nil
 }
 
 func (s *Server) authorizeCall(ctx context.Context, method string) error {

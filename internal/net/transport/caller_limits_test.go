@@ -1,0 +1,70 @@
+package transport_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestConnectionMemoryOfOneListedNodeIsBounded(t *testing.T) {
+	// Each call has its own connection, whose read buffer is as large as its request.
+	const smallRequestSize = 64 << 10
+	const maxCallCount = memoryLimit / (2 * smallRequestSize)
+	var callCount atomic.Int64
+	retainRequest := func(ctx context.Context, _ []byte, _ *transport.BulkConn) error {
+		callCount.Add(1)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	simulateLink(t, retainRequest, func(t *testing.T, pool *transport.Pool, _ *mtuListener) {
+		request := make([]byte, smallRequestSize)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range maxCallCount + 1 {
+			go func() { _ = sendBulkRequest(ctx, pool, request) }() // The server may refuse or delay it.
+			synctest.Wait()
+		}
+		if count := callCount.Load(); count < maxCallCount/2 || count > maxCallCount {
+			t.Errorf("the server admitted %d connections of one node, expected %d to %d", count, maxCallCount/2, maxCallCount)
+		}
+	})
+}
+
+func TestClosedConnectionsReleaseTheirSlots(t *testing.T) {
+	// An error after a frame ends the connection.
+	failLate := func(_ context.Context, _ []byte, response *transport.BulkConn) error {
+		return errors.Join(response.WriteFrame(nil), errors.New("late failure"))
+	}
+	simulateLink(t, failLate, func(t *testing.T, pool *transport.Pool, _ *mtuListener) {
+		for range 1100 {
+			testutil.RequireNoError(t, sendBulkRequest(t.Context(), pool, nil))
+		}
+	})
+}
+
+func TestCallsOfOneListedNodeAreBoundedAndReleased(t *testing.T) {
+	const maxCallCount = 4096
+	simulateLink(t, nil, func(t *testing.T, pool *transport.Pool, _ *mtuListener) {
+		client := grpc_health_v1.NewHealthClient(testutil.RequireValue(pool.Dial("hop1-1")))
+		for range 2 {
+			ctx, cancel := context.WithCancel(t.Context())
+			admittedCount := 0
+			for ; admittedCount <= maxCallCount; admittedCount++ {
+				if _, err := testutil.RequireValue(client.Watch(ctx, new(grpc_health_v1.HealthCheckRequest))).Recv(); err != nil {
+					break
+				}
+			}
+			if cancel(); admittedCount != maxCallCount {
+				t.Fatalf("the server admitted %d concurrent calls, expected %d", admittedCount, maxCallCount)
+			}
+			synctest.Wait()
+		}
+	})
+}
