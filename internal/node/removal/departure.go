@@ -56,7 +56,7 @@ func (w DepartureWatcher) adoptConfirmedDeparture(ctx context.Context) error {
 		group, _ := role.ParseGroup(status.Name)
 		incarnationIDs[group] = status.IncarnationID
 	}
-	departed := DepartedNode{Operator: env.Operator, Store: newest, Certificate: env.Certificate, incarnationIDs: incarnationIDs}
+	departed := DepartedNode{Operator: env.Operator, Store: newest, Certificate: env.Certificate, incarnationIDs: incarnationIDs, host: env.Replicas}
 	if err := departed.confirmRemovals(ctx); err != nil {
 		return err
 	}
@@ -102,6 +102,8 @@ type DepartedNode struct {
 	DataDirectory string
 	// incarnationIDs has an entry for each replica on the disk.
 	incarnationIDs map[role.Group]uint64
+	// host is nil unless the replicas are running.
+	host *replica.Host
 }
 
 // EraseReplicas erases all of the node's replicas if each one's removal is confirmed. None may be started.
@@ -145,8 +147,26 @@ func (d *DepartedNode) confirmRemovals(ctx context.Context) error {
 	topology := d.Store.Topology(d.Operator)
 	for _, group := range slices.SortedFunc(maps.Keys(d.incarnationIDs), func(a, b role.Group) int { return strings.Compare(a.Name, b.Name) }) {
 		if err := confirmRemoval(ctx, pool, topology, group, d.incarnationIDs[group]); err != nil {
+			d.sendDepartures(ctx, topology)
 			return err
 		}
 	}
 	return nil
+}
+
+func (d *DepartedNode) sendDepartures(ctx context.Context, topology *directory.Topology) {
+	pool := newPool(ctx, d.Store, d.Certificate)
+	defer pool.Close()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for group := range d.incarnationIDs {
+		calls.Go(func() {
+			sendDepartures(ctx, pool, topology, group, func() (*hushpb.ReplicaDeparture, error) {
+				if d.host != nil {
+					return d.host.BuildDeparture(group.Name)
+				}
+				return replica.ReadDeparture(filepath.Join(d.DataDirectory, group.Name))
+			})
+		})
+	}
 }

@@ -96,6 +96,7 @@ func (e *Eraser) eraseIfConfirmed(ctx context.Context, group role.Group) error {
 		e.incarnationIDs[group] = id
 	}
 	if err := confirmRemoval(ctx, e.env.Pool, e.env.Topology(), group, e.incarnationIDs[group]); err != nil {
+		sendDepartures(ctx, e.env.Pool, e.env.Topology(), group, func() (*hushpb.ReplicaDeparture, error) { return replica.ReadDeparture(groupDirectory) })
 		return err
 	}
 	return e.env.Replicas.EraseGroup(group.Name, groupDirectory)

@@ -21,6 +21,112 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExchangeDepartureRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Both are absent in the first call. The caller builds departure after it has received nonce.
+	Nonce         uint64            `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Departure     *ReplicaDeparture `protobuf:"bytes,3,opt,name=departure,proto3" json:"departure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeDepartureRequest) Reset() {
+	*x = ExchangeDepartureRequest{}
+	mi := &file_hush_v1_removal_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeDepartureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeDepartureRequest) ProtoMessage() {}
+
+func (x *ExchangeDepartureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_removal_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeDepartureRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeDepartureRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_removal_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ExchangeDepartureRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ExchangeDepartureRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ExchangeDepartureRequest) GetDeparture() *ReplicaDeparture {
+	if x != nil {
+		return x.Departure
+	}
+	return nil
+}
+
+type ExchangeDepartureResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 unless the callee's replica waits for the caller.
+	Nonce         uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeDepartureResponse) Reset() {
+	*x = ExchangeDepartureResponse{}
+	mi := &file_hush_v1_removal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeDepartureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeDepartureResponse) ProtoMessage() {}
+
+func (x *ExchangeDepartureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_removal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeDepartureResponse.ProtoReflect.Descriptor instead.
+func (*ExchangeDepartureResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_removal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExchangeDepartureResponse) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 type GetOwnTopologyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +135,7 @@ type GetOwnTopologyRequest struct {
 
 func (x *GetOwnTopologyRequest) Reset() {
 	*x = GetOwnTopologyRequest{}
-	mi := &file_hush_v1_removal_proto_msgTypes[0]
+	mi := &file_hush_v1_removal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +147,7 @@ func (x *GetOwnTopologyRequest) String() string {
 func (*GetOwnTopologyRequest) ProtoMessage() {}
 
 func (x *GetOwnTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_removal_proto_msgTypes[0]
+	mi := &file_hush_v1_removal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +160,7 @@ func (x *GetOwnTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_removal_proto_rawDescGZIP(), []int{0}
+	return file_hush_v1_removal_proto_rawDescGZIP(), []int{2}
 }
 
 type ConfirmRemovalRequest struct {
@@ -70,7 +176,7 @@ type ConfirmRemovalRequest struct {
 
 func (x *ConfirmRemovalRequest) Reset() {
 	*x = ConfirmRemovalRequest{}
-	mi := &file_hush_v1_removal_proto_msgTypes[1]
+	mi := &file_hush_v1_removal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -82,7 +188,7 @@ func (x *ConfirmRemovalRequest) String() string {
 func (*ConfirmRemovalRequest) ProtoMessage() {}
 
 func (x *ConfirmRemovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_removal_proto_msgTypes[1]
+	mi := &file_hush_v1_removal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -95,7 +201,7 @@ func (x *ConfirmRemovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRemovalRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRemovalRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_removal_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_removal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ConfirmRemovalRequest) GetGroup() string {
@@ -127,7 +233,7 @@ type ConfirmRemovalResponse struct {
 
 func (x *ConfirmRemovalResponse) Reset() {
 	*x = ConfirmRemovalResponse{}
-	mi := &file_hush_v1_removal_proto_msgTypes[2]
+	mi := &file_hush_v1_removal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +245,7 @@ func (x *ConfirmRemovalResponse) String() string {
 func (*ConfirmRemovalResponse) ProtoMessage() {}
 
 func (x *ConfirmRemovalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_removal_proto_msgTypes[2]
+	mi := &file_hush_v1_removal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,23 +258,30 @@ func (x *ConfirmRemovalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRemovalResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmRemovalResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_removal_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_removal_proto_rawDescGZIP(), []int{4}
 }
 
 var File_hush_v1_removal_proto protoreflect.FileDescriptor
 
 const file_hush_v1_removal_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/removal.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\x17\n" +
+	"\x15hush/v1/removal.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x15hush/v1/replica.proto\"\x7f\n" +
+	"\x18ExchangeDepartureRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x127\n" +
+	"\tdeparture\x18\x03 \x01(\v2\x19.hush.v1.ReplicaDepartureR\tdeparture\"1\n" +
+	"\x19ExchangeDepartureResponse\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x17\n" +
 	"\x15GetOwnTopologyRequest\"\x7f\n" +
 	"\x15ConfirmRemovalRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12%\n" +
 	"\x0eincarnation_id\x18\x03 \x01(\x04R\rincarnationId\"\x18\n" +
-	"\x16ConfirmRemovalResponse2\xa4\x01\n" +
+	"\x16ConfirmRemovalResponse2\x80\x02\n" +
 	"\aRemoval\x12Q\n" +
 	"\x0eConfirmRemoval\x12\x1e.hush.v1.ConfirmRemovalRequest\x1a\x1f.hush.v1.ConfirmRemovalResponse\x12F\n" +
-	"\x0eGetOwnTopology\x12\x1e.hush.v1.GetOwnTopologyRequest\x1a\x14.hush.v1.PublicStateB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\x0eGetOwnTopology\x12\x1e.hush.v1.GetOwnTopologyRequest\x1a\x14.hush.v1.PublicState\x12Z\n" +
+	"\x11ExchangeDeparture\x12!.hush.v1.ExchangeDepartureRequest\x1a\".hush.v1.ExchangeDepartureResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_removal_proto_rawDescOnce sync.Once
@@ -182,23 +295,29 @@ func file_hush_v1_removal_proto_rawDescGZIP() []byte {
 	return file_hush_v1_removal_proto_rawDescData
 }
 
-var file_hush_v1_removal_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_hush_v1_removal_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_hush_v1_removal_proto_goTypes = []any{
-	(*GetOwnTopologyRequest)(nil),  // 0: hush.v1.GetOwnTopologyRequest
-	(*ConfirmRemovalRequest)(nil),  // 1: hush.v1.ConfirmRemovalRequest
-	(*ConfirmRemovalResponse)(nil), // 2: hush.v1.ConfirmRemovalResponse
-	(*PublicState)(nil),            // 3: hush.v1.PublicState
+	(*ExchangeDepartureRequest)(nil),  // 0: hush.v1.ExchangeDepartureRequest
+	(*ExchangeDepartureResponse)(nil), // 1: hush.v1.ExchangeDepartureResponse
+	(*GetOwnTopologyRequest)(nil),     // 2: hush.v1.GetOwnTopologyRequest
+	(*ConfirmRemovalRequest)(nil),     // 3: hush.v1.ConfirmRemovalRequest
+	(*ConfirmRemovalResponse)(nil),    // 4: hush.v1.ConfirmRemovalResponse
+	(*ReplicaDeparture)(nil),          // 5: hush.v1.ReplicaDeparture
+	(*PublicState)(nil),               // 6: hush.v1.PublicState
 }
 var file_hush_v1_removal_proto_depIdxs = []int32{
-	1, // 0: hush.v1.Removal.ConfirmRemoval:input_type -> hush.v1.ConfirmRemovalRequest
-	0, // 1: hush.v1.Removal.GetOwnTopology:input_type -> hush.v1.GetOwnTopologyRequest
-	2, // 2: hush.v1.Removal.ConfirmRemoval:output_type -> hush.v1.ConfirmRemovalResponse
-	3, // 3: hush.v1.Removal.GetOwnTopology:output_type -> hush.v1.PublicState
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: hush.v1.ExchangeDepartureRequest.departure:type_name -> hush.v1.ReplicaDeparture
+	3, // 1: hush.v1.Removal.ConfirmRemoval:input_type -> hush.v1.ConfirmRemovalRequest
+	2, // 2: hush.v1.Removal.GetOwnTopology:input_type -> hush.v1.GetOwnTopologyRequest
+	0, // 3: hush.v1.Removal.ExchangeDeparture:input_type -> hush.v1.ExchangeDepartureRequest
+	4, // 4: hush.v1.Removal.ConfirmRemoval:output_type -> hush.v1.ConfirmRemovalResponse
+	6, // 5: hush.v1.Removal.GetOwnTopology:output_type -> hush.v1.PublicState
+	1, // 6: hush.v1.Removal.ExchangeDeparture:output_type -> hush.v1.ExchangeDepartureResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_removal_proto_init() }
@@ -207,13 +326,14 @@ func file_hush_v1_removal_proto_init() {
 		return
 	}
 	file_hush_v1_directory_proto_init()
+	file_hush_v1_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_removal_proto_rawDesc), len(file_hush_v1_removal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -341,8 +341,12 @@ type ReplicaProbeResponse struct {
 	StoppedSessionId uint64 `protobuf:"fixed64,7,opt,name=stopped_session_id,json=stoppedSessionId,proto3" json:"stopped_session_id,omitempty"`
 	// The index of the last membership in the sender's log, committed or not.
 	LastMembershipIndex uint64 `protobuf:"varint,8,opt,name=last_membership_index,json=lastMembershipIndex,proto3" json:"last_membership_index,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From the ReplicaCleanStop with which the sender started, if the prober is the first process of its name that has probed
+	// the sender: that stop's session_id, and its stopped_sessions of the prober.
+	StoredOwnSessionId     uint64 `protobuf:"fixed64,9,opt,name=stored_own_session_id,json=storedOwnSessionId,proto3" json:"stored_own_session_id,omitempty"`
+	StoredStoppedSessionId uint64 `protobuf:"fixed64,10,opt,name=stored_stopped_session_id,json=storedStoppedSessionId,proto3" json:"stored_stopped_session_id,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ReplicaProbeResponse) Reset() {
@@ -431,6 +435,90 @@ func (x *ReplicaProbeResponse) GetLastMembershipIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaProbeResponse) GetStoredOwnSessionId() uint64 {
+	if x != nil {
+		return x.StoredOwnSessionId
+	}
+	return 0
+}
+
+func (x *ReplicaProbeResponse) GetStoredStoppedSessionId() uint64 {
+	if x != nil {
+		return x.StoredStoppedSessionId
+	}
+	return 0
+}
+
+// ReplicaDeparture takes the place of the probe response of a member that its operator has removed.
+type ReplicaDeparture struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	IncarnationId uint64                 `protobuf:"fixed64,2,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender has committed no later entry, and will commit none without a new election.
+	Bound         *ReplicaPosition `protobuf:"bytes,4,opt,name=bound,proto3" json:"bound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaDeparture) Reset() {
+	*x = ReplicaDeparture{}
+	mi := &file_hush_v1_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaDeparture) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaDeparture) ProtoMessage() {}
+
+func (x *ReplicaDeparture) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaDeparture.ProtoReflect.Descriptor instead.
+func (*ReplicaDeparture) Descriptor() ([]byte, []int) {
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplicaDeparture) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReplicaDeparture) GetIncarnationId() uint64 {
+	if x != nil {
+		return x.IncarnationId
+	}
+	return 0
+}
+
+func (x *ReplicaDeparture) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaDeparture) GetBound() *ReplicaPosition {
+	if x != nil {
+		return x.Bound
+	}
+	return nil
+}
+
 // The sender's session will make no further promise.
 type ReplicaStopNotice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -440,7 +528,7 @@ type ReplicaStopNotice struct {
 
 func (x *ReplicaStopNotice) Reset() {
 	*x = ReplicaStopNotice{}
-	mi := &file_hush_v1_replica_proto_msgTypes[4]
+	mi := &file_hush_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +540,7 @@ func (x *ReplicaStopNotice) String() string {
 func (*ReplicaStopNotice) ProtoMessage() {}
 
 func (x *ReplicaStopNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[4]
+	mi := &file_hush_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +553,7 @@ func (x *ReplicaStopNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStopNotice.ProtoReflect.Descriptor instead.
 func (*ReplicaStopNotice) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 type ReplicaStopResponse struct {
@@ -478,7 +566,7 @@ type ReplicaStopResponse struct {
 
 func (x *ReplicaStopResponse) Reset() {
 	*x = ReplicaStopResponse{}
-	mi := &file_hush_v1_replica_proto_msgTypes[5]
+	mi := &file_hush_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +578,7 @@ func (x *ReplicaStopResponse) String() string {
 func (*ReplicaStopResponse) ProtoMessage() {}
 
 func (x *ReplicaStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[5]
+	mi := &file_hush_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +591,7 @@ func (x *ReplicaStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStopResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaStopResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStopResponse) GetSessionId() uint64 {
@@ -517,16 +605,20 @@ func (x *ReplicaStopResponse) GetSessionId() uint64 {
 type ReplicaCleanStop struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	// The node names of the voters that must all confirm session_id.
+	// The node names of the voters that must all confirm session_id from memory. Empty if too few were running.
 	Witnesses       []string `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	MembershipIndex uint64   `protobuf:"varint,3,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	// Otherwise these voters must all confirm it, from memory or from their own stops. They include the witnesses.
+	Partners []string `protobuf:"bytes,4,rep,name=partners,proto3" json:"partners,omitempty"`
+	// The session of each peer that had stopped, and had not been heard since, by node name.
+	StoppedSessions map[string]uint64 `protobuf:"bytes,5,rep,name=stopped_sessions,json=stoppedSessions,proto3" json:"stopped_sessions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaCleanStop) Reset() {
 	*x = ReplicaCleanStop{}
-	mi := &file_hush_v1_replica_proto_msgTypes[6]
+	mi := &file_hush_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +630,7 @@ func (x *ReplicaCleanStop) String() string {
 func (*ReplicaCleanStop) ProtoMessage() {}
 
 func (x *ReplicaCleanStop) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[6]
+	mi := &file_hush_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +643,7 @@ func (x *ReplicaCleanStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCleanStop.ProtoReflect.Descriptor instead.
 func (*ReplicaCleanStop) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaCleanStop) GetSessionId() uint64 {
@@ -575,6 +667,20 @@ func (x *ReplicaCleanStop) GetMembershipIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaCleanStop) GetPartners() []string {
+	if x != nil {
+		return x.Partners
+	}
+	return nil
+}
+
+func (x *ReplicaCleanStop) GetStoppedSessions() map[string]uint64 {
+	if x != nil {
+		return x.StoppedSessions
+	}
+	return nil
+}
+
 type ReplicaSnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The MsgSnap. Set in the first chunk only.
@@ -593,7 +699,7 @@ type ReplicaSnapshotChunk struct {
 
 func (x *ReplicaSnapshotChunk) Reset() {
 	*x = ReplicaSnapshotChunk{}
-	mi := &file_hush_v1_replica_proto_msgTypes[7]
+	mi := &file_hush_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +711,7 @@ func (x *ReplicaSnapshotChunk) String() string {
 func (*ReplicaSnapshotChunk) ProtoMessage() {}
 
 func (x *ReplicaSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[7]
+	mi := &file_hush_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +724,7 @@ func (x *ReplicaSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ReplicaSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaSnapshotChunk) GetMessage() *ReplicaMessage {
@@ -676,7 +782,7 @@ type ReplicaKeyRange struct {
 
 func (x *ReplicaKeyRange) Reset() {
 	*x = ReplicaKeyRange{}
-	mi := &file_hush_v1_replica_proto_msgTypes[8]
+	mi := &file_hush_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +794,7 @@ func (x *ReplicaKeyRange) String() string {
 func (*ReplicaKeyRange) ProtoMessage() {}
 
 func (x *ReplicaKeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[8]
+	mi := &file_hush_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +807,7 @@ func (x *ReplicaKeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaKeyRange.ProtoReflect.Descriptor instead.
 func (*ReplicaKeyRange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaKeyRange) GetStart() []byte {
@@ -737,7 +843,7 @@ type ReplicaStagedRanges struct {
 
 func (x *ReplicaStagedRanges) Reset() {
 	*x = ReplicaStagedRanges{}
-	mi := &file_hush_v1_replica_proto_msgTypes[9]
+	mi := &file_hush_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +855,7 @@ func (x *ReplicaStagedRanges) String() string {
 func (*ReplicaStagedRanges) ProtoMessage() {}
 
 func (x *ReplicaStagedRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[9]
+	mi := &file_hush_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +868,7 @@ func (x *ReplicaStagedRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStagedRanges.ProtoReflect.Descriptor instead.
 func (*ReplicaStagedRanges) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaStagedRanges) GetVersion() uint32 {
@@ -789,7 +895,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_hush_v1_replica_proto_msgTypes[10]
+	mi := &file_hush_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +907,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[10]
+	mi := &file_hush_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +920,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaPosition) GetTerm() uint64 {
@@ -844,7 +950,7 @@ type ReplicaEntry struct {
 
 func (x *ReplicaEntry) Reset() {
 	*x = ReplicaEntry{}
-	mi := &file_hush_v1_replica_proto_msgTypes[11]
+	mi := &file_hush_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +962,7 @@ func (x *ReplicaEntry) String() string {
 func (*ReplicaEntry) ProtoMessage() {}
 
 func (x *ReplicaEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[11]
+	mi := &file_hush_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +975,7 @@ func (x *ReplicaEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEntry.ProtoReflect.Descriptor instead.
 func (*ReplicaEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaEntry) GetTerm() uint64 {
@@ -911,7 +1017,7 @@ type ReplicaMember struct {
 
 func (x *ReplicaMember) Reset() {
 	*x = ReplicaMember{}
-	mi := &file_hush_v1_replica_proto_msgTypes[12]
+	mi := &file_hush_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1029,7 @@ func (x *ReplicaMember) String() string {
 func (*ReplicaMember) ProtoMessage() {}
 
 func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[12]
+	mi := &file_hush_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1042,7 @@ func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMember.ProtoReflect.Descriptor instead.
 func (*ReplicaMember) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaMember) GetId() uint64 {
@@ -972,7 +1078,7 @@ type ReplicaMembership struct {
 
 func (x *ReplicaMembership) Reset() {
 	*x = ReplicaMembership{}
-	mi := &file_hush_v1_replica_proto_msgTypes[13]
+	mi := &file_hush_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1090,7 @@ func (x *ReplicaMembership) String() string {
 func (*ReplicaMembership) ProtoMessage() {}
 
 func (x *ReplicaMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[13]
+	mi := &file_hush_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1103,7 @@ func (x *ReplicaMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMembership.ProtoReflect.Descriptor instead.
 func (*ReplicaMembership) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaMembership) GetIndex() uint64 {
@@ -1026,7 +1132,7 @@ type ReplicaCheckpoint struct {
 
 func (x *ReplicaCheckpoint) Reset() {
 	*x = ReplicaCheckpoint{}
-	mi := &file_hush_v1_replica_proto_msgTypes[14]
+	mi := &file_hush_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1144,7 @@ func (x *ReplicaCheckpoint) String() string {
 func (*ReplicaCheckpoint) ProtoMessage() {}
 
 func (x *ReplicaCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[14]
+	mi := &file_hush_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1157,7 @@ func (x *ReplicaCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheckpoint.ProtoReflect.Descriptor instead.
 func (*ReplicaCheckpoint) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaCheckpoint) GetTerm() uint64 {
@@ -1096,7 +1202,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_hush_v1_replica_proto_msgTypes[15]
+	mi := &file_hush_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1214,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[15]
+	mi := &file_hush_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1227,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaRecord) GetId() uint64 {
@@ -1223,7 +1329,7 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"\fReplicaProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12,\n" +
-	"\x04last\x18\x03 \x01(\v2\x18.hush.v1.ReplicaPositionR\x04last\"\xdd\x02\n" +
+	"\x04last\x18\x03 \x01(\v2\x18.hush.v1.ReplicaPositionR\x04last\"\xcb\x03\n" +
 	"\x14ReplicaProbeResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -1235,16 +1341,29 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"is_current\x18\x06 \x01(\bR\tisCurrent\x12,\n" +
 	"\x12stopped_session_id\x18\a \x01(\x06R\x10stoppedSessionId\x122\n" +
-	"\x15last_membership_index\x18\b \x01(\x04R\x13lastMembershipIndex\"\x13\n" +
+	"\x15last_membership_index\x18\b \x01(\x04R\x13lastMembershipIndex\x121\n" +
+	"\x15stored_own_session_id\x18\t \x01(\x06R\x12storedOwnSessionId\x129\n" +
+	"\x19stored_stopped_session_id\x18\n" +
+	" \x01(\x06R\x16storedStoppedSessionId\"\x8d\x01\n" +
+	"\x10ReplicaDeparture\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
+	"\x0eincarnation_id\x18\x02 \x01(\x06R\rincarnationId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12.\n" +
+	"\x05bound\x18\x04 \x01(\v2\x18.hush.v1.ReplicaPositionR\x05bound\"\x13\n" +
 	"\x11ReplicaStopNotice\"4\n" +
 	"\x13ReplicaStopResponse\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x01 \x01(\x06R\tsessionId\"z\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\"\xb5\x02\n" +
 	"\x10ReplicaCleanStop\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12)\n" +
-	"\x10membership_index\x18\x03 \x01(\x04R\x0fmembershipIndex\"\xdf\x01\n" +
+	"\x10membership_index\x18\x03 \x01(\x04R\x0fmembershipIndex\x12\x1a\n" +
+	"\bpartners\x18\x04 \x03(\tR\bpartners\x12Y\n" +
+	"\x10stopped_sessions\x18\x05 \x03(\v2..hush.v1.ReplicaCleanStop.StoppedSessionsEntryR\x0fstoppedSessions\x1aB\n" +
+	"\x14StoppedSessionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdf\x01\n" +
 	"\x14ReplicaSnapshotChunk\x121\n" +
 	"\amessage\x18\x01 \x01(\v2\x17.hush.v1.ReplicaMessageR\amessage\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1314,53 +1433,57 @@ func file_hush_v1_replica_proto_rawDescGZIP() []byte {
 	return file_hush_v1_replica_proto_rawDescData
 }
 
-var file_hush_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_hush_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_hush_v1_replica_proto_goTypes = []any{
 	(*ReplicaAck)(nil),           // 0: hush.v1.ReplicaAck
 	(*ReplicaMessage)(nil),       // 1: hush.v1.ReplicaMessage
 	(*ReplicaProbe)(nil),         // 2: hush.v1.ReplicaProbe
 	(*ReplicaProbeResponse)(nil), // 3: hush.v1.ReplicaProbeResponse
-	(*ReplicaStopNotice)(nil),    // 4: hush.v1.ReplicaStopNotice
-	(*ReplicaStopResponse)(nil),  // 5: hush.v1.ReplicaStopResponse
-	(*ReplicaCleanStop)(nil),     // 6: hush.v1.ReplicaCleanStop
-	(*ReplicaSnapshotChunk)(nil), // 7: hush.v1.ReplicaSnapshotChunk
-	(*ReplicaKeyRange)(nil),      // 8: hush.v1.ReplicaKeyRange
-	(*ReplicaStagedRanges)(nil),  // 9: hush.v1.ReplicaStagedRanges
-	(*ReplicaPosition)(nil),      // 10: hush.v1.ReplicaPosition
-	(*ReplicaEntry)(nil),         // 11: hush.v1.ReplicaEntry
-	(*ReplicaMember)(nil),        // 12: hush.v1.ReplicaMember
-	(*ReplicaMembership)(nil),    // 13: hush.v1.ReplicaMembership
-	(*ReplicaCheckpoint)(nil),    // 14: hush.v1.ReplicaCheckpoint
-	(*ReplicaRecord)(nil),        // 15: hush.v1.ReplicaRecord
+	(*ReplicaDeparture)(nil),     // 4: hush.v1.ReplicaDeparture
+	(*ReplicaStopNotice)(nil),    // 5: hush.v1.ReplicaStopNotice
+	(*ReplicaStopResponse)(nil),  // 6: hush.v1.ReplicaStopResponse
+	(*ReplicaCleanStop)(nil),     // 7: hush.v1.ReplicaCleanStop
+	(*ReplicaSnapshotChunk)(nil), // 8: hush.v1.ReplicaSnapshotChunk
+	(*ReplicaKeyRange)(nil),      // 9: hush.v1.ReplicaKeyRange
+	(*ReplicaStagedRanges)(nil),  // 10: hush.v1.ReplicaStagedRanges
+	(*ReplicaPosition)(nil),      // 11: hush.v1.ReplicaPosition
+	(*ReplicaEntry)(nil),         // 12: hush.v1.ReplicaEntry
+	(*ReplicaMember)(nil),        // 13: hush.v1.ReplicaMember
+	(*ReplicaMembership)(nil),    // 14: hush.v1.ReplicaMembership
+	(*ReplicaCheckpoint)(nil),    // 15: hush.v1.ReplicaCheckpoint
+	(*ReplicaRecord)(nil),        // 16: hush.v1.ReplicaRecord
+	nil,                          // 17: hush.v1.ReplicaCleanStop.StoppedSessionsEntry
 }
 var file_hush_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: hush.v1.ReplicaMessage.probe:type_name -> hush.v1.ReplicaProbe
 	3,  // 1: hush.v1.ReplicaMessage.probe_response:type_name -> hush.v1.ReplicaProbeResponse
-	4,  // 2: hush.v1.ReplicaMessage.stop_notice:type_name -> hush.v1.ReplicaStopNotice
-	5,  // 3: hush.v1.ReplicaMessage.stop_response:type_name -> hush.v1.ReplicaStopResponse
-	11, // 4: hush.v1.ReplicaMessage.entries:type_name -> hush.v1.ReplicaEntry
-	10, // 5: hush.v1.ReplicaProbe.last:type_name -> hush.v1.ReplicaPosition
-	10, // 6: hush.v1.ReplicaProbeResponse.last:type_name -> hush.v1.ReplicaPosition
-	10, // 7: hush.v1.ReplicaProbeResponse.commit:type_name -> hush.v1.ReplicaPosition
-	13, // 8: hush.v1.ReplicaProbeResponse.membership:type_name -> hush.v1.ReplicaMembership
-	1,  // 9: hush.v1.ReplicaSnapshotChunk.message:type_name -> hush.v1.ReplicaMessage
-	8,  // 10: hush.v1.ReplicaStagedRanges.ranges:type_name -> hush.v1.ReplicaKeyRange
-	12, // 11: hush.v1.ReplicaMembership.members:type_name -> hush.v1.ReplicaMember
-	13, // 12: hush.v1.ReplicaCheckpoint.membership:type_name -> hush.v1.ReplicaMembership
-	14, // 13: hush.v1.ReplicaRecord.checkpoint:type_name -> hush.v1.ReplicaCheckpoint
-	11, // 14: hush.v1.ReplicaRecord.entries:type_name -> hush.v1.ReplicaEntry
-	6,  // 15: hush.v1.ReplicaRecord.clean_stop:type_name -> hush.v1.ReplicaCleanStop
-	1,  // 16: hush.v1.Replica.Send:input_type -> hush.v1.ReplicaMessage
-	7,  // 17: hush.v1.Replica.InstallSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
-	7,  // 18: hush.v1.Replica.StageSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
-	0,  // 19: hush.v1.Replica.Send:output_type -> hush.v1.ReplicaAck
-	0,  // 20: hush.v1.Replica.InstallSnapshot:output_type -> hush.v1.ReplicaAck
-	7,  // 21: hush.v1.Replica.StageSnapshot:output_type -> hush.v1.ReplicaSnapshotChunk
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 2: hush.v1.ReplicaMessage.stop_notice:type_name -> hush.v1.ReplicaStopNotice
+	6,  // 3: hush.v1.ReplicaMessage.stop_response:type_name -> hush.v1.ReplicaStopResponse
+	12, // 4: hush.v1.ReplicaMessage.entries:type_name -> hush.v1.ReplicaEntry
+	11, // 5: hush.v1.ReplicaProbe.last:type_name -> hush.v1.ReplicaPosition
+	11, // 6: hush.v1.ReplicaProbeResponse.last:type_name -> hush.v1.ReplicaPosition
+	11, // 7: hush.v1.ReplicaProbeResponse.commit:type_name -> hush.v1.ReplicaPosition
+	14, // 8: hush.v1.ReplicaProbeResponse.membership:type_name -> hush.v1.ReplicaMembership
+	11, // 9: hush.v1.ReplicaDeparture.bound:type_name -> hush.v1.ReplicaPosition
+	17, // 10: hush.v1.ReplicaCleanStop.stopped_sessions:type_name -> hush.v1.ReplicaCleanStop.StoppedSessionsEntry
+	1,  // 11: hush.v1.ReplicaSnapshotChunk.message:type_name -> hush.v1.ReplicaMessage
+	9,  // 12: hush.v1.ReplicaStagedRanges.ranges:type_name -> hush.v1.ReplicaKeyRange
+	13, // 13: hush.v1.ReplicaMembership.members:type_name -> hush.v1.ReplicaMember
+	14, // 14: hush.v1.ReplicaCheckpoint.membership:type_name -> hush.v1.ReplicaMembership
+	15, // 15: hush.v1.ReplicaRecord.checkpoint:type_name -> hush.v1.ReplicaCheckpoint
+	12, // 16: hush.v1.ReplicaRecord.entries:type_name -> hush.v1.ReplicaEntry
+	7,  // 17: hush.v1.ReplicaRecord.clean_stop:type_name -> hush.v1.ReplicaCleanStop
+	1,  // 18: hush.v1.Replica.Send:input_type -> hush.v1.ReplicaMessage
+	8,  // 19: hush.v1.Replica.InstallSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
+	8,  // 20: hush.v1.Replica.StageSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
+	0,  // 21: hush.v1.Replica.Send:output_type -> hush.v1.ReplicaAck
+	0,  // 22: hush.v1.Replica.InstallSnapshot:output_type -> hush.v1.ReplicaAck
+	8,  // 23: hush.v1.Replica.StageSnapshot:output_type -> hush.v1.ReplicaSnapshotChunk
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_replica_proto_init() }
@@ -1381,7 +1504,7 @@ func file_hush_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_replica_proto_rawDesc), len(file_hush_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,8 +20,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Removal_ConfirmRemoval_FullMethodName = "/hush.v1.Removal/ConfirmRemoval"
-	Removal_GetOwnTopology_FullMethodName = "/hush.v1.Removal/GetOwnTopology"
+	Removal_ConfirmRemoval_FullMethodName    = "/hush.v1.Removal/ConfirmRemoval"
+	Removal_GetOwnTopology_FullMethodName    = "/hush.v1.Removal/GetOwnTopology"
+	Removal_ExchangeDeparture_FullMethodName = "/hush.v1.Removal/ExchangeDeparture"
 )
 
 // RemovalClient is the client API for Removal service.
@@ -35,6 +36,8 @@ type RemovalClient interface {
 	ConfirmRemoval(ctx context.Context, in *ConfirmRemovalRequest, opts ...grpc.CallOption) (*ConfirmRemovalResponse, error)
 	// GetOwnTopology returns the topology of the caller's operator.
 	GetOwnTopology(ctx context.Context, in *GetOwnTopologyRequest, opts ...grpc.CallOption) (*PublicState, error)
+	// ExchangeDeparture lets the caller, a removed member of a group, answer the recovery of the callee's replica.
+	ExchangeDeparture(ctx context.Context, in *ExchangeDepartureRequest, opts ...grpc.CallOption) (*ExchangeDepartureResponse, error)
 }
 
 type removalClient struct {
@@ -65,6 +68,16 @@ func (c *removalClient) GetOwnTopology(ctx context.Context, in *GetOwnTopologyRe
 	return out, nil
 }
 
+func (c *removalClient) ExchangeDeparture(ctx context.Context, in *ExchangeDepartureRequest, opts ...grpc.CallOption) (*ExchangeDepartureResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExchangeDepartureResponse)
+	err := c.cc.Invoke(ctx, Removal_ExchangeDeparture_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RemovalServer is the server API for Removal service.
 // All implementations must embed UnimplementedRemovalServer
 // for forward compatibility.
@@ -76,6 +89,8 @@ type RemovalServer interface {
 	ConfirmRemoval(context.Context, *ConfirmRemovalRequest) (*ConfirmRemovalResponse, error)
 	// GetOwnTopology returns the topology of the caller's operator.
 	GetOwnTopology(context.Context, *GetOwnTopologyRequest) (*PublicState, error)
+	// ExchangeDeparture lets the caller, a removed member of a group, answer the recovery of the callee's replica.
+	ExchangeDeparture(context.Context, *ExchangeDepartureRequest) (*ExchangeDepartureResponse, error)
 	mustEmbedUnimplementedRemovalServer()
 }
 
@@ -91,6 +106,9 @@ func (UnimplementedRemovalServer) ConfirmRemoval(context.Context, *ConfirmRemova
 }
 func (UnimplementedRemovalServer) GetOwnTopology(context.Context, *GetOwnTopologyRequest) (*PublicState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOwnTopology not implemented")
+}
+func (UnimplementedRemovalServer) ExchangeDeparture(context.Context, *ExchangeDepartureRequest) (*ExchangeDepartureResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeDeparture not implemented")
 }
 func (UnimplementedRemovalServer) mustEmbedUnimplementedRemovalServer() {}
 func (UnimplementedRemovalServer) testEmbeddedByValue()                 {}
@@ -149,6 +167,24 @@ func _Removal_GetOwnTopology_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Removal_ExchangeDeparture_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExchangeDepartureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RemovalServer).ExchangeDeparture(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Removal_ExchangeDeparture_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RemovalServer).ExchangeDeparture(ctx, req.(*ExchangeDepartureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Removal_ServiceDesc is the grpc.ServiceDesc for Removal service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -163,6 +199,10 @@ var Removal_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetOwnTopology",
 			Handler:    _Removal_GetOwnTopology_Handler,
+		},
+		{
+			MethodName: "ExchangeDeparture",
+			Handler:    _Removal_ExchangeDeparture_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -165,7 +165,7 @@ func NewNode(config Config) (*Node, error) {
 		incarnationID: config.Stored.GetIncarnationId(),
 		checkpoint:    config.Stored.GetCheckpoint(),
 		peers:         map[string]peer{},
-		cleanStop:     cleanStop{witnessedStops: map[string]witnessedStop{}},
+		cleanStop:     newCleanStop(config.Stored),
 		requests:      requests{sessionID: config.Random.Uint64(), proposals: map[uint64]*proposal{}},
 	}
 	n.snapshotIndexes = map[string]uint64{}

@@ -28,9 +28,10 @@ type recovery struct {
 type probeRound struct {
 	nonce      uint64
 	startTick  int
-	responses  map[string]*hushpb.ReplicaMessage // by node name
-	knownPeers map[string]peer                   // as of when nonce was drawn
-	minTerm    uint64                            // not 0 in a round that skips a term
+	responses  map[string]*hushpb.ReplicaMessage   // by node name
+	knownPeers map[string]peer                     // as of when nonce was drawn
+	departures map[string]*hushpb.ReplicaDeparture // by node name
+	minTerm    uint64                              // not 0 in a round that skips a term
 
 	// Maximums over the local state and the responses.
 	term       uint64
@@ -44,6 +45,7 @@ func (n *Node) startProbeRound() {
 	n.round = &probeRound{
 		nonce: n.config.Random.Uint64(), startTick: n.now, responses: map[string]*hushpb.ReplicaMessage{},
 		term: n.raft.BasicStatus().GetTerm(), membership: n.log.membership, knownPeers: maps.Clone(n.peers),
+		departures: map[string]*hushpb.ReplicaDeparture{},
 	}
 	n.evaluateProbeRound()
 }
@@ -95,13 +97,12 @@ func (n *Node) receiveProbe(message *hushpb.ReplicaMessage, probe *hushpb.Replic
 			n.advanceTerm(acknowledged.term + 1)
 		}
 	}
+	n.eraseStoredStop()
 	n.output = n.TakeOutput() // Emits the write of a new term, which the response must wait for.
 
 	status := n.raft.BasicStatus()
 	response := &hushpb.ReplicaProbeResponse{Nonce: probe.Nonce, Term: status.GetTerm(), Last: n.last.encode(), IsCurrent: n.isCurrent()}
-	if stop := n.witnessedStops[message.FromName]; stop.successorID == message.SessionId {
-		response.StoppedSessionId = stop.sessionID
-	}
+	n.vouchForProber(message, response)
 	n.deferUntilDurable(func() {
 		response.LastMembershipIndex = n.log.getLastMembershipIndex()
 		commit := n.log.newCheckpoint(max(status.GetCommit(), n.applied.index))
@@ -154,6 +155,12 @@ func (n *Node) evaluateProbeRound() {
 	}
 	// A membership change may be committed and not yet applied, so this is the quorum with one voter fewer.
 	smallestQuorum := (voterCount + 1) / 2
+	// Only this replica may be suspect: a departure does not bound what another one has forgotten.
+	if silentCount > 0 && suspectCount == 1 && len(round.departures) > 0 {
+		if isCovered, term := n.coversDepartures(); isCovered {
+			silentCount, round.term = 0, max(round.term, term)
+		}
+	}
 	switch {
 	case voterCount == 0:
 		// No membership is known yet.
@@ -192,6 +199,7 @@ func (n *Node) canResumeWith(round *probeRound, smallestQuorum int) bool {
 func (n *Node) repeatProbes() {
 	n.round.nonce, n.round.knownPeers = n.config.Random.Uint64(), maps.Clone(n.peers)
 	clear(n.round.responses)
+	clear(n.round.departures)
 	n.sendProbes()
 }
 

@@ -53,7 +53,7 @@ func TestApplyErasesARemovedNodeOnceItsSuccessorHasTheState(t *testing.T) {
 func TestApplyKeepsARemovedNodeUntilEveryReplicaConfirms(t *testing.T) {
 	f := newFixture(t)
 	cluster, directoryFlag := f.startCluster()
-	testutil.PanicOnError(cluster.PauseNode("hop2-2"))
+	testutil.PanicOnError(cluster.KillNode("hop2-2"))
 	writeThirdNodeReplacement(cluster, directory.Hops[1])
 	testutil.PanicOnError(cluster.ApplyTopology(f.ctx, directory.Hops[1]))
 	ctx, cancel := context.WithTimeout(f.ctx, 8*time.Second)
@@ -61,7 +61,7 @@ func TestApplyKeepsARemovedNodeUntilEveryReplicaConfirms(t *testing.T) {
 	if err := cluster.EraseRemovedNodes(ctx, directory.Hops[1]); err == nil || !hasControlReplica(cluster, "hop2-3") {
 		t.Fatalf("EraseRemovedNodes returned %v without a quorum, expected an error and no erasure", err)
 	}
-	testutil.PanicOnError(cluster.ResumeNode("hop2-2"))
+	testutil.PanicOnError(cluster.StartNode("hop2-2"))
 	f.runCommand("cluster", "apply", "hop2", directoryFlag)
 	if hasControlReplica(cluster, "hop2-3") {
 		t.Error("hop2-3 keeps its replica after the repeated 'cluster apply'")
