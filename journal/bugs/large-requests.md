@@ -9,8 +9,10 @@
 **Fix.** Each calling operator has 128 MiB for its unfinished bulk requests of over 64 KiB, and as much for its gRPC requests. A further bulk request is refused unallocated.
 gRPC has no hook before it buffers a message, so the connection counts each call's DATA frames, and closes at the limit. A call's headers are limited to 16 KiB.
 
-**Left.** The number of a listed node's connections has no limit, and each has buffers and small requests. Nor are replication streams counted, which only the node's own operator can open. No fix was tried: a limit needs the honest maximum of a large network, which is not measured.
+**Connections and calls** were first left without a limit, although each holds buffers. Each node and each operator now has one for its connections, its calls and its replication streams.
+The honest maximum is computed, not measured: a node keeps 64 idle connections to another, and uses a few for each stage of three rounds. The limit is 1,024.
+The bytes of a replication stream are still not charged, because the charge closes the connection, and an overloaded group would reach it. Each stream holds one message and its window, and only the node's own operator can open one.
 
 **Cost.** A node that exhausts the limit also fails its own operator's other calls to that server. Speed was not measured.
 
-**Test.** `internal/net/transport/request_memory_test.go`. `TestConnectionMemoryOfOneListedNodeIsBounded` is an expected failure.
+**Test.** `internal/net/transport/request_memory_test.go`. `caller_limits_test.go` has the connections and calls.

@@ -15,8 +15,19 @@
 
 The disks of A and B can be the same in both. The second has only one damaged disk, so the guarantees apply, and resuming would lose the command.
 
-For stops of a later release, two replicas could record a joint stop on both disks. That was not built: it cannot help an upgrade from an existing release, and two snapshots from that stop would pass as current, where today they wait for the third replica.
+**Stops of later releases.** These now record the joint stop on every disk. Each stop names its *partners*: all other voters but one, each of which accepted the notice or had already stopped.
+A restarted partner vouches from its own stored stop, for the first process of each name that probes it, and erases that stop before it answers any probe. In the second history, B's start has erased its record, so it does not vouch.
 
-**Cost.** One more step. The node's status has a new field, `has_recovered`.
+The earlier objection was that two snapshots from that stop pass as current. That is a rollback of a majority, which no group detects in any other case either.
 
-**Test.** `TestResumeSucceedsOnOneReplicaAtATime` in `internal/app/cli/operatorcli`. `TestCopyOfCleanlyStoppedDiskDoesNotResume` in `internal/replica/consensus` shows why a clean stop alone is not enough, and `TestGroupWithADeadReplicaResumesAfterAJointStop` is expected to fail.
+| Rejected, on paper | The history that breaks it |
+| --- | --- |
+| Any stopped peer may vouch | A resumes with C and commits. A's copy then resumes with B, which has stayed down |
+| Two partners of five voters, as for witnesses | A recovers through B, C and E, and A and B are rolled back. B then vouches falsely, and D truthfully |
+
+So five voters resume with one dead replica, and not with two. A first version counted any message as a process's first contact, so a late notice from the stopped process cost the next one its vouch.
+
+**Cost.** One write at the first probe after a start. A stop among five voters waits up to 200 ms for its third partner. An upgrade from the first three releases still needs `node resume`, which `hush node status` says.
+
+**Test.** `TestGroupWithADeadReplicaResumesAfterAJointStop`, `TestCopyOfAJointlyStoppedDiskDoesNotResume` and `TestSimulationOfJointStops` in `internal/replica/consensus`.
+`TestResumeSucceedsOnOneReplicaAtATime` in `internal/app/cli/operatorcli`.
