@@ -83,6 +83,26 @@ func TestCopyOfAJointlyStoppedDiskDoesNotResume(t *testing.T) {
 	}
 }
 
+// The partner answers the probes of the next process, and crashes before it has any other reason to write.
+func TestPartnerVouchesOnlyOnceAcrossACrash(t *testing.T) {
+	s, partner, followers := startScenario(1, 3)
+	restored, other := followers[0], followers[1]
+	s.crashHost(other)
+	s.stopHostsTogether([]*host{restored, partner})
+	backup := restored.disk.clone()
+	for _, h := range s.hosts[:3] {
+		s.startHost(h)
+	}
+	s.runUntil("two replicas recover", func() bool { return restored.process.node.hasRecovered && other.process.node.hasRecovered })
+	s.crashHost(partner)
+	s.commitCommand(restored)
+	s.partitionHosts(other)
+	s.replaceDisk(restored, backup)
+	s.startHost(restored)
+	s.startHost(partner)
+	s.requireStillRecovering(t, restored)
+}
+
 // injectStopFault takes a random step among clean stops, starts, partitions and restores of stopped disks.
 func (s *simulator) injectStopFault() {
 	voters := s.hosts[:len(s.desired)]

@@ -197,7 +197,7 @@ func writeNodeStatus(output io.Writer, status *daemon.Status) {
 		fmt.Fprintf(output, "Problem\t%s\n", status.RoleProblem)
 	}
 	if len(status.Peers) > 0 {
-		fmt.Fprintf(output, "Unreachable peers\t%s: a group of 3 pauses while another replica restarts, and after a crash needs hush node resume\n", strings.Join(status.Peers, " "))
+		fmt.Fprintf(output, "Unreachable peers\t%s: a group of 3 pauses while another replica restarts, and after a crash, or an upgrade from the first three releases, needs hush node resume\n", strings.Join(status.Peers, " "))
 	}
 	if len(status.Operators) > 0 {
 		fmt.Fprintf(output, "Unreachable operators\t%s\n", strings.Join(status.Operators, " "))
