@@ -33,15 +33,9 @@ type authorRecord struct {
 	ApprovedRound uint64   `cbor:",omitzero"`
 	// UnwelcomedKey is the author key that another copy of this profile added before this copy had read its request.
 	UnwelcomedKey [32]byte `cbor:",omitzero"`
-	// CopiedRound is the round up to which the author has asked for copies of this member's texts.
-	CopiedRound uint64 `cbor:",omitzero"`
-	// RenewedRound is the same for renewals, and CopyRequests holds the author's newest requests.
+	// RenewedRound is the round up to which the author has asked for renewals, and CopyRequests holds its newest requests.
 	RenewedRound uint64        `cbor:",omitzero"`
 	CopyRequests []copyRequest `cbor:",omitempty"`
-	// BranchRound created the newest version that the author was seen to have while a fork channel was watched.
-	BranchRound uint64 `cbor:",omitzero"`
-	// AbandonedKey is the author key that left the roster because this member abandoned the branch that had added it.
-	AbandonedKey [32]byte `cbor:",omitzero"`
 }
 
 func (a authorRecord) isAuthenticated(authorKey [32]byte) bool {
@@ -101,7 +95,7 @@ func (t *authorTable) requireProofs(conversation *conversationRecord, previous, 
 			if isInRoster && !author.NeedsProof {
 				author.addProvenKey(replaced.AuthorKey)
 			}
-			author.NeedsProof, author.WasRemoved, author.AbandonedKey = true, false, [32]byte{}
+			author.NeedsProof, author.WasRemoved = true, false
 			if author.RemovedKey == member.AuthorKey { // A snapshot of another branch has the key.
 				author.RemovedKey = [32]byte{}
 			}

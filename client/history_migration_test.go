@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/history/migration"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -81,14 +83,14 @@ func countItems(items iter.Seq2[[]byte, []byte]) (count int) {
 
 func TestInterruptedMigrationResumesAndKeepsTheHistory(t *testing.T) {
 	t.Parallel()
-	const textCount = 2*migrationBatchSize + 100
+	const textCount = 2*migration.BatchSize + 100
 	s, m, contact, id := newContactPair(t)
 	expected := s.storeLegacyHistory(m, contact, id, textCount)
 	backup := m.copyItems()
 	for previousCount := textCount; previousCount > 0; {
 		expectError(t, getError(newClient(s.buildOptions(m), &interruptedStore{Store: m.backend}, loadClient)), errInterrupted)
 		count := countItems(m.backend.Scan(store.SelectPrefix(tableLegacyHistory.buildKey())))
-		if count >= previousCount || previousCount-count > migrationBatchSize {
+		if count >= previousCount || previousCount-count > migration.BatchSize {
 			t.Fatalf("one commit leaves %d of %d texts, expected it to move one batch", count, previousCount)
 		}
 		previousCount = count
@@ -106,6 +108,23 @@ func TestInterruptedMigrationResumesAndKeepsTheHistory(t *testing.T) {
 	s.members = s.members[:2]
 	s.exchangeTexts(id, "new ", 2, m, contact)
 	expectEqual(t, "the newest texts", strings.Join(m.listTexts(id)[textCount-1:], ", "), "new 0, new 1")
+}
+
+// The first two releases could store a late text after the later ones of its author.
+func TestMigrationRestoresAnAuthorsOrder(t *testing.T) {
+	s, m, contact, id := newContactPair(t)
+	expected := s.storeLegacyHistory(m, contact, id, 5)
+	testutil.PanicOnError(m.db.Run(func() error {
+		first := database.ListValues[messageRecord](&m.db, tableLegacyHistory.buildKey())[0]
+		m.db.Delete(tableLegacyHistory.buildKey(first.buildKey()[1:]))
+		m.db.Delete(tableUnread.buildKey(tableLegacyHistory.buildKey(first.buildKey()[1:])))
+		first.Position, first.Round, first.TimeMs = 100, s.round, s.network.CloseTime(s.round).UnixMilli()
+		m.db.PutValue(tableLegacyHistory.buildKey(first.buildKey()[1:]), first)
+		return nil
+	}))
+	s.restartMember(m)
+	s.expectHistory(m, id, expected...)
+	expectEqual(t, "first unread text", testutil.RequireValue(m.FindFirstUnread(id)).Text, m.listTexts(id)[0])
 }
 
 // BenchmarkHistoryMigration opens an encrypted profile of version 1 with 100,000 texts.

@@ -21,7 +21,8 @@ func (m *messageRecord) buildUpdate(kind update.Kind) update.Update {
 	body, _ := m.Content.Encode() // It has been parsed or validated.
 	u := update.Update{
 		Reference: update.Reference{Author: m.Author, ID: m.ID}, Kind: kind, Sequence: m.Sequence, Body: body, ReplyTo: m.ReplyTo,
-		StoredRound: cmp.Or(m.completionRound, m.Round), HeadRound: m.Round, OriginalRound: cmp.Or(m.OriginalRound, m.Round), IsDated: m.IsDated,
+		StoredRound: cmp.Or(m.completionRound, m.Round), HeadRound: m.Round, OriginalRound: cmp.Or(m.OriginalRound, m.Round),
+		IsDated: m.IsDated,
 	}
 	if m.senderTimerSeconds != nil {
 		u.TimerSeconds = *m.senderTimerSeconds
@@ -97,7 +98,12 @@ func (t *messageTable) storeText(conversation *conversationRecord, message *mess
 
 // mergeText takes another transmission of a text that the history shows.
 func (t *messageTable) mergeText(conversation *conversationRecord, transmission *messageRecord) {
-	t.applyChanges(conversation, t.openLog(conversation.ID).Merge(transmission.buildUpdate(update.KindText), nil))
+	changes := t.openLog(conversation.ID).Merge(transmission.buildUpdate(update.KindText), nil)
+	t.applyChanges(conversation, changes)
+	if row := t.findMessage(transmission.ID); row != nil {
+		row.OriginalRound = changes[0].OriginalRound
+		t.putMessage(row)
+	}
 }
 
 // syncOwnText makes the update of this member's text follow its state.
@@ -252,7 +258,8 @@ func (t *messageTable) buildNameEvent(conversation *conversationRecord, name his
 		return &historyEventRecord{Kind: HistoryGroupRenamed, Actor: actor, Text: projection.GetName(name.Update)}
 	}
 	if rename, isShown := t.openLog(conversation.ID).FindRename(name); isShown {
-		return &historyEventRecord{Kind: HistoryRenamed, Actor: participantRecord{MemberKey: author, Name: rename.PreviousName}, Text: rename.Name}
+		actor := participantRecord{MemberKey: author, Name: rename.PreviousName}
+		return &historyEventRecord{Kind: HistoryRenamed, Actor: actor, Text: rename.Name}
 	}
 	return nil
 }

@@ -100,17 +100,17 @@ func (t *messageTable) insertRow(conversation *conversationRecord, message *mess
 }
 
 // relocateRow stores message and its indexes at the position of round. previousKey is nil for a new row.
-func (e *environment) relocateRow(previousKey []byte, message *messageRecord, round uint64) {
+func (t *messageTable) relocateRow(previousKey []byte, message *messageRecord, round uint64) {
 	if previousKey != nil {
-		if e.db.Delete(previousKey); message.IsUnread {
-			e.db.Delete(tableUnread.buildKey(previousKey))
+		if t.db.Delete(previousKey); message.IsUnread {
+			t.db.Delete(tableUnread.buildKey(previousKey))
 		}
 	}
 	message.Position = round
 	id, key := message.ID, message.buildKey()
-	e.db.PutValue(key, message)
-	if e.db.Put(tableMessageKeys.buildKey(id[:]), key); message.IsUnread {
-		e.db.Put(tableUnread.buildKey(key), id[:])
+	t.db.PutValue(key, message)
+	if t.db.Put(tableMessageKeys.buildKey(id[:]), key); message.IsUnread {
+		t.db.Put(tableUnread.buildKey(key), id[:])
 	}
 }
 

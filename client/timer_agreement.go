@@ -97,7 +97,9 @@ func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds u
 // projectOwnTimers recomputes the timers of this member's texts, from the first round in which the contact's differ from previous.
 func (s *contactSync) projectOwnTimers(conversation *conversationRecord, previous []projection.TimerInterval) {
 	changes := s.messages.listPeerTimers(conversation)
-	firstRound := projection.FindFirstDifference(previous, projection.ListTimerIntervals(changes))
+	intervals := projection.ListTimerIntervals(changes)
+	// The updates that decided the texts before the first interval are no longer stored.
+	firstRound := max(projection.FindFirstDifference(previous, intervals), intervals[0].FirstRound)
 	if contact := conversation.Contact; firstRound == openEndRound || contact.OwnTimerSeconds == 0 && contact.OwnTimerRound == 0 {
 		return // Nothing has changed, or this member has never had a timer.
 	}
@@ -109,7 +111,9 @@ func (s *contactSync) projectOwnTimers(conversation *conversationRecord, previou
 		if message.State == MessageDelivered && message.Round < s.clock.getFirstTimelyRound(firstRound) {
 			break // The texts of one outbox are stored in any order, so the scan covers another day.
 		}
-		texts = append(texts, message)
+		if message.Round == 0 || message.Round >= firstRound {
+			texts = append(texts, message)
+		}
 	}
 	for _, message := range texts {
 		if s.messages.setOwnTimer(message, projection.FindOwnTimer(s.messages.loadUpdate(message), changes)) {

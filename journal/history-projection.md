@@ -21,12 +21,13 @@ A phone reads the newest records first, which would have needed more.
 | A repeated name | Delete the previous one; or keep all | Keep all, and list the last of each run. A deletion depends on the order of reading. The cost is about 1.5 KB for each announcement |
 | Migration | Keep the old positions below all new ones; order by the true rounds; or lower the rounds where needed | Lower them. The first cannot insert a late text among old ones, and the second changes what the member has seen |
 
-The migration of 100,000 texts with evidence took 9.2 s in one run, on an encrypted SQLite profile and a machine with a load of about 50.
+The migration of 100,000 texts with evidence took 8.3, 9.0 and 10.1 s, on an encrypted SQLite profile and 32 cores with a load of about 40.
 
 ## What was wrong at first
 
 - "The current name is the one with the highest sequence number" lost a rule: of two equal names, the one with the later round must be the one to report. `TestRepeatedNameKeepsTheNewerEvidence` caught it.
 - Asking again for a text without a proof looked like code for old clients on the wire. It also recovers the first release's texts that still wait in a mailbox, so it stays.
+- A row cached the round that selects its name, and a second transmission did not lower it. Only the property test of the client's own listings showed that.
 - Decoding a record into a map and encoding it again with the store's options turns its keys into byte strings, which no struct accepts.
 
 ## What still depends on arrival

@@ -54,7 +54,9 @@ func (r rows) buildHistory(policy projection.Policy) projection.History {
 			seconds = projection.FindOwnTimer(text, r.log.List(update.KindTimer, projectiontest.Authors[1]))
 		}
 		name := r.log.FindAuthorName(author, text.OriginalRound, text.Sequence)
-		result.Messages = append(result.Messages, projection.Message{Reference: text.Reference, Position: position, AuthorName: name, TimerSeconds: seconds})
+		result.Messages = append(result.Messages, projection.Message{
+			Reference: text.Reference, Position: position, AuthorName: name, TimerSeconds: seconds,
+		})
 	}
 	for _, position := range slices.SortedFunc(maps.Keys(r.renames), projection.Position.Compare) {
 		result.Renames = append(result.Renames, r.renames[position])
@@ -81,7 +83,8 @@ func TestRowsEqualTheProjectionAfterEachCall(t *testing.T) {
 				maps.DeleteFunc(r.texts, func(_ projection.Position, text update.Update) bool { return text.Reference == erased.Reference })
 				r.applyChanges(r.log.DeleteText(erased))
 			}
-			if actual, expected := r.buildHistory(policy), projection.Project(schedule[:index+1], policy); !reflect.DeepEqual(actual, expected) {
+			actual, expected := r.buildHistory(policy), projection.Project(schedule[:index+1], policy)
+			if !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("after reading %d, the rows are\n%+v, expected\n%+v", index, actual, expected)
 			}
 		}
@@ -115,7 +118,8 @@ func TestUpdateIsFoundByATargetThatHasNotArrived(t *testing.T) {
 }
 
 func TestInvisibleUpdatesAreBounded(t *testing.T) {
-	for kind, maxCount := range map[update.Kind]int{update.KindTimer: projection.MaxTimerChangeCount, update.KindUnknown: history.MaxUnknownCount} {
+	maxCounts := map[update.Kind]int{update.KindTimer: projection.MaxTimerChangeCount, update.KindUnknown: history.MaxUnknownCount}
+	for kind, maxCount := range maxCounts {
 		log := newLog()
 		for sequence := range maxCount + 3 {
 			log.Merge(update.Update{Kind: kind, Sequence: uint64(sequence)}, nil)
