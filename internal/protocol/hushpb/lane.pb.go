@@ -109,7 +109,9 @@ type LaneSample struct {
 	// If the lane used its whole quota: the sum of the plan's quotas. Otherwise 0.
 	ReachedCapacity uint32 `protobuf:"varint,3,opt,name=reached_capacity,json=reachedCapacity,proto3" json:"reached_capacity,omitempty"`
 	// The time from the seal to the replies.
-	DurationNs    int64 `protobuf:"varint,4,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	DurationNs int64 `protobuf:"varint,4,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	// The round has no replies yet, so duration_ns is a lower bound.
+	Running       bool `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *LaneSample) GetDurationNs() int64 {
 	return 0
 }
 
+func (x *LaneSample) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
 type JoinRoundResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Plan          *RoundPlan             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -226,7 +235,7 @@ const file_hush_v1_lane_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12)\n" +
 	"\x10submission_count\x18\x03 \x01(\rR\x0fsubmissionCount\x12'\n" +
 	"\x0fcommitted_round\x18\x04 \x01(\x04R\x0ecommittedRound\x12+\n" +
-	"\x06sample\x18\x05 \x01(\v2\x13.hush.v1.LaneSampleR\x06sample\"\x8f\x01\n" +
+	"\x06sample\x18\x05 \x01(\v2\x13.hush.v1.LaneSampleR\x06sample\"\xa9\x01\n" +
 	"\n" +
 	"LaneSample\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
@@ -234,7 +243,8 @@ const file_hush_v1_lane_proto_rawDesc = "" +
 	"onionCount\x12)\n" +
 	"\x10reached_capacity\x18\x03 \x01(\rR\x0freachedCapacity\x12\x1f\n" +
 	"\vduration_ns\x18\x04 \x01(\x03R\n" +
-	"durationNs\";\n" +
+	"durationNs\x12\x18\n" +
+	"\arunning\x18\x05 \x01(\bR\arunning\";\n" +
 	"\x11JoinRoundResponse\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan2O\n" +
 	"\tLanePlans\x12B\n" +

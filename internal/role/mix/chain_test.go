@@ -61,9 +61,11 @@ func (c *testChain) buildRoles(env *role.Environment) ([]role.Role, error) {
 	case directory.Mailbox:
 		hushrpc.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Hops...), fake)
 		env.Dataflow.RegisterStage(dataflow.Results, fake.acknowledgeWrites)
+		env.Dataflow.GetClassEngine(onion.ClassRead).RegisterStage(dataflow.Results, fake.answerReads)
 		return nil, nil
 	case directory.Entry:
 		env.Dataflow.RegisterStage(dataflow.Sealed, fake.getLane)
+		env.Dataflow.GetClassEngine(onion.ClassRead).RegisterStage(dataflow.Sealed, fake.getLane)
 	}
 	control, err := NewControl(env)
 	c.controls[env.NodeName] = control
@@ -95,7 +97,7 @@ func (c *testChain) setInput(elements [][]byte, recordCount uint64) {
 func (c *testChain) fetchAs(nodeName string, plan *hushpb.RoundPlan, task dataflow.Task) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
-	part, err := c.getEnvironment(nodeName).Dataflow.Fetch(ctx, plan, task, nil)
+	part, err := c.getEnvironment(nodeName).Dataflow.GetClassEngine(dataflow.GetClass(plan)).Fetch(ctx, plan, task, nil)
 	return part.Elements, err
 }
 

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,8 +13,12 @@ const (
 	minCapacity = 1024
 	// initialCapacity bounds the first burst, for which there is no estimate.
 	initialCapacity = 8192
-	// recoveryRounds is how long after an overload the capacity rises by an eighth for each sample, instead of doubling.
-	recoveryRounds = 32
+	// maxGrowth is the capacity that a fast round permits, as a multiple of its size. The factor
+	// falls in proportion to the round's duration, and is 1 from three quarters of maxDuration.
+	maxGrowth = 2
+	// maxRecoveryGrowth applies instead for recoveryRounds after an overload.
+	maxRecoveryGrowth = 1.125
+	recoveryRounds    = 32
 )
 
 // capacityController limits the size of one class's rounds, as a congestion window does. It reads no clock.
@@ -29,32 +34,29 @@ func newCapacityController(maxDuration time.Duration) *capacityController {
 	return &capacityController{maxDuration: maxDuration, capacity: initialCapacity}
 }
 
-// planCapacity returns the most onions of round, given the lanes' samples. It uses their median duration,
-// so that one slow replica limits nobody. isWriteBehind means that the entry has skipped the write round.
+// planCapacity returns the most onions of round, given each lane's sample or nil. It uses their median
+// duration, so that one slow replica limits nobody. isWriteBehind means that the entry has skipped the write round.
 func (c *capacityController) planCapacity(round uint64, samples []*hushpb.LaneSample, isWriteBehind bool, limit uint32) uint32 {
 	var onionCount, reachedCapacity uint64
-	var durations []time.Duration
 	for _, sample := range samples {
-		if sample.GetRound() == 0 {
-			continue
-		}
-		onionCount += uint64(sample.OnionCount)
-		// An earlier round says nothing about the lowered capacity.
-		if sample.Round >= c.loweredRound {
-			reachedCapacity, durations = max(reachedCapacity, uint64(sample.ReachedCapacity)), append(durations, time.Duration(sample.DurationNs))
-		}
+		onionCount, reachedCapacity = onionCount+uint64(sample.GetOnionCount()), max(reachedCapacity, uint64(sample.GetReachedCapacity()))
 	}
-	slices.Sort(durations)
-	switch load := max(onionCount, reachedCapacity); {
-	case 2*len(durations) <= len(samples):
-	case isWriteBehind || durations[len(durations)/2] > c.maxDuration:
+	byDuration := slices.SortedFunc(slices.Values(samples), func(a, b *hushpb.LaneSample) int {
+		return cmp.Compare(a.GetDurationNs(), b.GetDurationNs())
+	})
+	median := byDuration[len(samples)/2]
+	switch duration := time.Duration(median.GetDurationNs()); {
+	case duration <= 0 || median.Round < c.loweredRound: // An earlier round says nothing about the lowered capacity.
+	case isWriteBehind || duration > c.maxDuration:
 		if onionCount > minCapacity {
 			c.capacity, c.loweredRound = max(min(c.capacity, onionCount)*3/4, minCapacity), round
 		}
-	case c.loweredRound != 0 && round < c.loweredRound+recoveryRounds:
-		c.capacity = max(c.capacity, load+load/8)
-	default:
-		c.capacity = max(c.capacity, 2*load)
+	case !median.Running:
+		growth := min(float64(c.maxDuration)*3/4/float64(duration), maxGrowth)
+		if c.loweredRound != 0 && round < c.loweredRound+recoveryRounds {
+			growth = min(growth, maxRecoveryGrowth)
+		}
+		c.capacity = max(c.capacity, uint64(growth*float64(max(onionCount, reachedCapacity))))
 	}
 	return uint32(min(c.capacity, uint64(limit)))
 }

@@ -109,7 +109,7 @@ func (l *Lane[R]) buildJoinRequest(r *round[R]) (_ *hushpb.JoinRoundRequest, run
 		if other.plan != nil {
 			runningCount++
 			if sample := other.buildSample(); sample.DurationNs > request.Sample.GetDurationNs() {
-				request.Sample = sample
+				request.Sample, sample.Running = sample, true
 			}
 		}
 	}

@@ -1,0 +1,143 @@
+package lane
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+func sumValues[T int | uint32](values []T) (sum T) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
+}
+
+func TestCapFillsTheQuotaAndIsEqual(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		offered, quota := rapid.SliceOfN(rapid.IntRange(0, 40), 0, 30).Draw(t, "offered"), rapid.IntRange(0, 300).Draw(t, "quota")
+		kept := slices.Clone(offered)
+		if isCapped := capEqually(kept, quota); isCapped != (sumValues(offered) > quota) || sumValues(kept) != min(sumValues(offered), quota) {
+			t.Fatalf("kept %v, and isCapped is %v", kept, isCapped)
+		}
+		for index, count := range kept {
+			if count > offered[index] || count < offered[index] && count+1 < slices.Max(kept) {
+				t.Fatalf("member %d keeps %d of %d slots, in %v", index, count, offered[index], kept)
+			}
+		}
+	})
+}
+
+func TestQuotasFitTheCapacity(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		capacity := rapid.Uint32Max(directory.RoundSizeLimit).Draw(t, "capacity")
+		counts := rapid.SliceOfN(rapid.Uint32(), 1, 50).Draw(t, "submissionCounts")
+		quotas, laneCount := divideCapacity(capacity, counts), uint32(len(counts))
+		if sum := sumValues(quotas); sum > capacity || sum+2*laneCount < capacity || slices.Min(quotas) < capacity/laneCount/2 {
+			t.Fatalf("quotas are %v", quotas)
+		}
+	})
+}
+
+func TestBudgetRefillsAndIsForgotten(t *testing.T) {
+	class, now := directory.Class{MaxRoundSlots: 6, BurstSlots: 10, SlotInterval: time.Second}, time.Unix(1000, 0)
+	budgets, member := budgetTable{}, MemberKey{1}
+	for _, step := range []struct {
+		delay    time.Duration
+		expected int
+	}{{0, 6}, {0, 4}, {0, 0}, {2500 * time.Millisecond, 2}, {500 * time.Millisecond, 1}} {
+		now = now.Add(step.delay)
+		budgets.deleteFullBuckets(now)
+		if actual := budgets.countSlots(member, class, now); actual != step.expected || budgets.countSlots(MemberKey{2}, class, now) != 6 {
+			t.Fatalf("the member has %d slots, expected %d, and 6 for another member", actual, step.expected)
+		}
+		budgets.chargeSlots(member, class, now, step.expected)
+	}
+	if budgets.deleteFullBuckets(now.Add(10 * time.Second)); len(budgets) != 0 {
+		t.Error("a full bucket is still in memory")
+	}
+}
+
+const (
+	modelInterval    = 500 * time.Millisecond
+	modelMaxDuration = 4 * modelInterval
+)
+
+// simulateChain offers demand onions in each round to a queue that serves throughput onions in each. It returns the
+// sizes and durations of the rounds. The controller sees a round only once it has finished or is the oldest running one.
+func simulateChain(roundCount, demand, throughput int) (samples []*hushpb.LaneSample) {
+	const firstRound, fixedDelay = 100, 400 * time.Millisecond
+	controller, backlog := newCapacityController(modelMaxDuration), 0
+	for index := range roundCount {
+		var seen *hushpb.LaneSample
+		runningCount := 0
+		for earlier, sample := range samples {
+			age := time.Duration(index-earlier) * modelInterval
+			if sample.OnionCount == 0 {
+				continue
+			} else if int64(age) >= sample.DurationNs {
+				seen = sample
+			} else if runningCount++; int64(age) > seen.GetDurationNs() {
+				seen = &hushpb.LaneSample{Round: sample.Round, OnionCount: sample.OnionCount, DurationNs: int64(age), Running: true}
+			}
+		}
+		sample := &hushpb.LaneSample{Round: firstRound + uint64(index)}
+		if runningCount >= maxRunningRounds {
+			backlog, samples = max(backlog-throughput, 0), append(samples, sample)
+			continue
+		}
+		capacity := controller.planCapacity(sample.Round, []*hushpb.LaneSample{seen}, false, directory.RoundSizeLimit)
+		if sample.OnionCount = min(uint32(demand), capacity); sample.OnionCount == capacity {
+			sample.ReachedCapacity = capacity
+		}
+		backlog = max(backlog-throughput, 0) + int(sample.OnionCount)
+		sample.DurationNs = int64(fixedDelay) + int64(modelInterval)*int64(backlog)/int64(throughput)
+		samples = append(samples, sample)
+	}
+	return samples
+}
+
+func TestCapacityReachesADemandThatTheChainCanServe(t *testing.T) {
+	if last := simulateChain(10, 48_000, 60_000)[9]; last.OnionCount != 48_000 {
+		t.Errorf("the tenth round has %d onions, expected the demand of 48000", last.OnionCount)
+	}
+}
+
+func TestCapacityFollowsTheThroughputUnderOverload(t *testing.T) {
+	const throughput = 20_000
+	samples, onionCount := simulateChain(400, 10*throughput, throughput), 0
+	for _, sample := range samples {
+		if onionCount += int(sample.OnionCount); time.Duration(sample.DurationNs) > 5*time.Second {
+			t.Fatalf("round %d took %v, which exceeds the default timeout", sample.Round, time.Duration(sample.DurationNs))
+		}
+	}
+	if mean := onionCount / len(samples); mean < throughput*8/10 {
+		t.Errorf("the mean round has %d onions, expected at least 80%% of %d", mean, throughput)
+	}
+}
+
+func TestOnlyALargeRoundCountsAsOverload(t *testing.T) {
+	buildSample := func(onionCount uint32, duration time.Duration) *hushpb.LaneSample {
+		return &hushpb.LaneSample{Round: 9, OnionCount: onionCount, DurationNs: int64(duration)}
+	}
+	fast, slow := buildSample(1000, modelInterval), buildSample(1000, 2*modelMaxDuration)
+	for name, test := range map[string]struct {
+		samples       []*hushpb.LaneSample
+		isWriteBehind bool
+		expected      uint32
+	}{
+		"outage at low load":  {[]*hushpb.LaneSample{slow}, true, initialCapacity},
+		"one slow lane":       {[]*hushpb.LaneSample{fast, fast, slow}, false, initialCapacity},
+		"slow lanes":          {[]*hushpb.LaneSample{fast, slow, slow}, false, 2250},
+		"skipped write round": {[]*hushpb.LaneSample{fast, fast, fast}, true, 2250},
+	} {
+		if actual := newCapacityController(modelMaxDuration).planCapacity(10, test.samples, test.isWriteBehind, 1<<20); actual != test.expected {
+			t.Errorf("%s: capacity is %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
