@@ -29,6 +29,29 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 	})
 }
 
+// WithdrawGroupRequest tells each admin whom this member has asked that it no longer wants to join, and deletes the pending
+// conversation. If an admin has accepted first, this member leaves. [Client.DeleteConversation] of a pending group does the same.
+func (c *Client) WithdrawGroupRequest(groupID string) error {
+	return c.updateConversation(groupID, func(conversation *conversationRecord) error {
+		if err := checkPendingGroup(conversation); err != nil {
+			return err
+		}
+		return c.applier.deleteChat(conversation)
+	})
+}
+
+// ConfirmGroupVersion sends the texts that wait because of [NoticeGroupUnconfirmed]. A member whom an admin removed while
+// this member was away can then read them.
+func (c *Client) ConfirmGroupVersion(groupID string) error {
+	return c.db.Run(func() error {
+		conversation, err := c.conversations.getActiveGroup(groupID)
+		if err == nil {
+			c.forks.confirmVersion(conversation)
+		}
+		return err
+	})
+}
+
 // LeaveGroup asks the admins to remove this member, and then erases the group's keys. The history stays.
 // An admin first gives up its role, and stays in the group if the other admins have done so before.
 func (c *Client) LeaveGroup(groupID string) error {

@@ -49,8 +49,9 @@ func TestShownRequestsStayReportable(t *testing.T) {
 		}
 		for _, note := range []string{"threat", "hello"} {
 			id := testutil.RequireValue(sendRequest(link.Code, "", note)).ID
-			s.runUntilIdle()
-			testutil.PanicOnError(stranger.DeleteConversation(id))
+			if s.runUntilIdle(); !isGroup { // Deleting a group withdraws its request: see TestAdminSeesAWithdrawal.
+				testutil.PanicOnError(stranger.DeleteConversation(id))
+			}
 		}
 		request := s.getOnlyRequest(victim)
 		expectEqual(t, "notes", [2]string{testutil.RequireValue(victim.PreviewReport(request.Earlier[0].ID)).Text, request.Note}, [2]string{"threat", "hello"})

@@ -30,7 +30,6 @@ func (gi *groupIntents) removeGroupMember(conversation *conversationRecord, entr
 	}
 	g := conversation.Group
 	if index := slices.IndexFunc(g.Intents, func(i intent) bool { return i.Kind == intentAdd && i.Member.MemberKey == entry.MemberKey }); index >= 0 {
-		// The addition may be stored, and the requester then needs a new author key: see retireAuthorKey.
 		gi.welcomer.sendRefusal(conversation, entry.MemberKey, g.Intents[index].WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 		g.Intents = slices.Delete(g.Intents, index, index+1)
 	}

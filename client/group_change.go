@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/group"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // groupChanges applies the changes and departures that are read from a group's channels.
@@ -163,9 +162,8 @@ func (c *groupChanges) applyDeparture(conversation *conversationRecord, post rec
 
 // isMembershipNamed reports whether post, a departure, is from its author's current membership. Any member can replay an earlier one.
 func (c *groupChanges) isMembershipNamed(conversation *conversationRecord, post receivedPost) bool {
-	g, versionID := conversation.Group, deriveKeyID(post.forkKey)
-	switch named := post.payload.DepartureVersion; {
-	case g.state.FindRole(post.author) == group.RoleNone || len(named) > 0 && string(named) != string(versionID[:]):
+	switch g, named := conversation.Group, post.payload.VersionId; {
+	case g.state.FindRole(post.author) == group.RoleNone || len(named) > 0 && string(named) != string(deriveVersionID(post.forkKey)):
 		return false
 	case post.forkKey == group.DeriveForkKey(g.state.Key):
 		return true
@@ -211,7 +209,7 @@ func (c *groupChanges) applyRosterChanges(conversation *conversationRecord, prev
 	g := conversation.Group
 	removed, added := listRosterChanges(previous, g.state)
 	for _, member := range removed {
-		if c.retireAuthorKey(conversation, member); !g.hasMember(member.MemberKey) && !slices.Contains(g.Departed, member.MemberKey) {
+		if !g.hasMember(member.MemberKey) && !slices.Contains(g.Departed, member.MemberKey) {
 			c.authors.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.WasRemoved = true })
 		}
 	}
@@ -233,17 +231,4 @@ func selectKind(condition bool, ifTrue, ifFalse HistoryEventKind) HistoryEventKi
 		return ifTrue
 	}
 	return ifFalse
-}
-
-// retireAuthorKey ends the requests and additions of member, whose entry has left the roster. Its client erases that author key,
-// and so could not use another welcome. The refusal makes a requester who never had the first welcome draw a new key.
-func (c *groupChanges) retireAuthorKey(conversation *conversationRecord, member group.Member) {
-	c.authors.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.RemovedKey = member.AuthorKey })
-	if request := c.requests.findRequest(conversation.ID, member.MemberKey); request != nil && request.AuthorKey == member.AuthorKey {
-		c.welcomer.sendRefusal(conversation, member.MemberKey, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
-		c.requests.takeRequest(conversation.ID, member.MemberKey)
-	}
-	c.outcomes.finishIntents(conversation, CauseNotMember, func(i intent) bool {
-		return i.Kind == intentAdd && i.Member.MemberKey == member.MemberKey && i.Member.AuthorKey == member.AuthorKey
-	})
 }

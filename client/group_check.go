@@ -43,6 +43,8 @@ type splitRecord struct {
 	// HasPosted and IsCheckDue are cleared by a check.
 	HasPosted, IsCheckDue bool
 	MayBeStale            bool
+	// IsUnconfirmed is set from an absence of over directory.MessageLifetime: see group_confirmation.go.
+	IsUnconfirmed, IsWaitNotified bool `cbor:",omitzero"`
 	// PreviousKeyID is set if this member could not derive the current version's key. Its checks then name the previous one.
 	PreviousKeyID identifier `cbor:",omitzero"`
 	// Divergence is the newest refusal that set MayBeStale, or nil.
@@ -94,7 +96,7 @@ func (c *groupChecks) recordGap(conversation *conversationRecord, firstRound, la
 	g.GapRound = max(g.GapRound, lastRound)
 	c.db.SaveRecord(conversation)
 	if firstRound < c.clock.getFirstLiveRound(lastRound) {
-		g.MayBeStale, g.IsCheckDue = true, true
+		g.MayBeStale, g.IsCheckDue, g.IsUnconfirmed, g.IsWaitNotified = true, true, true, false
 		c.forks.watchRenewals(conversation, lastRound)
 		c.conversations.saveConversation(conversation)
 	}
@@ -136,7 +138,8 @@ func (c *groupChecks) recordInterruptions(index session.Index) {
 
 func (c *groupChecks) isCheckDue(g *groupRecord) bool {
 	round := c.clock.BroadcastRound
-	return g.IsCheckDue || g.InterruptionRound != 0 && g.GapRound >= g.InterruptionRound ||
+	return g.IsCheckDue || c.isVersionUnconfirmed(g) && round >= g.CheckRound+c.network.CountRounds(confirmationInterval) ||
+		g.InterruptionRound != 0 && g.GapRound >= g.InterruptionRound ||
 		round >= max(g.CheckRound, g.HeardRound)+c.network.CountRounds(quietCheckInterval) ||
 		g.HasPosted && g.GapRound > g.CheckRound && (g.CheckRound == 0 || round >= g.CheckRound+c.network.CountRounds(minCheckInterval))
 }
@@ -193,6 +196,7 @@ func (c *groupChecks) maintainGroups() {
 		c.changes.repeatCopies(conversation)
 		c.announcer.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
+		c.reconcileConfirmation(conversation)
 		if g := conversation.Group; len(g.Intents) > 0 || c.intents.lacksDeparture(conversation) ||
 			((len(g.Departed) > 0 || !g.Reproposal.IsEmpty()) && g.ProposalID.isZero() || !g.state.IsGuarded()) && c.profile.isAdmin(conversation) {
 			c.intents.reconcileGroup(conversation)

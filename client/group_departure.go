@@ -36,8 +36,8 @@ func (gi *groupIntents) reconcileDeparture(conversation *conversationRecord) {
 		fallthrough
 	default:
 		if g.ProposalID.isZero() && !gi.outbox.hasEntry(conversation, routePost) && !gi.links.hasGroupLink(conversation) {
-			versionID := deriveKeyID(group.DeriveForkKey(g.state.Key))
-			departure := &hushpb.Payload{DepartureVersion: versionID[:], Control: &hushpb.Payload_GroupLeave{GroupLeave: true}}
+			versionID := deriveVersionID(group.DeriveForkKey(g.state.Key))
+			departure := &hushpb.Payload{VersionId: versionID, Control: &hushpb.Payload_GroupLeave{GroupLeave: true}}
 			g.ProposalID = gi.composer.sendVersionPayload(conversation, routeChange, departure)
 		}
 	}
@@ -67,8 +67,7 @@ func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round 
 
 // newFinalStatement returns this member's statement that it has left in round, for the fork channel with forkKey.
 func (o *outbox) newFinalStatement(conversation *conversationRecord, forkKey channel.Key, round uint64) sentEnvelope {
-	versionID := deriveKeyID(forkKey)
-	payload := hushpb.Marshal(&hushpb.Payload{DepartureVersion: versionID[:], Control: &hushpb.Payload_HasLeft{HasLeft: true}})
+	payload := hushpb.Marshal(&hushpb.Payload{VersionId: deriveVersionID(forkKey), Control: &hushpb.Payload_HasLeft{HasLeft: true}})
 	envelope := group.SignPost(conversation.ID[:], o.profile.MemberKey, conversation.Group.AuthorSeed, payload)
 	return o.newRepetition(conversation, forkKey, group.Retransmission{Round: round, Envelope: envelope})
 }
@@ -107,9 +106,14 @@ func (o *outbox) abandonRemovedGroup(conversation *conversationRecord) {
 // deleteExceptDepartures is deleteConversation, but keeps this member's statements that it has left, under a hidden record.
 func (e *conversationEraser) deleteExceptDepartures(conversation *conversationRecord) {
 	e.outbox.abandonRemovedGroup(conversation)
-	departures := slices.DeleteFunc(e.outbox.listSentEnvelopes(conversation), func(sent *database.Transient[sentEnvelope]) bool { return !e.profile.isOwnDeparture(&sent.Value) })
-	queued := slices.DeleteFunc(e.outbox.listEntries(conversation, routeFork), func(entry *outboxEntry) bool { return !e.profile.isOwnDeparture(newSentEnvelope(entry)) })
-	if e.deleteConversation(conversation); len(departures) == 0 {
+	departures := slices.DeleteFunc(e.outbox.listSentEnvelopes(conversation), func(sent *database.Transient[sentEnvelope]) bool {
+		return !e.profile.isOwnDeparture(&sent.Value)
+	})
+	queued := slices.DeleteFunc(e.outbox.listEntries(conversation, routeFork, routeWelcome), func(entry *outboxEntry) bool {
+		sent := newSentEnvelope(entry)
+		return !e.profile.isOwnDeparture(sent) && !isWithdrawal(sent.joinFragments())
+	})
+	if e.deleteConversation(conversation); len(departures)+len(queued) == 0 {
 		return
 	}
 	hidden := &conversationRecord{ID: conversation.ID, State: ConversationLeft, Group: &groupRecord{departureRecord: departureRecord{IsDeleted: true}}}

@@ -124,3 +124,9 @@ func (e *environment) pruneHistory(conversation *conversationRecord) {
 }
 
 func deriveKeyID(key channel.Key) identifier { return deriveIdentifier(key[:]) }
+
+// deriveVersionID returns the hushpb.Payload.VersionId of the version with forkKey.
+func deriveVersionID(forkKey channel.Key) []byte {
+	id := deriveKeyID(forkKey)
+	return id[:]
+}

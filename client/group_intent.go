@@ -39,6 +39,8 @@ type intent struct {
 	RequestRound uint64 `cbor:",omitzero"`
 	// MissedRound is that of the first change that the member of an intentWelcome has missed, or 0.
 	MissedRound uint64 `cbor:",omitzero"`
+	// Sequence, if not 0, exceeds those of the texts that precede an intentAdd, and no later text has a lower one.
+	Sequence uint64 `cbor:",omitzero"`
 	// HasVersion means that the member of an intentWelcome has a version of the group.
 	HasVersion bool `cbor:",omitzero"`
 	// IsProposed means that the change with groupRecord.ProposalID covers the intent.
@@ -81,12 +83,25 @@ func (gi *groupIntents) addIntent(conversation *conversationRecord, added intent
 
 // replaceProposal follows a change of what this member has to propose. A proposal that may have been written stays.
 func (gi *groupIntents) replaceProposal(conversation *conversationRecord) {
-	g := conversation.Group
-	if entries := gi.outbox.listEntries(conversation, routeChange); gi.profile.isAdmin(conversation) && len(entries) == 1 && !entries[0].isAttempted() {
-		gi.outbox.removeEntries(entries...)
-		g.ProposalID = identifier{}
+	if gi.hasUnwrittenProposal(conversation) {
+		gi.outbox.removeEntries(gi.outbox.listEntries(conversation, routeChange)...)
+		conversation.Group.ProposalID = identifier{}
 	}
 	gi.reconcileGroup(conversation)
+}
+
+func (gi *groupIntents) hasUnwrittenProposal(conversation *conversationRecord) bool {
+	entries := gi.outbox.listEntries(conversation, routeChange)
+	return gi.profile.isAdmin(conversation) && len(entries) == 1 && !entries[0].isAttempted()
+}
+
+// precedesAddition reports whether entry is a text that this admin wrote before it accepted the request of i.
+func (i intent) precedesAddition(entry *outboxEntry) bool {
+	if i.Sequence == 0 || entry.MessageID.isZero() {
+		return false
+	}
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](newSentEnvelope(entry).joinFragments()[group.PostHeaderSize:])
+	return payload.GetSequence() < i.Sequence
 }
 
 // reconcileGroup takes the next steps that the group's state calls for. It is safe to call at any time.
@@ -187,6 +202,8 @@ func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 			removedKeys, memberCount = append(removedKeys, current.MemberKey), memberCount-1
 		case i.Kind == intentRemove:
 		case i.Kind != intentAdd || isSendingSnapshot || !isInRoster && memberCount >= MaxGroupSize:
+			i.IsProposed = false
+		case slices.ContainsFunc(gi.outbox.listEntries(conversation, routePost), i.precedesAddition):
 			i.IsProposed = false
 		case !isInRoster:
 			updated, memberCount = append(updated, i.Member), memberCount+1

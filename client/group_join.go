@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"crypto/subtle"
 	"fmt"
 	"slices"
@@ -46,6 +47,8 @@ type joiningRecord struct {
 	IsConfirmed bool `cbor:",omitzero"`
 	// IsWithdrawn means that the member has deleted the chat since this request.
 	IsWithdrawn bool `cbor:",omitzero"`
+	// AdminBucketValue is that of the link.
+	AdminBucketValue uint32 `cbor:",omitzero"`
 }
 
 func (j *joiningRecord) isCheck() bool { return j.ApprovalKey == channel.Key{} }
@@ -66,10 +69,26 @@ func (g *groupRecord) listJoinings() []*joiningRecord {
 }
 
 func (g *groupRecord) setJoinings(joinings []*joiningRecord) {
+	joinings = limitJoinings(joinings)
 	if g.Joining, g.EarlierJoinings = nil, nil; len(joinings) > 0 {
 		last := len(joinings) - 1
-		g.Joining, g.EarlierJoinings = joinings[last], joinings[max(len(joinings)-maxJoiningCount, 0):last]
+		g.Joining, g.EarlierJoinings = joinings[last], joinings[:last]
 	}
+}
+
+// limitJoinings drops the oldest beyond maxJoiningCount, first those whose link has had a later request.
+func limitJoinings(joinings []*joiningRecord) []*joiningRecord {
+	for len(joinings) > maxJoiningCount {
+		index := slices.IndexFunc(joinings, func(joining *joiningRecord) bool {
+			return !joining.hasWelcome() && slices.ContainsFunc(joinings[slices.Index(joinings, joining)+1:], joining.hasSameLink)
+		})
+		joinings = slices.Delete(joinings, max(index, 0), max(index, 0)+1)
+	}
+	return joinings
+}
+
+func (j *joiningRecord) hasSameLink(other *joiningRecord) bool {
+	return j.ApprovalKey == other.ApprovalKey
 }
 
 // findJoining returns the request that awaits an envelope on the channel with key.
@@ -118,8 +137,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 	case conversation.State == ConversationActive && !g.MayBeStale && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
 		return nil, fmt.Errorf("your membership of this group %w", ErrExists)
 	case conversation.State != ConversationActive && conversation.State != ConversationPending:
-		g = new(groupRecord)
-		g.AuthorSeed, _ = franking.GenerateKey()
+		g = newMembership(g)
 	}
 	if err := j.changes.intents.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
 		return nil, err
@@ -138,16 +156,19 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 // sendGroupRequest queues payload as a request to the owner of header, and adds it to g. It changes nothing if it fails.
 func (gi *groupIntents) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
 	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
-	joining := &joiningRecord{AdminKey: header.MemberKey, WelcomeKey: symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:])}
+	joining := &joiningRecord{AdminKey: header.MemberKey, AdminBucketValue: header.BucketValue}
+	joining.WelcomeKey = symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:], g.SettingKeySuffix)
 	joining.RequestRound = gi.network.RoundAt(gi.clock.getNetworkTime())
-	if destination.Kind == routeRequest {
+	if destination.Kind == routeRequest { // Each request has its own answer, and its own withdrawal.
+		rand.Read(joining.WelcomeKey[:])
 		joining.ApprovalKey = deriveApprovalKey(header.deriveChannelKey())
 	}
 	authorKey := g.getAuthorKeyPair()
 	request := &hushpb.GroupRequest{
 		MemberKey: gi.profile.MemberKey[:], BucketValue: gi.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
 	}
-	if g.state != nil {
+	if request.LastVersionRound = g.LastVersionRound; g.state != nil {
+		request.LastVersionRound, request.NeedsConfirmation = 0, gi.isVersionUnconfirmed(g)
 		keyID := cmp.Or(g.PreviousKeyID, deriveIdentifier(g.state.Key[:]))
 		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(gi.groupOrder.findUnreadChangeRound(conversation), 1)-1
 		if g.Removal != nil { // It ends this request, as an unread change would.
@@ -162,8 +183,15 @@ func (gi *groupIntents) sendGroupRequest(conversation *conversationRecord, g *gr
 	if err != nil {
 		return err
 	}
-	g.setJoinings(append(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other.getWatch() == joining.getWatch() }), joining))
+	earlier := slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other.getWatch() == joining.getWatch() })
+	g.setJoinings(append(slices.Clone(earlier), joining))
+	dropped := slices.DeleteFunc(earlier, func(other *joiningRecord) bool { return slices.Contains(g.listJoinings(), other) })
+	gi.outbox.sendWithdrawals(conversation, dropped) // Their answers are no longer read.
 	gi.outbox.enqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
+	if destination.Kind == routeRequest && conversation.Group == g {
+		gi.conversations.saveConversation(conversation)
+		gi.groupOrder.readers.updateReaders(conversation)
+	}
 	return nil
 }
 
@@ -181,6 +209,9 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 	name := j.verifier.verifyContent(envelope, payload, joining.AdminKey)
 	if !isWelcomeValid(welcome, envelope.completionRound) || name == nil && len(payload.Content) > 0 {
 		return false
+	}
+	if g := conversation.Group; conversation.State == ConversationPending && g.LastVersionRound != 0 && welcome.Round <= g.LastVersionRound {
+		return false // It is to the membership that has ended.
 	}
 	joining.SnapshotKey, joining.Round, joining.SkipsVersions = channel.Key(welcome.SnapshotKey), welcome.Round, welcome.SkipsVersions
 	joining.AdditionRound = min(welcome.AdditionRound, welcome.Round)
@@ -224,6 +255,11 @@ func (j *groupJoins) deleteJoining(conversation *conversationRecord, joining *jo
 
 func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
 	g := conversation.Group
+	if joinings := g.listJoinings(); !joining.isCheck() { // A link is read in order, and a request replaces the earlier ones.
+		index := slices.Index(joinings, joining)
+		isReplaced := func(earlier *joiningRecord) bool { return joining.hasSameLink(earlier) && !earlier.hasWelcome() }
+		g.setJoinings(slices.Concat(slices.DeleteFunc(slices.Clone(joinings[:index]), isReplaced), joinings[index:]))
+	}
 	j.deleteJoining(conversation, joining)
 	if g.state != nil {
 		j.applyCheckRefusal(conversation, joining, refusal, round)
@@ -235,8 +271,7 @@ func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joi
 	if !g.IsDeleted {
 		j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
 	}
-	// The refusal may be of a retired author key, which a withdrawn request must not keep in use.
-	if !slices.ContainsFunc(g.listJoinings(), func(other *joiningRecord) bool { return g.IsDeleted || !other.IsWithdrawn }) {
+	if g.Joining == nil {
 		j.versions.closeGroup(conversation, ConversationReturned)
 	}
 }
@@ -271,6 +306,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		j.notices.removeNotice(NoticeRemoved, conversation.ID)
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
+	j.forks.confirmVersion(conversation)
 	g.MayBeStale, g.Divergence, g.WelcomerKey, g.WelcomeRound = false, nil, joining.AdminKey, joining.WelcomeRound
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		member, _ := previous.FindMember(memberKey)
@@ -330,6 +366,8 @@ func (j *groupJoins) applyCheckRefusal(conversation *conversationRecord, joining
 	g := conversation.Group
 	switch admin, _ := g.state.FindMember(joining.AdminKey); {
 	case !admin.IsAdmin:
+	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_CURRENT:
+		j.forks.confirmVersion(conversation)
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED:
 		j.notices.addNotice(NoticeResynchronized, conversation.ID, j.network.CloseTime(round)) // Its posts since the removal reached nobody.
 		j.changes.applyRemoval(conversation, admin, postDeadline{Key: g.state.Key, Round: round})

@@ -45,6 +45,7 @@ func TestExpiredRemovalHoldsWhileNoAdminRenewsIt(t *testing.T) {
 	s.runOnly(admin)
 	admin.isOffline = true
 	s.skipDaysWithExpiry(33)
+	removed.clock.IndexRound, removed.clock.BroadcastRound = s.round, s.round // Its client ignores the absence.
 	removed.sendText(id, "after the removal")
 	s.runOnly(removed, reader)
 	expectGroupIssue(t, "a member misses an expired change that no admin has renewed", len(reader.listTexts(id)), 0)

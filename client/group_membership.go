@@ -87,7 +87,8 @@ func (a *accountApplier) importMembership(groupID identifier, start membershipSt
 	if conversation == nil {
 		conversation = &conversationRecord{ID: groupID, DisplayName: start.DisplayName}
 	}
-	if g := conversation.Group; g == nil || g.Joining == nil || g.AuthorSeed != start.AuthorSeed || start.Joining == nil {
+	if g := conversation.Group; g == nil || g.Joining == nil || g.AuthorSeed != start.AuthorSeed || start.Joining == nil ||
+		string(g.SettingKeySuffix) != string(start.KeySuffix) {
 		conversation.State, conversation.Group = ConversationPending, &groupRecord{AuthorSeed: start.AuthorSeed}
 		conversation.Group.SettingKeySuffix = start.KeySuffix
 	}

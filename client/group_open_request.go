@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/franking"
 )
 
 // A member can ask through a link before it learns of its removal, and the link's owner can accept that request afterwards.
@@ -11,10 +12,27 @@ import (
 type openRequestRecord struct {
 	// OpenRequests holds the unanswered requests through links that this member made with an earlier version. They are read only after a removal.
 	OpenRequests []*joiningRecord `cbor:",omitempty"`
-	// LastVersionRound created the last version of a removed member.
-	LastVersionRound uint64 `cbor:",omitzero"`
+	// LastVersionRound created the last version of the previous membership, or is 0. EndRound is when this member last closed the group.
+	LastVersionRound, EndRound uint64 `cbor:",omitzero"`
 	// SettingKeySuffix distinguishes this membership from the earlier ones with its author key.
 	SettingKeySuffix []byte `cbor:",omitempty"`
+}
+
+func generateMembershipSuffix() []byte {
+	suffix := generateIdentifier()
+	return suffix[:]
+}
+
+// newMembership returns the record for a request after previous, which may be nil. Any earlier request may still be accepted.
+func newMembership(previous *groupRecord) *groupRecord {
+	g := new(groupRecord)
+	if previous == nil || previous.AuthorSeed == [32]byte{} {
+		g.AuthorSeed, _ = franking.GenerateKey()
+		return g
+	}
+	g.AuthorSeed, g.LastVersionRound, g.SettingKeySuffix = previous.AuthorSeed, previous.LastVersionRound, generateMembershipSuffix()
+	g.setJoinings(previous.listJoinings())
+	return g
 }
 
 func (j *joiningRecord) hasWelcome() bool { return j.SnapshotKey != channel.Key{} }
@@ -24,7 +42,7 @@ func (g *groupRecord) addOpenRequests(joinings []*joiningRecord) {
 	for _, joining := range joinings {
 		if !joining.isCheck() {
 			others := slices.DeleteFunc(g.OpenRequests, func(other *joiningRecord) bool { return other.WelcomeKey == joining.WelcomeKey })
-			g.OpenRequests = append(others[max(len(others)+1-maxJoiningCount, 0):], joining)
+			g.OpenRequests = limitJoinings(append(others, joining))
 		}
 	}
 }

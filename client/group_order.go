@@ -137,7 +137,8 @@ func (o *groupOrder) isVersionRecent(conversation *conversationRecord, round uin
 // so a change also waits for the indexes that would show the loss of that.
 func (o *groupOrder) canWriteChange(conversation *conversationRecord, round uint64) bool {
 	g := conversation.Group
-	return (!g.IsChangeExpected || !o.mayFollowUnknownLoss(round)) && !o.isNoticeOld(g, round) && !o.mayLackRepetition(conversation, maxBacklogCount)
+	return (!g.IsChangeExpected || !o.mayFollowUnknownLoss(round)) && !o.isNoticeOld(g, round) &&
+		!o.mayLackRepetition(conversation, maxBacklogCount) && !o.mayLackWithdrawal(conversation)
 }
 
 // mayFollowUnknownLoss reports whether an interruption that no index has shown yet fits before round. A background
@@ -163,7 +164,12 @@ func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntr
 	case permission == postRestricted && entry.isGroupText() && entry.Deadline == nil:
 		return false // See sendGate.isPostRefused.
 	}
-	return !conversation.Group.AwaitsAnnouncement || entry.IsAnnouncement
+	g := conversation.Group
+	followsAddition := func(i intent) bool { return i.Sequence != 0 && !entry.MessageID.isZero() && !i.precedesAddition(entry) }
+	if entry.isGroupText() && o.isVersionUnconfirmed(g) || slices.ContainsFunc(g.Intents, followsAddition) {
+		return false
+	}
+	return !g.AwaitsAnnouncement || entry.IsAnnouncement
 }
 
 // awaitsGroupChannel reports whether a record of round on r waits for another channel of its group. A check
@@ -180,6 +186,8 @@ func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 		return o.awaitsChanges(r, round) || o.awaitsAuthorProofs(r, round) || o.mayFollowRepeatedChange(o.conversations.byID[r.ownerID], round)
 	case channelChange:
 		return o.awaitsPosts(r, round) || o.awaitsRepetition(o.conversations.byID[r.ownerID], round, maxBacklogCount)
+	case channelWithdrawal:
+		return o.awaitsLaterRequest(o.conversations.byID[r.ownerID])
 	case channelSnapshot:
 		return o.awaitsEarlierWelcome(r) || o.awaitsRepetition(o.conversations.byID[r.ownerID], round, maxBacklogCount)
 	case channelLink: // It waits for no index, which an admin in the background does not stream.

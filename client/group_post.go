@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
@@ -81,6 +82,10 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		return false // Its effect may depend on the backlog.
 	}
 	p.observePost(conversation, post)
+	if round := envelope.completionRound; post.role < group.RolePoster && state.FindRole(author) >= group.RolePoster &&
+		isTextPayload(payload) && p.precedesRetransmission(conversation, round) {
+		p.timeline.addGap(conversation, gapRecord{GapRestored, round, round}) // If its author has left, it stays delivered.
+	}
 	switch {
 	case payload.GetResentPost() != nil:
 		return p.receiveResentPost(conversation, key, envelope, payload.GetResentPost())
@@ -127,6 +132,17 @@ func (p *groupPosts) findLateRole(conversation *conversationRecord, author group
 	return role
 }
 
+// precedesRetransmission reports whether a post of round follows a lost change that its author could not yet have read.
+func (p *groupPosts) precedesRetransmission(conversation *conversationRecord, round uint64) bool {
+	if len(conversation.Group.RetainedChannels) == 0 {
+		return false
+	}
+	losses := p.loadLosses()
+	return slices.ContainsFunc(p.resolveGroup(conversation).Chain[1:], func(version *group.Version) bool {
+		return losses.ContainsRound(version.Round) && version.Round < round && (round <= version.StoredRound || version.StoredRound == version.Round)
+	})
+}
+
 // findLowestLaterRole returns author's lowest role in the versions that followed that of the channel with key before round.
 func (p *groupPosts) findLowestLaterRole(g *groupRecord, key channel.Key, author group.Member, round uint64) group.Role {
 	role, isLater := group.RoleAdmin, false
@@ -147,7 +163,7 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 	}
 	switch {
 	case !post.isCurrent:
-	case post.payload.GetIsAbandoned():
+	case post.payload.GetIsAbandoned() && string(post.payload.VersionId) == string(deriveVersionID(group.DeriveForkKey(g.state.Key))):
 		g.IsCheckDue = g.IsCheckDue || post.author.IsAdmin || g.CheckRound <= g.VersionRound
 		if post.author.IsAdmin {
 			g.MayBeStale, g.Divergence = true, &divergence{post.author.MemberKey, post.completionRound}
@@ -163,7 +179,10 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 			joining.IsConfirmed = joining.IsConfirmed || joining.isCheck() && joining.AdminKey == post.author.MemberKey && post.completionRound > g.CheckRound
 		}
 		p.db.SaveRecord(conversation)
-		if g.MayBeStale && g.isVersionConfirmed(post) {
+		if post.author.IsAdmin {
+			p.forks.confirmVersion(conversation)
+		}
+		if g.MayBeStale && g.isVersionConfirmed(post) && !p.isVersionUnconfirmed(g) {
 			g.MayBeStale, g.Divergence = false, nil
 			p.conversations.saveConversation(conversation)
 			p.forks.removeDivergedNotice(conversation)

@@ -16,7 +16,7 @@ import (
 const maxGroupLag = 72 * time.Second
 
 type groupRecord struct {
-	// AuthorSeed is the private half of this member's group.Member.AuthorKey.
+	// AuthorSeed is the private half of this member's group.Member.AuthorKey, in all of its requests and memberships.
 	AuthorSeed [32]byte
 	// Joining is the newest request that awaits a welcome or a snapshot, and EarlierJoinings holds the others.
 	Joining         *joiningRecord
@@ -43,6 +43,8 @@ type groupRecord struct {
 	LastNoticelessRound uint64 `cbor:",omitzero"`
 	// NoticeRound stored the first notice of this member's proposal, or precedes that. It is 0 once the notice is repeated.
 	NoticeRound uint64 `cbor:",omitzero"`
+	// WithdrawalKeys holds the channels on which this admin's requesters withdraw their requests.
+	WithdrawalKeys []channel.Key `cbor:",omitempty"`
 	// NameRound is the round of the post that named the group.
 	NameRound uint64 `cbor:",omitzero"`
 	departureRecord

@@ -29,6 +29,7 @@ type groupAdmissions struct {
 	messages      *messageTable
 	requests      *requestTable
 	verifier      *contentVerifier
+	readers       *readerTable
 	welcomer      *groupWelcomer
 	forks         *groupForks
 	intents       *groupIntents
@@ -55,25 +56,24 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 		if a.isLagging(conversation, request) {
 			return false // The change ends this request. The link stays valid, in case it has removed the requester.
 		}
-		if slices.ContainsFunc(g.Intents, func(i intent) bool { return i.Kind == intentAdd && i.Member == request.member }) {
-			return true // The requester awaits the welcome for its earlier request too.
+		if index := slices.IndexFunc(g.Intents, func(i intent) bool { return i.Kind == intentAdd && i.Member == request.member }); index >= 0 {
+			accepted := &g.Intents[index] // The requester may have withdrawn the earlier request.
+			accepted.WelcomeRoute, accepted.ApprovalKey = request.welcomeRoute, deriveApprovalKey(link.deriveChannelKey())
+			a.watchWithdrawals(conversation, accepted.ApprovalKey, envelope.completionRound)
+			a.db.SaveRecord(conversation)
+			return true
 		}
 		if a.welcomer.finishSupersededRequest(conversation, request.member, request.welcomeRoute, envelope.completionRound) {
 			return true
 		}
-		if g.state.FindRole(request.member) != group.RoleNone {
+		if g.state.FindRole(request.member) != group.RoleNone && !a.recordEndedMembership(conversation, request, envelope.completionRound) {
 			a.welcomeAgain(conversation, request, envelope.completionRound)
 			return true
 		}
-		isKeyRemoved := a.authors.loadAuthor(conversation.ID, request.member.MemberKey).RemovedKey == request.member.AuthorKey
-		if isKeyRemoved && a.wasAdminInVersion(conversation, request.KeyId) {
-			// A repetition, or the answer to a version check, can make the requester erase this key before it is accepted.
+		if a.authors.wasRemoved(conversation, request.member.MemberKey) && a.wasAdminInVersion(conversation, request.KeyId) {
+			// The requester has missed its removal. The link stays valid.
 			a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED)
 			return false
-		}
-		if len(request.KeyId) == 0 && isKeyRemoved {
-			a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
-			return false // See retireAuthorKey. The link stays valid.
 		}
 	}
 	if stored := a.requests.findRequest(conversation.ID, request.member.MemberKey); stored != nil &&
@@ -97,9 +97,28 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 		author.Request = &intent{Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute}
 	})
 	a.conversations.saveConversation(conversation)
-	if !a.profile.isAdmin(conversation) {
+	if a.profile.isAdmin(conversation) {
+		a.watchWithdrawals(conversation, deriveApprovalKey(link.deriveChannelKey()), envelope.completionRound)
+		a.applyEarlierWithdrawal(conversation, request.member, request.welcomeRoute)
+	} else {
 		a.welcomer.returnRequests(conversation)
 	}
+	return true
+}
+
+// recordEndedMembership reports whether the requester's entry in the roster is that of a membership that has ended.
+// The request of round is then a departure too, because this admin may not have read that yet.
+func (a *groupAdmissions) recordEndedMembership(conversation *conversationRecord, request *groupRequest, round uint64) bool {
+	g, memberKey := conversation.Group, request.member.MemberKey
+	if slices.Contains(g.Departed, memberKey) {
+		return len(request.KeyId) == 0
+	}
+	if request.LastVersionRound == 0 || a.resolveGroup(conversation).ListVersionsOfMember(request.member)[0].Round > request.LastVersionRound {
+		return false
+	}
+	a.welcomer.timeline.insertEvent(conversation, round, historyEventRecord{Kind: HistoryLeft, Actor: a.authors.describeMember(conversation, memberKey)})
+	g.Departed = append(g.Departed, memberKey)
+	a.intents.reconcileGroup(conversation)
 	return true
 }
 
@@ -128,6 +147,7 @@ func (a *groupAdmissions) approveGroupRequest(conversation *conversationRecord, 
 	a.authors.updateAuthor(conversation, memberKey, func(author *authorRecord) { author.ApprovedKey, author.ApprovedRound = request.AuthorKey, round })
 	a.intents.addIntent(conversation, intent{
 		Kind: intentAdd, Member: requester, WelcomeRoute: request.WelcomeRoute, ApprovalKey: request.ApprovalKey, RequestRound: round,
+		Sequence: conversation.Sequence + 1,
 	})
 	return nil
 }
@@ -146,7 +166,11 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 	case a.isLagging(conversation, request):
 	case a.findMissedRound(conversation, request) != 0:
 		a.welcomeAgain(conversation, request, envelope.completionRound)
-	case keyID != deriveIdentifier(state.Key[:]) && state.FindRole(request.member) != group.RoleNone:
+	case keyID == deriveKeyID(state.Key):
+		if request.NeedsConfirmation && state.FindRole(request.member) != group.RoleNone && a.canConfirmVersion(conversation.Group, request.member) {
+			a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_CURRENT)
+		}
+	case state.FindRole(request.member) != group.RoleNone:
 		// The two have applied different changes, or this admin lacks one, so only the admins can say which version the group continues with.
 		a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
 	}

@@ -258,15 +258,20 @@ func (c *groupChanges) announceAbandonment(conversation *conversationRecord, res
 
 // sendAbandonment makes the members of the guarded version with key check it.
 func (c *composer) sendAbandonment(conversation *conversationRecord, key channel.Key) {
-	envelope := c.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_IsAbandoned{IsAbandoned: true}})
+	envelope := c.sealPayload(conversation, &hushpb.Payload{VersionId: deriveVersionID(group.DeriveForkKey(key)), Control: &hushpb.Payload_IsAbandoned{IsAbandoned: true}})
 	c.outbox.enqueueEnvelope(conversation, route{Kind: routeAbandoned, Key: key}, envelope, nil)
 }
 
-// sweepHistories erases the expired versions of each group, and all of them 30 days after this member's removal.
+// sweepHistories erases the expired keys of each group, and all its versions 30 days after this member's removal.
 func (c *groupChanges) sweepHistories() {
 	for _, conversation := range scanByID(c.forks.conversations.byID) {
+		if conversation.Group == nil {
+			continue
+		}
+		c.versions.sweepWithdrawalKeys(conversation)
+		c.versions.sweepAuthorSeed(conversation)
 		switch g := conversation.Group; {
-		case g == nil || !c.db.HasKey(buildRootKey(conversation)):
+		case !c.db.HasKey(buildRootKey(conversation)):
 		case g.state == nil && c.clock.isExpired(g.VersionRound):
 			c.eraseHistory(conversation)
 			c.forks.conversations.saveConversation(conversation)

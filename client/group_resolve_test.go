@@ -281,3 +281,20 @@ func TestUpgradedMemberAppliesALostChange(t *testing.T) {
 	s.runOnly(m)
 	s.expectOneGroup(id, "Admin* Member", admin, m)
 }
+
+func TestRefusedPostOfADepartedAuthorLeavesAGap(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "Admin", "Author", "Reader")
+	admin, author, reader, backupRound := s.members[0], s.members[1], s.members[2], s.round
+	testutil.PanicOnError(removeAuthor(id, admin, author))
+	s.runOnly(admin)
+	s.restoreServers(backupRound)
+	post := author.sendText(id, "after the lost removal")
+	testutil.PanicOnError(author.LeaveGroup(id))
+	s.runOnly(author)
+	expectEqual(t, "state", author.getState(post), MessageDelivered)
+	for _, m := range []*member{admin, reader} {
+		s.runOnly(m)
+		s.expectTexts(m, id)
+		expectEqual(t, "gaps of "+m.profile.Name, m.formatGaps(id), "restored")
+	}
+}

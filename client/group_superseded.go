@@ -36,9 +36,9 @@ func (w *groupWelcomer) followsApprovedRequest(conversation *conversationRecord,
 	return entry.AuthorKey != requester.AuthorKey && entry.AuthorKey == author.ApprovedKey && author.ApprovedRound != 0 && author.ApprovedRound < round
 }
 
-// finishSupersededRequest reports whether the roster's entry for requester supersedes its request of round, and then answers that.
+// finishSupersededRequest reports whether an addition of requester supersedes its request of round, and then answers that.
 func (w *groupWelcomer) finishSupersededRequest(conversation *conversationRecord, requester group.Member, destination route, round uint64) bool {
-	if !conversation.Group.hasMember(requester.MemberKey) || w.timeline.mapEntryTimes(conversation)[requester.MemberKey] < w.network.CloseTime(round).UnixMilli() ||
+	if w.timeline.mapEntryTimes(conversation)[requester.MemberKey] < w.network.CloseTime(round).UnixMilli() ||
 		w.followsApprovedRequest(conversation, requester, round) {
 		return false
 	}

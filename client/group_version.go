@@ -54,9 +54,9 @@ func (v *groupVersions) setGroupState(conversation *conversationRecord, state *g
 func (v *groupVersions) moveToVersion(conversation *conversationRecord, state *group.State, round uint64) {
 	g := conversation.Group
 	v.authors.requireProofs(conversation, g.state, state)
-	if g.state != nil {
-		g.addOpenRequests(g.listJoinings())
-	}
+	g.addOpenRequests(slices.DeleteFunc(g.listJoinings(), func(joining *joiningRecord) bool {
+		return g.state == nil && (joining.hasWelcome() && joining.Round <= round || joining.RequestRound+v.network.CountRoundsCeil(maxGroupLag) < round)
+	}))
 	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
 	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil
 	g.DepartureRound, g.NoticeRound, g.IsChangeExpected, g.PreviousKeyID = 0, 0, false, identifier{}
@@ -119,10 +119,17 @@ func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord)
 // its removal keeps the history, because a lost change can still discard that removal.
 func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
 	g, readers := conversation.Group, v.forks.mapReaders(conversation)
-	closed := &groupRecord{VersionRound: g.VersionRound, Intents: g.Intents, NameRound: g.NameRound}
+	closed := &groupRecord{AuthorSeed: g.AuthorSeed, VersionRound: g.VersionRound, Intents: g.Intents, NameRound: g.NameRound}
+	closed.LastVersionRound, closed.EndRound = g.LastVersionRound, v.clock.getCurrentRound()
+	if g.state != nil {
+		closed.LastVersionRound = max(g.VersionRound, 1)
+	}
+	v.forks.confirmVersion(conversation)
 	if state == ConversationRemoved {
 		v.forks.markLossBeforeRemoval(conversation)
-		closed.AuthorSeed, closed.SettingKeySuffix = g.AuthorSeed, g.SettingKeySuffix
+		closed.SettingKeySuffix = g.SettingKeySuffix
+	} else if g.state != nil {
+		v.outbox.sendWithdrawals(conversation, slices.Concat(g.OpenRequests, g.listJoinings()))
 	}
 	if state != ConversationRemoved || g.Removal == nil {
 		v.eraseHistory(conversation)
@@ -144,6 +151,7 @@ func (v *groupVersions) closeAfterBacklog(conversation *conversationRecord, roun
 	case !g.isReadingBacklog():
 		conversation.State, g.Removal = ConversationLeft, &removalRecord{Deadline: postDeadline{g.state.Key, round}, IsDeparture: true}
 		g.RetainedChannels, g.Reproposal = nil, group.Reproposal{}
+		g.addOpenRequests(g.listJoinings())
 		g.setJoinings(nil)
 		v.stopWriting(conversation)
 	}

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
@@ -41,7 +44,7 @@ func TestMemberWhoDeletedAPendingGroupLeavesIt(t *testing.T) {
 			s.runOnly(admin, requester)
 			expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
 			expectEqual(t, "conversation count", len(testutil.RequireValue(requester.ListConversations())), 0)
-			expectEqual(t, "the requester has the group's keys", hasMembership(requester.conversations.byID[parseIdentifier(id)]), false)
+			expectEqual(t, "the requester has the group's keys", len(requester.db.ListKeys(tableGroupHistory.buildKey())) > 0, false)
 		})
 	}
 }
@@ -75,7 +78,7 @@ func TestDeletedPendingGroupWithoutAnOpenRequestIsErased(t *testing.T) {
 	}
 }
 
-func TestWithdrawnRequestKeepsNoRetiredAuthorKey(t *testing.T) {
+func TestRequestAfterAnUnreadRemovalAndAWithdrawalIsAccepted(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "First", "Second")
 	first, second, requester := s.members[0], s.members[1], s.addMember("Requester")
 	s.requestToJoin(id, first, requester)
@@ -84,7 +87,146 @@ func TestWithdrawnRequestKeepsNoRetiredAuthorKey(t *testing.T) {
 	s.runUntilIdle()
 	testutil.PanicOnError(requester.DeleteConversation(id))
 	s.joinGroup(id, second, requester)
-	expectEqual(t, "state", requester.findConversation(id).State, ConversationReturned)
-	s.joinGroup(id, second, requester)
-	expectEqual(t, "state after another request", requester.findConversation(id).State, ConversationActive)
+	expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
+	s.runOnly(s.members...)
+	s.expectOneGroup(id, "First* Requester Second*", s.members...)
+}
+
+func TestAdminSeesAWithdrawal(t *testing.T) {
+	for _, variant := range []string{"listed", "unread", "single use", "revoked link", "accepted offline", "lost"} {
+		t.Run(variant, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 1, "Admin")
+			admin, requester := s.members[0], s.addMember("Requester")
+			link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id, IsSingleUse: variant == "single use"}))
+			s.runUntilIdle()
+			request := testutil.RequireValue(requester.JoinGroup(link.Code, "", "threat"))
+			admin.isOffline = variant == "unread"
+			if s.runUntilIdle(); variant == "revoked link" {
+				testutil.PanicOnError(admin.RevokeLink(link.ID))
+			}
+			backupRound := s.round
+			testutil.PanicOnError(requester.WithdrawGroupRequest(request.ID))
+			s.runOnly(requester)
+			switch variant {
+			case "accepted offline":
+				testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+			case "lost":
+				s.restoreServers(backupRound)
+				s.runOnly(requester)
+			}
+			s.restartMember(admin)
+			s.runOnly(admin)
+			expectEqual(t, "request count", admin.countRequests(), 0)
+			s.expectDismissed(admin, "threat")
+			expectEqual(t, "version", admin.getGroup(id).state.Version, 0)
+			if variant == "accepted offline" {
+				s.expectHistory(admin, id, "Requester request_withdrawn", "change_failed Requester")
+				expectEqual(t, "outcome", admin.describeOutcome(id, ChangeAdd), "failed withdrawn")
+			} else {
+				s.expectHistory(admin, id, "Requester request_withdrawn")
+			}
+			s.runOnly(admin, requester)
+			testutil.RequireValue(requester.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
+			s.acceptRequests(admin)
+			s.expectOneGroup(id, "Admin* Requester", admin, requester)
+		})
+	}
+}
+
+var withdrawalSeedCount = flag.Uint("withdrawal-seeds", 20, "number of schedules in TestRosterListsNoMemberWithoutAKey")
+
+// Each order of requests, deletions, departures and answers ends with a roster that lists the requester exactly if it is active.
+func TestRosterListsNoMemberWithoutAKey(t *testing.T) {
+	seeds := []uint64{77, 286, 401, 802, 1295, 1433, 1485} // These have repeated requests through one link.
+	for seed := range uint64(*withdrawalSeedCount) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		s, id := newGroupWithAdmins(t, 2, "First", "Second")
+		admins, requester, random := s.members[:2:2], s.addMember("Requester"), rand.New(rand.NewPCG(seed, 0))
+		var links, schedule []string
+		for _, admin := range admins {
+			links = append(links, testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code)
+		}
+		acceptRequests := func(admin *member) {
+			for _, request := range testutil.RequireValue(admin.ListRequests()) {
+				testutil.RequireValue(admin.AcceptRequest(request.ID, ""))
+			}
+		}
+		for range 24 { // An action that the state rules out returns an error.
+			index := random.IntN(2)
+			admin, action := admins[index], []string{"join", "join", "delete", "leave", "accept", "accept", "remove", "run"}[random.IntN(8)]
+			actor := map[bool]*member{false: admin, true: requester}[action == "join" || action == "delete" || action == "leave" || action == "run"]
+			switch action {
+			case "join":
+				_, _ = requester.JoinGroup(links[index], "", "")
+			case "delete":
+				_ = requester.DeleteConversation(id)
+			case "leave":
+				_ = requester.LeaveGroup(id)
+			case "accept":
+				acceptRequests(admin)
+			case "remove":
+				_ = admin.RemoveGroupMember(id, requester.GetProfile().Member)
+			}
+			if schedule = append(schedule, fmt.Sprint(action, index)); random.IntN(4) > 0 {
+				schedule = append(schedule, "online")
+				s.runOnly(actor)
+			}
+		}
+		for range 2 {
+			s.runOnly(s.members...)
+			acceptRequests(admins[0])
+			acceptRequests(admins[1])
+		}
+		s.runOnly(s.members...)
+		conversation, _ := requester.FindConversation(id)
+		isListed := admins[0].getGroup(id).hasMember(requester.profile.MemberKey)
+		if isActive := conversation.State == ConversationActive; isListed != isActive ||
+			isActive && requester.getGroup(id).state.Key != admins[0].getGroup(id).state.Key {
+			t.Errorf("after %v of seed %d, isListed is %t and the state is %q", schedule, seed, isListed, conversation.State)
+		}
+	}
+}
+
+func TestDepartureCannotBeReplayedAfterAReturn(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Replayer", "Leaver")
+	admin, replayer, leaver := s.members[0], s.members[1], s.members[2]
+	seed := leaver.getGroup(id).AuthorSeed
+	testutil.PanicOnError(leaver.LeaveGroup(id))
+	departure := newSentEnvelope(leaver.outbox.listEntries(leaver.conversations.byID[parseIdentifier(id)], routeChange)[0]).joinFragments()
+	s.runUntilIdle()
+	s.joinGroup(id, admin, leaver)
+	expectEqual(t, "the author seed is the same", leaver.getGroup(id).AuthorSeed == seed, true)
+	testutil.PanicOnError(admin.db.Run(func() error { admin.db.DeletePrefix(tableReceived.buildKey()); return nil })) // As after 32 days.
+	testutil.PanicOnError(replayer.updateConversation(id, func(conversation *conversationRecord) error {
+		replayer.outbox.enqueueEnvelope(conversation, route{Kind: routeAnnouncement, Key: conversation.Group.state.Key}, departure, nil)
+		return nil
+	}))
+	s.runUntilIdle()
+	s.expectOneGroup(id, "Admin* Leaver Replayer", s.members...)
+}
+
+func TestAuthorSeedIsErased60DaysAfterItsLastUse(t *testing.T) {
+	for _, isPending := range []bool{false, true} {
+		s, id := newGroupWithAdmins(t, 1, "Admin")
+		admin, m := s.members[0], s.addMember("Member")
+		if s.requestToJoin(id, admin, m); isPending {
+			testutil.PanicOnError(m.DeleteConversation(id))
+		} else {
+			s.acceptRequests(admin)
+			testutil.PanicOnError(m.LeaveGroup(id))
+		}
+		s.runUntilIdle()
+		hasSeed := func() bool {
+			conversation := m.conversations.byID[parseIdentifier(id)]
+			return conversation != nil && conversation.Group.AuthorSeed != [32]byte{}
+		}
+		for range 3 {
+			s.skipDaysWithExpiry(19)
+		}
+		expectEqual(t, "hasSeed after 57 days", hasSeed(), true)
+		s.skipDaysWithExpiry(5)
+		expectEqual(t, "hasSeed after 62 days", hasSeed(), false)
+	}
 }

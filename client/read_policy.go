@@ -120,7 +120,7 @@ func (p *readPolicy) hasNewRecord(r *reader) bool {
 // isCongested reports whether several members can write r's channel, and its backlog would delay other channels.
 func (p *readPolicy) isCongested(r *reader, isCatchingUp bool) bool {
 	switch r.kind {
-	case channelGroup, channelLink, channelCheck, channelFork, channelApproval:
+	case channelGroup, channelLink, channelCheck, channelFork, channelApproval, channelWithdrawal:
 		count := r.countPending()
 		return count > maxCatchUpBacklogCount || count > maxBacklogCount && !isCatchingUp
 	}

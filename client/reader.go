@@ -19,6 +19,7 @@ const (
 	channelFork
 	channelChange
 	channelApproval
+	channelWithdrawal
 )
 
 // watch names a channel to read.

@@ -119,6 +119,9 @@ func (t *readerTable) listGroupWatches(conversation *conversationRecord) (watche
 	if t.profile.isAdmin(conversation) {
 		watches = append(watches, watch{channelCheck, deriveCheckLink(conversation).deriveChannelKey()})
 	}
+	for _, key := range g.WithdrawalKeys {
+		watches = append(watches, watch{channelWithdrawal, key})
+	}
 	return watches
 }
 

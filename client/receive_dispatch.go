@@ -33,6 +33,8 @@ func (d *envelopeDispatcher) receiveEnvelope(r *reader, envelope *receivedEnvelo
 	case channelFork:
 		d.changes.receiveForkRecord(conversation, r.key, envelope)
 		return false // A member who adopts that version again must read the record again.
+	case channelWithdrawal:
+		return d.admissions.receiveWithdrawal(conversation, envelope)
 	case channelCheck:
 		return d.admissions.receiveCheck(conversation, envelope)
 	default:

@@ -31,13 +31,15 @@ const (
 // FailureCause explains ChangeFailed.
 type FailureCause string
 
-// The causes. Each but CauseSuspended results from another member's change that came first.
+// The causes. Each but CauseSuspended results from another member's action that came first.
 const (
 	CauseNotAdmin  FailureCause = "not_admin"
 	CauseOnlyAdmin FailureCause = "only_admin"
 	// CauseNotMember means that GroupChange.Member is no longer in the group.
 	CauseNotMember FailureCause = "not_member"
 	CauseGroupFull FailureCause = "group_full"
+	// CauseWithdrawn means that GroupChange.Member has withdrawn its request.
+	CauseWithdrawn FailureCause = "withdrawn"
 	// CauseSuspended means that this member was suspended before the change was written.
 	CauseSuspended FailureCause = "suspended"
 )
@@ -62,4 +64,10 @@ const (
 	NoticeRemovalDelayed NoticeKind = "removal_delayed"
 	// NoticeGroupWithoutAdmin means that the group's last admins left at the same time. Nobody can add or remove a member.
 	NoticeGroupWithoutAdmin NoticeKind = "group_without_admin"
+	// NoticeGroupUnconfirmed means that this member's texts wait until an admin confirms its version of the group, because it was
+	// away for over 30 days before Notice.Time. See [Client.ConfirmGroupVersion].
+	NoticeGroupUnconfirmed NoticeKind = "group_unconfirmed"
 )
+
+// HistoryRequestWithdrawn means that Actor has withdrawn its request to this admin.
+const HistoryRequestWithdrawn HistoryEventKind = "request_withdrawn"

@@ -53,6 +53,7 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 	l.admissions = groupAdmissions{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, messages: &tables.messages,
 		requests: &tables.requests, verifier: &channels.verifier, welcomer: &l.welcomer, forks: &l.forks, intents: &l.intents,
+		readers: &channels.readers,
 	}
 	l.joins = groupJoins{
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, authors: &tables.authors,

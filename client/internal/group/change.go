@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
@@ -24,6 +25,7 @@ var ErrRemoved = errors.New("group: the change removes this member")
 // updated, and sets the announcement-only flag.
 func (s *State) BuildChange(updated []Member, removedKeys [][32]byte, isAnnouncementOnly bool) (*hushpb.GroupChange, error) {
 	change := &hushpb.GroupChange{BaseVersion: s.Version, IsAnnouncementOnly: isAnnouncementOnly, Roster: encodeRoster(updated)}
+	change.BaseId = s.deriveBaseID()
 	for _, memberKey := range removedKeys {
 		change.RemovedMemberKeys = append(change.RemovedMemberKeys, memberKey[:])
 	}
@@ -44,7 +46,7 @@ func (s *State) BuildChange(updated []Member, removedKeys [][32]byte, isAnnounce
 // ApplyChange returns the next version, as the member with memberKey and authorSeed computes it.
 // envelope is the post that carried change, and author its verified author. With ErrRemoved, the result has no Key.
 func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope []byte, memberKey, authorSeed [32]byte) (*State, error) {
-	if !author.IsAdmin || change.BaseVersion != s.Version {
+	if !author.IsAdmin || change.BaseVersion != s.Version || len(change.BaseId) > 0 && !bytes.Equal(change.BaseId, s.deriveBaseID()) {
 		return nil, ErrInvalid
 	}
 	roster, err := updateRoster(s.Roster, change.Roster, change.RemovedMemberKeys)
@@ -73,6 +75,12 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 	}
 	next.Key = deriveNextKey(s.Key, secret, envelope)
 	return next, nil
+}
+
+// deriveBaseID keeps a member from replaying an admin's change on another branch.
+func (s *State) deriveBaseID() []byte {
+	digest := symmetric.ComputeMAC(s.Key[:], []byte(labelBaseID))
+	return digest[:8]
 }
 
 func deriveNextKey(key channel.Key, secret, envelope []byte) channel.Key {

@@ -27,6 +27,7 @@ const (
 	labelPost     = "hush/v1/group/post\x00"
 	labelSnapshot = "hush/v1/group/snapshot\x00"
 	labelNextKey  = "hush/v1/group/next-key\x00"
+	labelBaseID   = "hush/v1/group/base-id\x00"
 	labelWrap     = "hush/v1/group/wrap\x00"
 
 	rosterEntrySize = 32 + 32 + 1

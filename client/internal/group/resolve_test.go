@@ -273,6 +273,16 @@ func TestFormerAdminCannotBackdateAReproposal(t *testing.T) {
 	}
 }
 
+func TestChangeCannotBeReplayedOnAnotherBranch(t *testing.T) {
+	h := newTestHistory()
+	prevailing := h.addChange(h.Root, 0, 20, nil)
+	h.addChange(h.addChange(h.Root, 1, 30, nil), 1, 31, nil, 3)
+	h.Changes[2].ForkKey = DeriveForkKey(prevailing.Key)
+	if tip := h.resolveAs(4).GetTip(); tip.Key != prevailing.Key {
+		t.Fatalf("the tip is version %d, expected %d", tip.Version, prevailing.Version)
+	}
+}
+
 func TestOnlyVersionsOfALossRetainChannels(t *testing.T) {
 	h := newTestHistory()
 	h.Losses = Losses{{40, 50}}

@@ -32,6 +32,8 @@ const (
 	GroupRefusal_GROUP_REFUSAL_REMOVED GroupRefusal = 2
 	// The admin's version does not descend from the requester's.
 	GroupRefusal_GROUP_REFUSAL_DIVERGED GroupRefusal = 3
+	// The requester already has the admin's version.
+	GroupRefusal_GROUP_REFUSAL_CURRENT GroupRefusal = 4
 )
 
 // Enum value maps for GroupRefusal.
@@ -41,12 +43,14 @@ var (
 		1: "GROUP_REFUSAL_UNABLE",
 		2: "GROUP_REFUSAL_REMOVED",
 		3: "GROUP_REFUSAL_DIVERGED",
+		4: "GROUP_REFUSAL_CURRENT",
 	}
 	GroupRefusal_value = map[string]int32{
 		"GROUP_REFUSAL_UNSPECIFIED": 0,
 		"GROUP_REFUSAL_UNABLE":      1,
 		"GROUP_REFUSAL_REMOVED":     2,
 		"GROUP_REFUSAL_DIVERGED":    3,
+		"GROUP_REFUSAL_CURRENT":     4,
 	}
 )
 
@@ -94,14 +98,10 @@ type Payload struct {
 	PairedName []byte `protobuf:"bytes,16,opt,name=paired_name,json=pairedName,proto3" json:"paired_name,omitempty"`
 	// With a group name in a welcome or with is_repeated_name: the round of the post that set the name, or 0.
 	NameRound uint64 `protobuf:"varint,17,opt,name=name_round,json=nameRound,proto3" json:"name_round,omitempty"`
-	// To a contact: the author verifies pairs. is_paired implies it.
-	ReadsPairs bool `protobuf:"varint,13,opt,name=reads_pairs,json=readsPairs,proto3" json:"reads_pairs,omitempty"`
 	// In a text or a request: the author's clock agreed with the entry's, so sequence gives the round in which it was written.
 	IsDated bool `protobuf:"varint,19,opt,name=is_dated,json=isDated,proto3" json:"is_dated,omitempty"`
-	// In a resent_post: the ID of the author's lost post that this text replaces. A member shows only one of the two.
-	ReplacedId []byte `protobuf:"bytes,39,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
-	// With group_leave or has_left: the ID of the fork key of the version that the author leaves. Earlier releases omit it.
-	DepartureVersion []byte `protobuf:"bytes,50,opt,name=departure_version,json=departureVersion,proto3" json:"departure_version,omitempty"`
+	// With group_leave, has_left or is_abandoned: the ID of the fork key of the version that it is for. Earlier releases omit it.
+	VersionId []byte `protobuf:"bytes,50,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
 	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
 	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
@@ -208,13 +208,6 @@ func (x *Payload) GetNameRound() uint64 {
 	return 0
 }
 
-func (x *Payload) GetReadsPairs() bool {
-	if x != nil {
-		return x.ReadsPairs
-	}
-	return false
-}
-
 func (x *Payload) GetIsDated() bool {
 	if x != nil {
 		return x.IsDated
@@ -222,16 +215,9 @@ func (x *Payload) GetIsDated() bool {
 	return false
 }
 
-func (x *Payload) GetReplacedId() []byte {
+func (x *Payload) GetVersionId() []byte {
 	if x != nil {
-		return x.ReplacedId
-	}
-	return nil
-}
-
-func (x *Payload) GetDepartureVersion() []byte {
-	if x != nil {
-		return x.DepartureVersion
+		return x.VersionId
 	}
 	return nil
 }
@@ -729,9 +715,13 @@ type GroupRequest struct {
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	KeyId   []byte `protobuf:"bytes,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// In a version check: the author has read that version's channel through this round, and found no change.
-	ReadRound     uint64 `protobuf:"varint,7,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadRound uint64 `protobuf:"varint,7,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	// If not 0: an earlier membership with author_key has ended, and this round created its last version.
+	LastVersionRound uint64 `protobuf:"varint,10,opt,name=last_version_round,json=lastVersionRound,proto3" json:"last_version_round,omitempty"`
+	// In a version check: the author asks for an answer even if its version is current.
+	NeedsConfirmation bool `protobuf:"varint,11,opt,name=needs_confirmation,json=needsConfirmation,proto3" json:"needs_confirmation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupRequest) Reset() {
@@ -811,6 +801,20 @@ func (x *GroupRequest) GetReadRound() uint64 {
 		return x.ReadRound
 	}
 	return 0
+}
+
+func (x *GroupRequest) GetLastVersionRound() uint64 {
+	if x != nil {
+		return x.LastVersionRound
+	}
+	return 0
+}
+
+func (x *GroupRequest) GetNeedsConfirmation() bool {
+	if x != nil {
+		return x.NeedsConfirmation
+	}
+	return false
 }
 
 // GroupWelcome tells a new member where the GroupSnapshot is. Its content is the group's name if the
@@ -1135,7 +1139,9 @@ type GroupChange struct {
 	// The guard of the next version. Required if base_version has one.
 	Guard []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Those of the next version that base_version lacks.
-	Subgroups     []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
+	Subgroups []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
+	// 8 bytes of a MAC under the key of base_version, whose number another branch may have too. Earlier releases omit it.
+	BaseId        []byte `protobuf:"bytes,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,11 +1232,18 @@ func (x *GroupChange) GetSubgroups() []*Subgroup {
 	return nil
 }
 
+func (x *GroupChange) GetBaseId() []byte {
+	if x != nil {
+		return x.BaseId
+	}
+	return nil
+}
+
 var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xb4\t\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xf0\b\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1240,13 +1253,10 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vpaired_name\x18\x10 \x01(\fR\n" +
 	"pairedName\x12\x1d\n" +
 	"\n" +
-	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x1f\n" +
-	"\vreads_pairs\x18\r \x01(\bR\n" +
-	"readsPairs\x12\x19\n" +
-	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12\x1f\n" +
-	"\vreplaced_id\x18' \x01(\fR\n" +
-	"replacedId\x12+\n" +
-	"\x11departure_version\x182 \x01(\fR\x10departureVersion\x12!\n" +
+	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x19\n" +
+	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12\x1d\n" +
+	"\n" +
+	"version_id\x182 \x01(\fR\tversionId\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
@@ -1268,7 +1278,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandoned\x12\x1b\n" +
 	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeft\x129\n" +
 	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPostsB\t\n" +
-	"\acontrolJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"W\n" +
+	"\acontrolJ\x04\b\r\x10\x0eJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1cJ\x04\b'\x10(\"W\n" +
 	"\vMissedPosts\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12#\n" +
@@ -1287,7 +1297,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
 	"firstRound\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12*\n" +
-	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xec\x01\n" +
+	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xc9\x02\n" +
 	"\fGroupRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -1299,7 +1309,10 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06key_id\x18\x06 \x01(\fR\x05keyId\x12\x1d\n" +
 	"\n" +
-	"read_round\x18\a \x01(\x04R\treadRoundJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"read_round\x18\a \x01(\x04R\treadRound\x12,\n" +
+	"\x12last_version_round\x18\n" +
+	" \x01(\x04R\x10lastVersionRound\x12-\n" +
+	"\x12needs_confirmation\x18\v \x01(\bR\x11needsConfirmationJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xb8\x01\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
@@ -1325,7 +1338,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\xbf\x02\n" +
+	"creatorKey\"\xd8\x02\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1335,12 +1348,14 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x0fwrapped_secrets\x18\x06 \x01(\fR\x0ewrappedSecrets\x12\x14\n" +
 	"\x05guard\x18\n" +
 	" \x01(\fR\x05guard\x12/\n" +
-	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups*~\n" +
+	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\x12\x17\n" +
+	"\abase_id\x18\f \x01(\fR\x06baseId*\x99\x01\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +
 	"\x15GROUP_REFUSAL_REMOVED\x10\x02\x12\x1a\n" +
-	"\x16GROUP_REFUSAL_DIVERGED\x10\x03B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\x16GROUP_REFUSAL_DIVERGED\x10\x03\x12\x19\n" +
+	"\x15GROUP_REFUSAL_CURRENT\x10\x04B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_conversation_proto_rawDescOnce sync.Once

@@ -48,7 +48,11 @@ func newChatCommand() *cobra.Command {
 		},
 		action{
 			use: "delete NAME", short: "Erase a conversation and its evidence; a contact's next message arrives as a request", example: "chat delete steward",
+			addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, conversation client.Conversation) error {
+				if conversation.IsGroup && conversation.State == client.ConversationPending {
+					return withdrawGroupRequest(i, conversation, "Deleted.")
+				}
 				return i.confirmDeletion(i.DeleteConversation(conversation.ID), "Deleted.")
 			}),
 		},

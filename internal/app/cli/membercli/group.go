@@ -33,6 +33,23 @@ func newGroupCommand() *cobra.Command {
 			run: withRecoveredName(func(i *invocation) error { return sendRequest(i, i.joinGroup) }),
 		},
 		action{
+			use: "withdraw GROUP", short: "Withdraw your request to join, and delete the pending chat", example: "group withdraw building --wait",
+			addFlags: addWaitFlag,
+			run: withConversation(func(i *invocation, group client.Conversation) error {
+				return withdrawGroupRequest(i, group, "Withdrawn.")
+			}),
+		},
+		action{
+			use: "confirm GROUP", short: "Post after over 30 days away, although a member who was removed meanwhile may read it",
+			example: "group confirm \"Building 4\" --wait", addFlags: addWaitFlag,
+			run: withConversation(func(i *invocation, group client.Conversation) error {
+				if err := i.ConfirmGroupVersion(group.ID); err != nil {
+					return err
+				}
+				return i.confirmChange(i.sendQueued(i.Flush), "Confirmed.")
+			}),
+		},
+		action{
 			use: "requests GROUP", short: "List unanswered requests to join", example: "group requests \"Building 4\"",
 			addFlags: addOfflineFlag, run: withConversation(listRequests),
 		},
@@ -81,6 +98,13 @@ func newGroupCommand() *cobra.Command {
 			}),
 		},
 	)
+}
+
+func withdrawGroupRequest(i *invocation, group client.Conversation, message string) error {
+	if err := i.WithdrawGroupRequest(group.ID); err != nil {
+		return err
+	}
+	return i.confirmChange(i.sendQueued(i.Flush), message)
 }
 
 func listGroupMembers(i *invocation, group client.Conversation) error {

@@ -31,6 +31,8 @@ var eventTemplates = map[client.HistoryEventKind]string{
 	client.HistoryTimerAgreed:     "from here, messages disappear after {timer}",
 	client.HistoryTimerEnded:      "{actor} changed the timer; from here, messages are kept",
 	client.HistoryChangeFailed:    "{failure}",
+
+	client.HistoryRequestWithdrawn: "{actor} withdrew the request to join",
 }
 
 var changeTemplates = map[client.GroupChangeKind]string{
@@ -47,6 +49,7 @@ var causeTexts = map[client.FailureCause]string{
 	client.CauseOnlyAdmin: "you are now the only admin; make another member an admin first",
 	client.CauseNotMember: "that member is no longer in the group",
 	client.CauseGroupFull: "the group is full",
+	client.CauseWithdrawn: "the request was withdrawn",
 	client.CauseSuspended: "your account was suspended",
 }
 
