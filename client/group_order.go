@@ -77,7 +77,8 @@ func (o *groupOrder) awaitsPosts(r *reader, round uint64) bool {
 	if len(g.Intents) == 0 && round+o.network.CountRounds(recentChangeDuration) < o.clock.getCurrentRound() {
 		limit = maxCatchUpBacklogCount
 	}
-	return posts.hasPendingRecord(round) && posts.countPending() <= limit
+	// A post can wait for a later repetition, which waits for this change.
+	return posts.hasPendingRecord(round) && posts.countPending() <= limit && !o.isPostAwaitingRepetition(o.conversations.byID[r.ownerID])
 }
 
 // awaitsEarlierWelcome reports whether r, the channel of a snapshot for a requester, waits for another answer that has been

@@ -42,9 +42,8 @@ func (o *groupOrder) mayFollowRepeatedChange(conversation *conversationRecord, r
 	} else if o.awaitsRepetition(conversation, round-1, maxBacklogCount) {
 		return true
 	}
-	// A later repetition waits for this change, which waits for the post.
-	if cursors := o.readers.findChangeReader(conversation).cursors; len(cursors) > 0 && cursors[0].PeekRecord() != nil {
-		lastRound = min(lastRound, cursors[0].PeekRecord().Round-1)
+	if !g.state.IsGuarded() { // A later repetition waits for the changes, which are among the posts.
+		lastRound = min(lastRound, round-1)
 	}
 	return o.awaitsRepetition(conversation, lastRound, maxCatchUpBacklogCount)
 }

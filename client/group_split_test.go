@@ -46,7 +46,11 @@ func TestSplitMemberIsResynchronized(t *testing.T) {
 			expectEqual(t, "notice", absent.hasNoticeKind(NoticeResynchronized), true)
 			absent.sendText(id, "back")
 			s.runUntilIdle()
-			s.expectTexts(admin, id, slices.Concat([]string{"missed"}, map[string][]string{"by a post": {"lost"}}[name], []string{"back"})...)
+			expected := slices.Concat([]string{"missed"}, map[string][]string{"by a post": {"lost"}}[name], []string{"back"})
+			if admin.listTexts(id)[0] == "lost" { // It is concurrent with the admin's post.
+				expected[0], expected[1] = expected[1], expected[0]
+			}
+			s.expectTexts(admin, id, expected...)
 			expectEqual(t, "request count", admin.countRequests(), 0)
 		})
 	}
