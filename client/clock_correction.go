@@ -28,12 +28,15 @@ func (c *Client) redateRecords(correction *networktime.Correction) {
 	for _, conversation := range scanByID(c.conversations.byID) {
 		c.redateConversation(correction, conversation)
 	}
+	previousRounds := map[*outboxEntry]uint64{}
 	for _, entry := range c.outbox.entries {
+		previousRounds[entry], entry.SealedRound = entry.SealedRound, c.clock.redateRound(correction, entry.SealedRound)
 		if entry.message = nil; entry.Introduction != nil {
 			entry.Introduction.QueuedMs = correction.Apply(entry.Introduction.QueuedMs)
-			c.db.SaveRecord(entry)
 		}
+		c.db.SaveRecord(entry)
 	}
+	c.outbox.markMisdatedEntries(previousRounds)
 	for _, report := range c.reports.open {
 		report.CreatedMs = correction.Apply(report.CreatedMs)
 		c.db.SaveRecord(report)

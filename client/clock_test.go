@@ -235,3 +235,48 @@ func TestOneTextUnderAFastClockDoesNotOutrankARestoredProfile(t *testing.T) {
 		bob = s.replaceProfile(bob, backup)
 	}
 }
+
+// The estimate after such a step is earlier than the unblocking, and the sender cannot know that until it connects.
+func TestTextAfterABlockIsShownAlthoughItsSendersClockWasSetBack(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	alice.setMemberBlocked(bob, true)
+	s.runRounds(4)
+	s.suspendMember(bob, func() {
+		s.skipTime(2 * time.Hour)
+		alice.setMemberBlocked(bob, false)
+		s.runRounds(10)
+	})
+	s.setClockError(bob, -time.Hour)
+	s.restartMember(bob)
+	first := bob.sendText(id, "first")
+	testutil.RequireValue(bob.SendReply(id, "reply", first.ID))
+	s.runRounds(10)
+	bob.isOffline = false
+	s.runRound()
+	texts := append([]string{"first", "reply"}, s.exchangeTexts(id, "later ", 1, bob)...)
+	for _, m := range []*member{alice, bob} {
+		s.expectTexts(m, id, texts...)
+		messages := testutil.RequireValue(m.ListMessages(id, Page{}))
+		expectEqual(t, "ReplyTo", messages[1].ReplyTo, testutil.RequireValue(bob.GetMessage(first.ID)).ID)
+	}
+}
+
+func TestRestoredProfileWithASlowClockKeepsItsOrder(t *testing.T) {
+	const a, b = 0, 1
+	testutil.RequireNoError(t, checkModelSchedule([]modelAction{
+		{"stepClock", b, a, 3}, {"post", b, a, 0}, {"send", b, a, 0}, {kind: "run", parameter: 4},
+		{"restoreBackup", b, a, 0}, {"post", b, a, 0}, {"send", b, a, 0},
+	}, false))
+}
+
+// The lead is in the profile log. Waiting for that would delay the first text of every run by a read.
+func TestTextBeforeTheReplayFollowsThoseOfAFastClock(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	s.setClockError(bob, 5*time.Hour)
+	texts := s.exchangeTexts(id, "fast ", 1, bob)
+	bob.isOffline = true
+	texts = append(texts, s.exchangeTexts(id, "restored ", 1, s.restoreItems(backup))...)
+	const issue = "a text that a restored profile writes before its replay precedes those that were written under a fast clock"
+	testutil.ExpectFailure(t, issue, alice.compareTexts(id, texts...))
+}

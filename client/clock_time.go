@@ -96,8 +96,9 @@ const clockToleranceRounds = 2
 
 // getMinSequence returns the least sequence number of a new payload. It increases with the time, so it also does after a
 // restore. If a fast clock has put earlier numbers ahead, it follows those at half the rate, until the time has caught up.
-func (c *roundClock) getMinSequence() uint64 {
-	round := c.getOpenRound()
+func (c *roundClock) getMinSequence() uint64 { return c.computeMinSequence(c.getOpenRound()) }
+
+func (c *roundClock) computeMinSequence(round uint64) uint64 {
 	return max(2*round, round+c.SequenceLead) * directory.MaxSlotsPerRound / 2
 }
 

@@ -78,7 +78,10 @@ func (c *composer) sendVersionPayload(conversation *conversationRecord, kind rou
 
 // sealPayload encrypts payload for a contact, or signs it for a group.
 func (c *composer) sealPayload(conversation *conversationRecord, payload *hushpb.Payload) []byte {
-	encoded := c.encodePayload(conversation, payload)
+	return c.sealEncoded(conversation, c.encodePayload(conversation, payload))
+}
+
+func (c *composer) sealEncoded(conversation *conversationRecord, encoded []byte) []byte {
 	c.db.SaveRecord(conversation)
 	if conversation.Contact != nil {
 		return c.encryptForContact(conversation.Contact, encoded)

@@ -98,8 +98,7 @@ func TestUndatedTextAroundABlockIsCollapsedUntilItIsExpanded(t *testing.T) {
 		bob.isOffline = true
 		alice.setMemberBlocked(bob, true)
 		s.runRounds(10)
-		s.setClockError(bob, -time.Hour)
-		s.restartMember(bob)
+		bob.clock.Estimator.HasOffset = false // As before the first connection of a restored profile.
 		text := bob.sendText(id, "during the block")
 		s.runRounds(10)
 		alice.setMemberBlocked(bob, false)

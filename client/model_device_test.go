@@ -54,6 +54,7 @@ func (w *modelWorld) stepClock(m *member, parameter int) {
 	wallError := []time.Duration{0, 0, 20 * time.Second, -20 * time.Second, 5 * time.Hour, -5 * time.Hour}[parameter%6]
 	if wallError != m.device.wallError {
 		w.recordCall(nil, "the clock of %v has an error of %v", getModelName(m), wallError)
+		w.oracle.mayBeAhead[m] = w.oracle.mayBeAhead[m] || wallError > m.device.wallError
 		w.setClockError(m, wallError)
 	}
 }

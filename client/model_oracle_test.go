@@ -52,6 +52,9 @@ type modelMessage struct {
 	isAtAuthor bool
 	// deleters holds the members who have deleted the chat since the message was sent. A restore repeats that.
 	deleters []*member
+	// mayPrecedeLead means that a restored profile sent the message before it settled, and so perhaps before it had read
+	// that the lost profile's clock was stepped forward. See TestTextBeforeTheReplayFollowsThoseOfAFastClock.
+	mayPrecedeLead bool
 	// authorRestore is the author's last restore since the message was sent, or nil.
 	authorRestore *modelRestore
 	// runNumber is that of the author's process when it sent the message.
@@ -103,6 +106,9 @@ type modelOracle struct {
 	removals map[modelPair]bool
 	// hasRestored holds the members whose profile has returned to a copy, and hasRemoved those who have tried to remove another.
 	hasRestored, hasRemoved map[*member]bool
+	// mayBeAhead holds the members whose clock has been stepped forward.
+	// mayLackLead holds those of them who have since restored a profile, and have not settled.
+	mayBeAhead, mayLackLead map[*member]bool
 	// hasRolledBack follows any loss by the servers, hasRestricted a change of the announcement-only flag, and hasSkippedDay an absence of all members.
 	hasRolledBack, hasRestricted, hasSkippedDay bool
 }
@@ -111,7 +117,7 @@ func newModelOracle(network *simulation) *modelOracle {
 	return &modelOracle{
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
-		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{},
+		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, mayBeAhead: map[*member]bool{}, mayLackLead: map[*member]bool{},
 	}
 }
 
@@ -163,7 +169,7 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 	conversationID, text := sent.ConversationID, sent.Text
 	message := &modelMessage{id: sent.ID, label: strings.TrimSpace(text), text: text, conversationID: conversationID, author: author, deliveries: map[*member]*modelDelivery{}}
 	message.wasPending = findModelConversation(author, conversationID).State == ConversationPending
-	message.runNumber, message.isAtAuthor = o.runNumbers[author], true
+	message.runNumber, message.isAtAuthor, message.mayPrecedeLead = o.runNumbers[author], true, o.mayLackLead[author]
 	o.messages = append(o.messages, message)
 	for _, m := range o.network.members {
 		delivery := new(modelDelivery)
@@ -267,7 +273,7 @@ func (o *modelOracle) listOwnMessages(m *member) []*modelMessage {
 func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMessages []*modelMessage) {
 	restore := o.newRestore(m, firstDetectableRun)
 	o.runNumbers[m]++
-	o.hasRestored[m] = true
+	o.hasRestored[m], o.mayLackLead[m] = true, o.mayBeAhead[m]
 	maps.Copy(o.isChanging, o.hasChanged) // The restored profile has yet to read those changes.
 	for _, other := range o.network.members {
 		pair := modelPair{m, other}
@@ -481,6 +487,7 @@ func (o *modelOracle) checkSettledMembers() {
 	}
 	for _, m := range o.network.members {
 		o.checkHistories(m)
+		o.mayLackLead[m] = o.mayLackLead[m] && m.isOffline
 	}
 	for pair, block := range o.blocks {
 		if block.isUncertain && !pair.first.isOffline {
@@ -587,12 +594,12 @@ func (o *modelOracle) checkHistories(m *member) {
 			reportModelViolation("vanished_message", "%s saw %s, but its history lacks it", getModelName(m), message.label)
 		case slices.ContainsFunc(history[index+1:], isMatch):
 			reportModelViolation("duplicate_read", "%s has %s twice", getModelName(m), message.label)
-		case index < lastIndexes[key]:
+		case index < lastIndexes[key] && !message.mayPrecedeLead:
 			reportModelViolation("wrong_order", "%s has %s before its author's earlier %.4s", getModelName(m), message.label, history[lastIndexes[key]].Text)
 		case message.state == MessageDelivered && !o.mayHaveCopy(m, message) && !bytes.Equal(history[index].Tag, message.tag):
 			reportModelViolation("second_tag", "%s has %s with another tag than its author", getModelName(m), message.label)
 		default:
-			lastIndexes[key] = index
+			lastIndexes[key] = max(lastIndexes[key], index)
 		}
 	}
 }

@@ -78,10 +78,12 @@ type outboxEntry struct {
 	// Name is this member's display name, if the envelope carries it. HasContactState means that it carries a ContactState.
 	Name            string `cbor:",omitzero"`
 	HasContactState bool   `cbor:",omitzero"`
-	// QuotesResealedPost means that the envelope has the former ID of the post that it replies to.
-	QuotesResealedPost bool `cbor:",omitzero"`
-	// OtherCopyRound is profileRecord.getOtherCopyRound when the envelope was sealed.
-	OtherCopyRound uint64 `cbor:",omitzero"`
+	// QuotesResealedText means that the envelope has the former ID of the text that it replies to.
+	QuotesResealedText bool `cbor:",omitzero"`
+	// MinSequence is set if the envelope is dated too early. See markMisdatedEntries.
+	MinSequence uint64 `cbor:",omitzero"`
+	// SealedRound is the estimate of the round in which the envelope was sealed. Earlier releases omit it.
+	SealedRound uint64 `cbor:",omitzero"`
 	// OfferedLinkID is set on an offer.
 	OfferedLinkID identifier `cbor:",omitzero"`
 
@@ -89,6 +91,8 @@ type outboxEntry struct {
 	// refusedRound is 0, or the round of the last attempt since a refusal that no acknowledgement has followed.
 	refusedRound uint64
 	isRemoved    bool
+	// isFromThisProcess means that no earlier copy of the profile has the entry.
+	isFromThisProcess bool
 	// awaitsCopy marks a finished post that a new member cannot read. Its retransmission makes it MessageDelivered.
 	awaitsCopy bool
 	// message is nil, or equals the stored record of MessageID. Only updateMessage changes that
@@ -160,7 +164,7 @@ type outbox struct {
 	entries []*outboxEntry
 	// heldConversationIDs includes each conversation for which takeHeldEnvelopes has a result.
 	heldConversationIDs map[identifier]bool
-	// replacementIDs maps the ID of a resealed post to its next one.
+	// replacementIDs maps the ID of a resealed text to its next one.
 	replacementIDs map[identifier]identifier
 }
 
@@ -189,7 +193,7 @@ func (o *outbox) enqueueEnvelope(conversation *conversationRecord, destination r
 	if findPayloadName(payload) == o.profile.Name {
 		entry.Name, entry.HasContactState = o.profile.Name, payload.GetContactState() != nil
 	}
-	entry.OtherCopyRound = o.profile.getOtherCopyRound()
+	entry.SealedRound, entry.isFromThisProcess = o.clock.getOpenRound(), true
 	return entry
 }
 

@@ -92,8 +92,8 @@ func (g *sendGate) collectFacts(entry *outboxEntry) sendpolicy.Facts {
 		facts.IsWithdrawn = link == nil || g.profile.isBlocked(link.Offer.MemberKey)
 	}
 	if entry.isOutdated(g.profile.Name) {
-		facts.HasReplacedName, facts.MayLackSettings = true, g.log.mayLackSettings() || g.profile.isNameHeld()
-		facts.Progress = entry.getProgress(g.profile.getOtherCopyRound())
+		facts.IsOutdated, facts.Progress = true, entry.getProgress(max(g.profile.OtherCopyRound, g.profile.RestoredRound))
+		facts.MayLackSettings = g.log.mayLackSettings() || entry.hasReplacedName(g.profile.Name) && g.profile.isNameHeld()
 	}
 	return facts
 }
@@ -107,7 +107,7 @@ func (g *sendGate) isPostRefused(conversation *conversationRecord, entry *outbox
 
 // mustWait reports whether a record that this member has yet to read or to write must precede entry.
 func (g *sendGate) mustWait(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
-	if g.log.mustHoldEntry(conversation, entry) || g.outbox.awaitsSnapshot(conversation, entry) {
+	if g.log.mustHoldEntry(conversation, entry) || g.outbox.awaitsSnapshot(conversation, entry) || g.outbox.quotesOutdatedText(entry) {
 		return true
 	}
 	switch entry.Route.Kind {
@@ -116,8 +116,7 @@ func (g *sendGate) mustWait(conversation *conversationRecord, entry *outboxEntry
 	case routeChange:
 		return g.outbox.hasEntry(conversation, routeNotice) || !g.groupOrder.canWriteChange(conversation, round)
 	case routePost:
-		return !g.groupOrder.canPost(conversation, entry, round) ||
-			!g.groupOrder.hasReadChanges(conversation, g.connection.status.SyncRound) || g.outbox.quotesOutdatedPost(entry)
+		return !g.groupOrder.canPost(conversation, entry, round) || !g.groupOrder.hasReadChanges(conversation, g.connection.status.SyncRound)
 	default:
 		return false
 	}
@@ -157,20 +156,17 @@ func (e *outboxEntry) getKind() sendpolicy.Kind {
 	return sendpolicy.KindControl
 }
 
-// getProgress takes profileRecord.getOtherCopyRound.
+// getProgress takes the last round in which another copy of the profile is known to have run.
 func (e *outboxEntry) getProgress(otherCopyRound uint64) sendpolicy.Progress {
 	mayBeRead := slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.IsStored || fragment.MayBeRead })
 	switch {
-	case mayBeRead || e.WasHeld || e.HasStaleCopies || e.LostRounds != roundRange{} || e.OtherCopyRound != otherCopyRound:
+	case mayBeRead || e.WasHeld || e.HasStaleCopies || e.LostRounds != roundRange{} || !e.isFromThisProcess && e.SealedRound <= otherCopyRound:
 		return sendpolicy.MayBeRead
 	case e.isAttempted():
 		return sendpolicy.Unanswered
 	}
 	return sendpolicy.Unsent
 }
-
-// getOtherCopyRound changes whenever the profile learns that another copy may have sent what it has queued.
-func (p *profileRecord) getOtherCopyRound() uint64 { return max(p.OtherCopyRound, p.RestoredRound) }
 
 func (p *profileRecord) isContactBlocked(conversation *conversationRecord) bool {
 	return conversation.Contact != nil && p.isBlocked(conversation.Contact.MemberKey)

@@ -9,7 +9,8 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// An envelope is sealed when it is queued. This file replaces one whose display name the member has changed since.
+// An envelope is sealed when it is queued. This file replaces one whose display name the member has changed since,
+// or whose date a correction of the time has shown to be too early.
 
 // findPayloadName returns the display name that payload carries, or "".
 func findPayloadName(payload *hushpb.Payload) string {
@@ -36,13 +37,41 @@ func (e *outboxEntry) isNameForContact() bool {
 	return err == nil && content.Kind == franking.KindDisplayName
 }
 
-// isOutdated takes the current display name. It is false for a group's announcement, which each rename replaces.
+// isOutdated takes the current display name.
 func (e *outboxEntry) isOutdated(name string) bool {
-	return e.QuotesResealedPost || e.Name != "" && e.Name != name && (e.Introduction != nil || !e.MessageID.isZero() || e.isNameForContact())
+	return e.QuotesResealedText || e.MinSequence != 0 || e.hasReplacedName(name)
 }
 
-// quotesOutdatedPost reports whether entry replies to a post whose ID may yet change.
-func (o *outbox) quotesOutdatedPost(entry *outboxEntry) bool {
+// hasReplacedName is false for a group's announcement, which each rename replaces.
+func (e *outboxEntry) hasReplacedName(name string) bool {
+	return e.Name != "" && e.Name != name && (e.Introduction != nil || !e.MessageID.isZero() || e.isNameForContact())
+}
+
+// markMisdatedEntries follows the correction of each SealedRound. A text or a request whose sequence number is too low
+// could count as written during a block, or precede those of a lost profile. The texts after it keep their order.
+func (o *outbox) markMisdatedEntries(previousRounds map[*outboxEntry]uint64) {
+	minSequences, toleranceRounds := map[identifier]uint64{}, uint64(clockToleranceRounds)
+	if o.profile.Replay != nil { // A block allows for that error, and the lost profile's sequence numbers do not.
+		toleranceRounds = 0
+	}
+	for _, entry := range o.entries {
+		isEarly := entry.SealedRound > previousRounds[entry]+toleranceRounds
+		message, previous := o.findEntryMessage(entry), minSequences[entry.ConversationID]
+		switch {
+		case entry.isAttempted():
+		case message != nil && (isEarly || message.Sequence <= previous):
+			entry.MinSequence = max(o.clock.computeMinSequence(entry.SealedRound), message.Sequence, previous+1)
+			conversation := o.conversations.byID[entry.ConversationID]
+			minSequences[conversation.ID], conversation.Sequence = entry.MinSequence, max(conversation.Sequence, entry.MinSequence)
+			o.db.SaveRecord(conversation)
+		case isEarly && entry.Introduction != nil && entry.Route.Kind != routeContact:
+			entry.MinSequence = o.clock.computeMinSequence(entry.SealedRound)
+		}
+	}
+}
+
+// quotesOutdatedText reports whether entry replies to a text whose ID may yet change.
+func (o *outbox) quotesOutdatedText(entry *outboxEntry) bool {
 	reply := o.findEntryMessage(entry)
 	return reply != nil && !reply.ReplyTo.isZero() && slices.ContainsFunc(o.entries, func(quoted *outboxEntry) bool {
 		return quoted.MessageID == reply.ReplyTo && quoted.isOutdated(o.profile.Name)
@@ -55,7 +84,7 @@ func (g *sendGate) resealEntry(conversation *conversationRecord, entry *outboxEn
 		return
 	}
 	if !entry.MessageID.isZero() {
-		g.sender.resealPost(conversation, entry)
+		g.sender.resealText(conversation, entry)
 		return
 	}
 	g.outbox.removeEntries(entry)
@@ -72,27 +101,39 @@ func (g *sendGate) resealEntry(conversation *conversationRecord, entry *outboxEn
 	} // The rename has queued the new name.
 }
 
-// resealPost keeps the post's position and sequence number. Its ID, which is its envelope's hash, changes.
-func (s *messageSender) resealPost(conversation *conversationRecord, entry *outboxEntry) {
+// resealText keeps the order of the texts. The ID, which is the envelope's hash, changes.
+func (s *messageSender) resealText(conversation *conversationRecord, entry *outboxEntry) {
 	previous := s.outbox.findEntryMessage(entry)
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](newSentEnvelope(entry).joinFragments()[group.PostHeaderSize:])
-	seed, message := franking.NewSeed(), *previous
-	if payload.Seed = seed[:]; entry.Name != "" {
-		entry.Name, payload.PairedName = s.profile.Name, s.profile.newNamePayload().Content
+	message, payload := *previous, newContentPayload(previous.Content)
+	if entry.MinSequence != 0 {
+		message.Sequence, message.IsDated = entry.MinSequence, s.clock.SequenceLead <= entry.SealedRound
 	}
+	payload.IsPaired, payload.Sequence, payload.IsDated = true, message.Sequence, message.IsDated
 	if !message.ReplyTo.isZero() {
 		payload.ReplyTo = message.ReplyTo[:]
 	}
-	envelope := group.SignPost(conversation.ID[:], s.profile.MemberKey, conversation.Group.AuthorSeed, hushpb.Marshal(payload))
-	message.ID = deriveIdentifier(envelope)
+	if conversation.Contact != nil {
+		stampTimer(conversation, payload)
+		copy(payload.Seed[seedNonceSize:], s.profile.computeSeedMAC(conversation, payload))
+		message.Seed = payload.Seed
+	} else {
+		sealed, _ := hushpb.Unmarshal[hushpb.Payload](newSentEnvelope(entry).joinFragments()[group.PostHeaderSize:])
+		if payload.AuthorProof = sealed.AuthorProof; len(sealed.PairedName) > 0 {
+			entry.Name, payload.PairedName = s.profile.Name, s.profile.newNamePayload().Content
+		}
+	}
+	envelope := s.composer.sealEncoded(conversation, hushpb.Marshal(payload))
+	message.ID, message.IsPaired = deriveIdentifier(envelope), true
 	s.messages.deleteMessage(previous)
-	s.messages.insertText(conversation, &message)
-	s.messages.markReceived(message.ID)
+	if s.messages.insertText(conversation, &message); conversation.Group != nil {
+		s.messages.markReceived(message.ID)
+	}
 	s.outbox.recordReplacement(previous.ID, message.ID)
 
-	entry.MessageID, entry.message, entry.QuotesResealedPost, entry.Fragments = message.ID, &message, false, nil
+	entry.MessageID, entry.message, entry.Fragments = message.ID, &message, nil
+	entry.QuotesResealedText, entry.MinSequence = false, 0
 	entry.Seed, entry.Content = commitPayload(payload)
-	for _, fragment := range channel.Split(envelope, s.network.OnionLayout.RecordBodySize, false) {
+	for _, fragment := range channel.Split(envelope, s.network.OnionLayout.RecordBodySize, conversation.Contact != nil) {
 		entry.Fragments = append(entry.Fragments, &outboxFragment{Fragment: fragment})
 	}
 	s.db.SaveRecord(entry)
@@ -106,7 +147,7 @@ func (o *outbox) recordReplacement(previousID, id identifier) {
 	for _, entry := range o.entries {
 		if reply := o.findEntryMessage(entry); reply != nil && reply.ReplyTo == previousID {
 			o.updateMessage(entry, func(reply *messageRecord) { reply.ReplyTo = id })
-			entry.QuotesResealedPost = true
+			entry.QuotesResealedText = true
 			o.db.SaveRecord(entry)
 		}
 	}
@@ -115,7 +156,7 @@ func (o *outbox) recordReplacement(previousID, id identifier) {
 // maxReplacementCount bounds outbox.replacementIDs.
 const maxReplacementCount = 4 * MaxOutboxSize
 
-// findCurrentID returns the ID that this process has given a resealed post, or id.
+// findCurrentID returns the ID that this process has given a resealed text, or id.
 func (o *outbox) findCurrentID(id identifier) identifier {
 	for !o.replacementIDs[id].isZero() {
 		id = o.replacementIDs[id]

@@ -38,8 +38,8 @@ type Facts struct {
 	IsAbandoned bool
 	// IsWithdrawn means that the member has revoked the offered link, or deleted the text of a retransmission.
 	IsWithdrawn bool
-	// HasReplacedName means that the envelope holds a display name that the member has since replaced.
-	HasReplacedName bool
+	// IsOutdated means that the envelope holds a display name that the member has since replaced, or a wrong date.
+	IsOutdated bool
 	// IsUnconfirmed means that the envelope waits for the member to confirm a restore.
 	IsUnconfirmed bool
 
@@ -66,7 +66,7 @@ const (
 	Query
 	// Hold keeps the envelope outside the queue, until the member's action ends the cause.
 	Hold
-	// Reseal replaces the envelope with one for the current display name, or for the current channel.
+	// Reseal replaces the envelope with one for the current display name, date and channel.
 	Reseal
 	// Cancel ends an envelope that the member has withdrawn.
 	Cancel
@@ -88,8 +88,8 @@ func Decide(facts Facts) Verdict {
 		return Hold
 	case facts.IsSuspended:
 		return Wait
-	case facts.HasReplacedName && facts.Progress != MayBeRead:
-		return decideReplacedName(facts)
+	case facts.IsOutdated && facts.Progress != MayBeRead:
+		return decideOutdated(facts)
 	case facts.MustWait:
 		return Wait
 	case facts.IsChannelClosed:
@@ -98,8 +98,8 @@ func Decide(facts Facts) Verdict {
 	return Write
 }
 
-// decideReplacedName reseals only with proof that no recipient has the envelope, or one would show both.
-func decideReplacedName(facts Facts) Verdict {
+// decideOutdated reseals only with proof that no recipient has the envelope, or one would show both.
+func decideOutdated(facts Facts) Verdict {
 	switch {
 	case facts.MayLackSettings:
 		return Wait

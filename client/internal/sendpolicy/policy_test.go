@@ -4,7 +4,7 @@ import "testing"
 
 func listFlags(facts *Facts) []*bool {
 	return []*bool{
-		&facts.IsAbandoned, &facts.IsWithdrawn, &facts.HasReplacedName, &facts.IsUnconfirmed, &facts.IsSuspended,
+		&facts.IsAbandoned, &facts.IsWithdrawn, &facts.IsOutdated, &facts.IsUnconfirmed, &facts.IsSuspended,
 		&facts.IsRecipientBlocked, &facts.IsPostRefused, &facts.MayLackSettings, &facts.MustWait, &facts.IsChannelClosed,
 	}
 }
@@ -28,7 +28,7 @@ func listAllFacts() (all []Facts) {
 func TestProperties(t *testing.T) {
 	for property, holds := range map[string]func(Facts, Verdict) bool{
 		"nothing withdrawn is written": func(f Facts, verdict Verdict) bool {
-			return verdict != Write || !f.IsAbandoned && !f.IsWithdrawn && (!f.HasReplacedName || f.Progress == MayBeRead)
+			return verdict != Write || !f.IsAbandoned && !f.IsWithdrawn && (!f.IsOutdated || f.Progress == MayBeRead)
 		},
 		"a blocked member gets only control messages": func(f Facts, verdict Verdict) bool {
 			return verdict != Write || !f.IsRecipientBlocked || f.Kind == KindControl
@@ -39,7 +39,7 @@ func TestProperties(t *testing.T) {
 		"a block ends no retransmission": func(f Facts, verdict Verdict) bool {
 			return verdict != Cancel || f.Kind != KindRetransmission || f.IsWithdrawn
 		},
-		"a name is replaced only in an envelope that nobody has": func(f Facts, verdict Verdict) bool {
+		"an outdated envelope is resealed only if nobody has it": func(f Facts, verdict Verdict) bool {
 			return verdict != Reseal || f.IsChannelClosed || f.Progress == Unsent && !f.MayLackSettings
 		},
 		"an envelope without an obstacle is written": func(f Facts, verdict Verdict) bool {
