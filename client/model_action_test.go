@@ -141,6 +141,10 @@ func (w *modelWorld) applyAction(action modelAction) {
 			}
 		}
 
+	case "rename":
+		name := fmt.Sprint(getModelName(actor), len(w.transcript))
+		w.recordCall(actor.SetDisplayName(name), "%v is renamed to %s", getModelName(actor), name)
+
 	case "toggleBlock":
 		isBlocked := !isModelBlocking(actor, target)
 		w.recordCall(actor.SetBlocked(fingerprint, isBlocked), "%v blocks %v: %t", getModelName(actor), getModelName(target), isBlocked)
@@ -367,7 +371,7 @@ func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 				continue
 			}
 			for _, requester := range w.members {
-				if pair := (modelPair{m, requester}); request.IsGroup && getModelName(requester) == request.Name {
+				if pair := (modelPair{m, requester}); request.IsGroup && getModelName(requester) == request.Name[:1] {
 					delete(w.oracle.removals, pair) // The admin's later choice replaces its removal.
 				}
 			}

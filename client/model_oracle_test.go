@@ -126,7 +126,8 @@ func (o *modelOracle) hasLostData(members ...*member) bool {
 	return o.hasRolledBack || slices.ContainsFunc(members, func(m *member) bool { return o.hasRestored[m] })
 }
 
-func getModelName(m *member) string { return m.GetProfile().Name }
+// getModelName omits the suffix of a rename.
+func getModelName(m *member) string { return m.GetProfile().Name[:1] }
 
 func isModelBlocking(m, other *member) bool {
 	return slices.Contains(testutil.RequireValue(m.ListBlocked()), other.GetProfile().Member)
@@ -369,7 +370,7 @@ func (o *modelOracle) observeMessage(m *member, event Event) {
 		reportModelViolation("wrong_author", "%s sees %s with another author or conversation", getModelName(m), message.label)
 	case delivery == nil:
 		message.state, message.round, message.tag, message.isMissingAtAuthor = event.Message.State, event.Message.Round, event.Message.Tag, false
-		message.isAtAuthor = true
+		message.id, message.isAtAuthor = event.Message.ID, true // A resealed text has another ID.
 	case event.Kind != EventMessageReceived:
 	case delivery.forbiddenCause != "":
 		reportModelViolation("forbidden_read", "%s sees %s, although %s", getModelName(m), message.label, delivery.forbiddenCause)

@@ -78,6 +78,7 @@ var modelMixes = func() map[string]map[string]int {
 		"suspendedLosses":      mergeWeights(send, post, restores, rollbacks, suspensions),
 		"clocks":               mergeWeights(send, post, contacts, groups, suspensions, clocks),
 		"clockRestores":        mergeWeights(send, post, contacts, restores, clocks),
+		"renames":              mergeWeights(send, post, faults, contacts, groups, map[string]int{"rename": 15}),
 		"restoresAndRollbacks": mergeWeights(send, post, restores, rollbacks),
 	}
 }()
