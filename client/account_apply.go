@@ -97,6 +97,7 @@ func (a *accountApplier) applyForeignRegisters(firstRound uint64) {
 	}
 	a.contacts.dismissDeclinedTexts()
 	a.applyNicknames()
+	a.recordKeptContacts()
 }
 
 // listUnappliedRecords orders by account.Kind, except that each membership's registers precede those of the next.

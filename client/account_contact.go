@@ -53,6 +53,18 @@ func (a *accountApplier) applyContact(record *account.Record) {
 	a.applyContactOptions(conversation.ID)
 }
 
+// recordKeptContacts follows a replay. It records each chat that another copy has deleted, and that this copy has used since.
+func (a *accountApplier) recordKeptContacts() {
+	for id, conversation := range scanByID(a.conversations.byID) {
+		record := a.account.Find(id.buildRegisterKey(account.KindContact))
+		if value, ok := account.Decode[account.Contact](record); ok && conversation.Contact != nil && conversation.isListed() &&
+			(value.State == account.ContactFormer || a.account.isLater(id.buildRegisterKey(account.KindChatDeletion), record.Timestamp)) {
+			value, _ = conversation.exportContact()
+			a.account.putRegister(record.Key, value)
+		}
+	}
+}
+
 // applyContactOptions applies the verification and this member's timers, which outlive the deletion of the chat.
 func (a *accountApplier) applyContactOptions(id identifier) {
 	conversation := a.conversations.byID[id]

@@ -67,11 +67,11 @@ func (a *accountApplier) deleteChat(conversation *conversationRecord) error {
 	if !canEraseChat(conversation) {
 		return fmt.Errorf("%w: leave the group first", ErrNotAllowed)
 	}
-	key, readRound := conversation.ID.buildRegisterKey(account.KindChatDeletion), a.findReadRound(conversation)
+	key := conversation.ID.buildRegisterKey(account.KindChatDeletion)
 	deletion, _ := account.Decode[account.ChatDeletion](a.account.Find(key))
-	deletion.ThroughMs = a.clock.getNetworkTime().UnixMilli()
+	deletion.ReadRound = a.findReadRound(conversation)
 	for message := range a.messages.scanTexts(conversation) {
-		deletion.AddText(message.ID, message.Round, message.TimeMs, readRound)
+		deletion.AddText(message.ID, message.Round)
 	}
 	a.conversations.setNickname(conversation.ID, nil)
 	a.account.writeChoice(key, deletion)
@@ -102,7 +102,12 @@ func (a *accountApplier) applyChatDeletion(id identifier, record *account.Record
 	}
 	texts := slices.Collect(a.messages.scanTexts(conversation))
 	textCount := len(texts)
-	texts = slices.DeleteFunc(texts, func(message *messageRecord) bool { return message.TimeMs > deletion.ThroughMs })
+	texts = slices.DeleteFunc(texts, func(message *messageRecord) bool {
+		if message.Round == 0 { // This copy has not sent it.
+			return record.IsForeign && message.TimeMs > record.Timestamp.Time().UnixMilli()
+		}
+		return !deletion.CoversStoredText(message.ID, message.Round)
+	})
 	beginning := a.account.Find(id.buildRegisterKey(account.KindContact))
 	if conversation.Group != nil {
 		beginning = a.account.Find(getMembershipID(conversation).buildRegisterKey(account.KindMembership))

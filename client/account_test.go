@@ -339,3 +339,21 @@ func TestProfileForgetsADeletedGroup(t *testing.T) {
 	groupID, postID := parseIdentifier(id), parseIdentifier(post.ID)
 	bob.expectNoPlaintext(t, string(groupID[:]), string(postID[:]))
 }
+
+func TestDeletionUnderAFastClockCoversNoLaterText(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	bob.isOffline = true
+	s.setClockError(bob, 5*time.Hour)
+	testutil.PanicOnError(bob.DeleteConversation(id))
+	bob.isOffline = false
+	s.runUntilIdle()
+	bob.isOffline = true
+	s.runRounds(10)
+	bob = s.restoreItems(backup)
+	held := bob.sendText(id, "written before the replay")
+	s.runUntilIdle()
+	s.expectTexts(bob, id, held.Text)
+	s.expectTexts(alice, id, held.Text)
+	expectEqual(t, "state after a second restore", findModelConversation(s.replaceProfile(bob, backup), id).State, ConversationActive)
+}

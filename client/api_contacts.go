@@ -56,16 +56,7 @@ func (c *Client) SetTimer(conversationID string, timer time.Duration) error {
 	if timer != 0 && (timer < MinTimer || timer > MaxTimer) {
 		return fmt.Errorf("%w: the timer is %v, expected 0 or %v to %v", ErrInvalidArgument, timer, MinTimer, MaxTimer)
 	}
-	return c.updateContact(conversationID, func(conversation *conversationRecord) error {
-		err := c.contacts.setTimer(conversation, timer)
-		if err == nil {
-			round := getSequenceRound(conversation.Sequence)
-			c.account.appendChoice(conversation.ID.buildRegisterKey(account.KindTimer), account.TimerChange{
-				Seconds: uint32(timer / time.Second), Round: round, FirstRound: max(round, conversation.Contact.PeerTimerRound+1),
-			})
-		}
-		return err
-	})
+	return c.updateContact(conversationID, func(conversation *conversationRecord) error { return c.contacts.setTimer(conversation, timer) })
 }
 
 // SetBlocked blocks or unblocks the member with the given fingerprint, who is not told. The messages, requests and

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/update"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -23,14 +24,6 @@ type timerHistory struct {
 
 type endedTimer = projection.TimerInterval
 
-func (h *timerHistory) recordOwnChange(previousSeconds uint32, round, firstLiveRound uint64) {
-	h.EndedTimers = slices.DeleteFunc(h.EndedTimers, func(ended endedTimer) bool { return ended.EndRound < firstLiveRound })
-	if previousSeconds != 0 {
-		h.EndedTimers = append(h.EndedTimers, endedTimer{Seconds: previousSeconds, FirstRound: h.OwnTimerRound, EndRound: round})
-	}
-	h.OwnTimerRound = max(round, h.PeerTimerRound+1) // A change that follows the contact's is the newer one.
-}
-
 // getSequenceRound returns the round in which a payload with sequence was made, by its author's clock.
 func getSequenceRound(sequence uint64) uint64 { return projection.GetSequenceRound(sequence) }
 
@@ -40,14 +33,16 @@ func (s *contactSync) setTimer(conversation *conversationRecord, timer time.Dura
 	}
 	contact := conversation.Contact
 	previousSeconds := contact.OwnTimerSeconds
-	contact.OwnTimerSeconds = uint32(timer / time.Second)
-	s.sendTimer(conversation)
-	if contact.OwnTimerSeconds != previousSeconds {
-		contact.recordOwnChange(previousSeconds, getSequenceRound(conversation.Sequence), s.clock.getFirstLiveRound(s.clock.IndexRound))
+	seconds := uint32(timer / time.Second)
+	s.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_TimerSeconds{TimerSeconds: seconds}})
+	round := getSequenceRound(conversation.Sequence)
+	s.account.appendChoice(conversation.ID.buildRegisterKey(account.KindTimer), account.TimerChange{
+		Seconds: seconds, Round: round, FirstRound: max(round, contact.PeerTimerRound+1), // A change that follows the contact's is the newer one.
+	})
+	if seconds != previousSeconds {
 		change := buildTimerUpdate(s.profile.MemberKey, contact.OwnTimerSeconds, s.clock.getOpenRound(), conversation.Sequence)
 		s.timeline.insertTimerEvent(conversation, change, previousSeconds, contact.PeerTimerSeconds)
 	}
-	s.conversations.saveConversation(conversation)
 	return nil
 }
 

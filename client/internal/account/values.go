@@ -115,21 +115,23 @@ const maxListedIDCount = 400
 // ChatDeletion covers the texts that a chat held when it was deleted, and no text that its profile had yet to read.
 type ChatDeletion struct {
 	_ struct{} `cbor:",toarray"`
-	// ThroughMs is at least the Unix time of each of those texts.
-	ThroughMs int64
-	// The profile had read the chat through ThroughRound. LaterIDs holds its other texts.
-	ThroughRound uint64
-	LaterIDs     []ID
+	// The profile had read the chat through ReadRound. ThroughRound stored the newest of those texts, and LaterIDs holds its others.
+	ReadRound, ThroughRound uint64
+	LaterIDs                []ID
 }
 
-// AddText takes a text of the chat, which round stored. round is 0 for an unsent one.
-func (d *ChatDeletion) AddText(id ID, round uint64, timeMs int64, readRound uint64) {
-	d.ThroughMs = max(d.ThroughMs, timeMs)
-	if (round == 0 || round > readRound) && len(d.LaterIDs) < maxListedIDCount {
+// AddText takes a text of the chat, which round stored. round is 0 for an unsent one. d.ReadRound must be set.
+func (d *ChatDeletion) AddText(id ID, round uint64) {
+	if (round == 0 || round > d.ReadRound) && len(d.LaterIDs) < maxListedIDCount {
 		d.LaterIDs = append(d.LaterIDs, id)
 	} else {
 		d.ThroughRound = max(d.ThroughRound, round)
 	}
+}
+
+// CoversStoredText takes a text that another copy holds, and that round stored. The chat had it, or had already lost it.
+func (d *ChatDeletion) CoversStoredText(id ID, round uint64) bool {
+	return round <= max(d.ReadRound, d.ThroughRound) || slices.Contains(d.LaterIDs, id)
 }
 
 // BuildTextSubject binds messageID to its conversation by a hash. A contact chooses the ID of a
