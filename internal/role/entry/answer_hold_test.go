@@ -30,7 +30,7 @@ func TestHeldAnswersShareOneWrite(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				conn, flushes, start := newPipeConnection(t), new(flushSchedule), time.Now()
 				conn.holdAnswers(answerHold{round: round, deadline: start.Add(holdDuration), awaitsPages: true})
-				conn.startSubmission()
+				_ = conn.startSubmission() // A new connection refuses nothing.
 				for _, frame := range test.frames {
 					switch time.Sleep(step); {
 					case frame.Receipt != nil:

@@ -43,7 +43,9 @@ func BenchmarkWritesBesideReads(b *testing.B) {
 						link.sendFrame(frame)
 					}
 				})
-				running.Go(func() { link.timeAnswers(firstRound, readCount, writeTimes[index*b.N:][:b.N], readTimes[index*b.N:][:b.N]) })
+				running.Go(func() {
+					link.timeAnswers(firstRound, readCount, writeTimes[index*b.N:][:b.N], readTimes[index*b.N:][:b.N])
+				})
 			}
 			running.Wait()
 			reportPercentiles(b, "write", writeTimes)
