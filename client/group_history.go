@@ -17,7 +17,7 @@ const (
 
 	// maxDiscardedCount bounds the versions that admins, and former ones, can add beside the chain without a trailer of a lost round.
 	maxDiscardedCount = 32
-	// maxCopyCount bounds the stored copies of one version's changes.
+	// maxCopyCount bounds the stored copies of one version's changes. Beyond it, only a trailer of an earlier lost round counts.
 	maxCopyCount = 64
 )
 
@@ -83,7 +83,10 @@ func (e *environment) storeRoot(conversation *conversationRecord, state *group.S
 // isCopyRedundant reports whether copied can affect no member's chain, given the stored copies for its version.
 func (e *environment) isCopyRedundant(conversation *conversationRecord, copied group.Change) bool {
 	losses, copies := e.loadLosses(), database.ListValues[group.Change](&e.db, buildChangePrefix(conversation, copied.ForkKey[:]))
-	return len(copies) >= maxCopyCount || slices.ContainsFunc(copies, func(stored *group.Change) bool {
+	precedesAll := losses.ContainsRound(copied.TrailerRound) && !slices.ContainsFunc(copies, func(stored *group.Change) bool {
+		return losses.ContainsRound(stored.TrailerRound) && stored.TrailerRound <= copied.TrailerRound
+	})
+	return len(copies) >= maxCopyCount && !precedesAll || slices.ContainsFunc(copies, func(stored *group.Change) bool {
 		lost, isLost := losses.FindRange(stored.StoredRound)
 		if !copied.IsRetransmitted { // Only a channel's first valid change counts, and the first after that one's loss.
 			return !stored.IsRetransmitted && (!isLost || copied.StoredRound <= lost.LastRound)

@@ -113,6 +113,9 @@ func (a *accountApplier) importMembership(groupID identifier, start membershipSt
 			g.setJoinings(append(g.listJoinings(), logged))
 			a.readers.addConversation(conversation)
 			a.readers.probeChannel(a.readers.findReader(groupID, logged.getWatch().key), start.Round, a.clock.IndexRound)
+			if logged.IsWithdrawn { // The other copy may have stopped before it wrote that.
+				a.outbox.sendWithdrawal(conversation, logged)
+			}
 		}
 	}
 	a.conversations.saveConversation(conversation)

@@ -298,3 +298,30 @@ func TestRefusedPostOfADepartedAuthorLeavesAGap(t *testing.T) {
 		expectEqual(t, "gaps of "+m.profile.Name, m.formatGaps(id), "restored")
 	}
 }
+
+// The dishonest admin has trailers of a lost round after its removal, and publishes them before any witness returns.
+func TestFloodOfCertifiedChangesCannotHideAnEarlierOne(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "Honest", "Dishonest", "Reader")
+	honest, dishonest, reader, backupRound := s.members[0], s.members[1], s.members[2], s.round
+	state, conversation := dishonest.getGroup(id).state, dishonest.conversations.byID[parseIdentifier(id)]
+	testutil.PanicOnError(removeAuthor(id, honest, dishonest))
+	s.runOnly(honest)
+	testutil.PanicOnError(dishonest.db.Run(func() error {
+		for range maxCopyCount {
+			change := testutil.RequireValue(state.BuildChange(nil, nil, false))
+			envelope := dishonest.signPost(id, dishonest, hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}}))
+			seed, content := state.CommitChange(envelope)
+			hidden := group.Retransmission{Round: s.round, TrailerRound: s.round, Envelope: envelope}
+			hidden.Trailer = s.chain.BuildTrailer(dishonest.getPrivateKey(), s.round, seed, content)
+			dishonest.outbox.resendEnvelope(dishonest.newRepetition(conversation, group.DeriveForkKey(state.Key), hidden))
+		}
+		return nil
+	}))
+	s.restoreServers(backupRound)
+	dishonest.slotCount, reader.slotCount, honest.slotCount = 64, 64, 64
+	s.runOnly(dishonest)
+	s.runOnly(reader)
+	s.runOnly(honest)
+	s.runOnly(reader)
+	s.expectOneGroup(id, "Honest* Reader", honest, reader)
+}

@@ -76,15 +76,19 @@ func (v *groupVersions) withdrawRequests(conversation *conversationRecord) {
 	v.outbox.sendWithdrawals(conversation, g.listJoinings())
 }
 
-// sendWithdrawals uses routeWelcome, which leads to any channel of one member's bucket, and outlasts the membership.
 func (o *outbox) sendWithdrawals(conversation *conversationRecord, joinings []*joiningRecord) {
 	for _, joining := range joinings {
 		if !joining.isCheck() && !joining.IsWithdrawn {
-			destination := route{routeWelcome, deriveWithdrawalKey(joining.ApprovalKey), joining.AdminBucketValue}
-			o.enqueueEnvelope(conversation, destination, encodeWithdrawal(joining.WelcomeKey), nil)
+			o.sendWithdrawal(conversation, joining)
 		}
 		joining.IsWithdrawn = true
 	}
+}
+
+// sendWithdrawal uses routeWelcome, which leads to any channel of one member's bucket, and outlasts the membership.
+func (o *outbox) sendWithdrawal(conversation *conversationRecord, joining *joiningRecord) {
+	destination := route{routeWelcome, deriveWithdrawalKey(joining.ApprovalKey), joining.AdminBucketValue}
+	o.enqueueEnvelope(conversation, destination, encodeWithdrawal(joining.WelcomeKey), nil)
 }
 
 // sweepAuthorSeed erases the author seed authorSeedLifetime after the last membership, and after the last request of a deleted chat.

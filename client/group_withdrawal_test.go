@@ -230,3 +230,19 @@ func TestAuthorSeedIsErased60DaysAfterItsLastUse(t *testing.T) {
 		expectEqual(t, "hasSeed after 62 days", hasSeed(), false)
 	}
 }
+
+func TestRestoreSendsALoggedWithdrawal(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, requester := s.members[0], s.addMember("Requester")
+	backup := requester.takeBackup()
+	s.requestToJoin(id, admin, requester)
+	testutil.PanicOnError(requester.WithdrawGroupRequest(id))
+	testutil.PanicOnError(requester.updateConversation(id, func(conversation *conversationRecord) error {
+		requester.outbox.removeEntries(requester.outbox.listEntries(conversation, routeWelcome)...)
+		return nil
+	}))
+	s.runUntilIdle()
+	expectEqual(t, "request count before the restore", admin.countRequests(), 1)
+	s.runOnly(admin, s.replaceProfile(requester, backup))
+	expectEqual(t, "request count", admin.countRequests(), 0)
+}

@@ -9,7 +9,7 @@ Every name that is shown must be reportable against its author.
 
 Merging concurrent changes was rejected on paper: two concurrent removals each give the new key to the member that the other removes.
 A mailbox is already a total order. So each version has its own channel, and the first valid change on it wins. The price is that
-a returning member reads the versions one after another.
+a returning member reads the versions one after another. For a change that the servers lose, see [resolving versions](group-resolution.md).
 
 ## Removal
 

@@ -12,3 +12,6 @@
 
 **Test.** `TestMemberWhoDeletedAPendingGroupLeavesIt` and `TestNewRequestRevertsTheDeletionOfAPendingGroup` in `client` fail without the fix.
 Three tests of requests with an erased key now erase it as earlier releases do, and keep their assertions.
+
+**Later.** The deletion now withdraws the request, which the admin sees: `TestAdminSeesAWithdrawal`. A withdrawal on the link's own channel was rejected, because a used or revoked link is not read.
+One channel for each request would cost the admin a reader for each. `TestRosterListsNoMemberWithoutAKey` runs random orders of requests, deletions and answers.

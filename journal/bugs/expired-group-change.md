@@ -20,3 +20,7 @@ The bound of 32 changes was [removed later](over-32-expired-changes.md).
 **Cost.** Up to 16 admins each write up to 32 changes in 15 days, and keep them. A former member can see those writes. The returning member probes 30 more mailboxes for each version, and reads the fork channel for 30 days. Earlier releases ignore the repetitions.
 
 **Test.** `client/group_expiry_test.go`. Both tests fail without the fix.
+
+**Later.** After over 30 days away, a member's texts wait for an admin's confirmation, so the removed member gets none: `TestReturningMemberSendsNoPostToARemovedMember`.
+The member can still show a post of a removed member who overrides that wait. It has the same records as in a quiet group without a removal, and withholding every post there would lose honest ones at their expiry.
+`TestExpiredRemovalHoldsWhileNoAdminRenewsIt` remains an expected failure, and the member gets a `removal_delayed` notice once it learns of the removal.

@@ -21,3 +21,6 @@ No fix is compatible with released members. Both leavers may stay offline perman
 **Cost.** None, as nothing changed.
 
 **Test.** `client.TestGroupKeepsAnAdminWhenBothLeaveAroundALoss` is an expected failure.
+
+**Later.** The roster now drops both admins, and members get a `group_without_admin` notice: `TestMemberIsToldThatTheLastAdminsHaveLeft`.
+[Certified rounds](../group-resolution.md) do not give the group an admin. Each departure is valid, and both leavers may stay offline. Promoting a member automatically would give the role to someone whom no admin chose.

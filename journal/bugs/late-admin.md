@@ -17,3 +17,5 @@ The tester also found that a report that was `expired` before the renewal was re
 **Cost.** One more write of each text from over a day before the welcome, which shows that its author was online. The new member has another tag than the author. `MissedPosts` has a new field.
 
 **Test.** `client.TestLateAdminLeavesANewMemberTheWholeReportingTime`, `TestLateMembersShareOneRenewal` and `TestLostRenewalIsWrittenAgain`, which fail without the fix.
+
+**Later.** Retained keys do not help. A report's window runs from the round in its trailer, which only a new write by the author can replace, and a reader's claim of when it joined would let any reporter extend any window.

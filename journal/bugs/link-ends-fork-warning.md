@@ -13,3 +13,5 @@
 **Left.** The seed also needed a [warning for a member who joins after the fork](joiner-of-forked-group.md).
 
 **Test.** `client.TestMemberWhoChangesBranchesThroughALinkEndsNoWarning`, which fails without the fix.
+
+**Later.** [Certified rounds](../group-resolution.md) leave no warning to end, because every member resolves the fork: `TestForkResolvesAfterTheAuthorOfTheLostChangeHasLeft`.

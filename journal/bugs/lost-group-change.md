@@ -20,3 +20,7 @@ In the first case the other members and the servers are exactly as if the remova
 **Cost.** Each member stores 30 days of changes, and writes the lost ones. Any two uncommitted rounds, instead of 30 s, start a watch of the fork channel, which is one more read in each session. A post or a change after an absence waits for that read and for the indexes. In Data saver, a running member can read a repetition up to 6 hours late. Earlier releases ignore repetitions, and rely on version checks.
 
 **Test.** `TestRemovalSurvivesALoss`, `TestDepartureSurvivesALoss` and `TestForkedGroupMergesWithEveryChange` in `client`, which fail without the fix, and the model's mixes `groupRollbacks` and `groupLosses`.
+
+**Later.** [Certified rounds](../group-resolution.md) replaced the claims and merges, and a fork without a common admin now ends: `TestForkWithoutACommonAdminResolves`.
+A lost removal still holds only once a witness has been online, and no design can change that. Until then, the servers and every online member have exactly the state that they would have if the admin had never acted, so they must behave alike.
+Holding all posts after each interruption until every admin has been online would let one absent admin stop the group. Members who posted or read in between now get a `removal_delayed` notice: `TestMembersAreToldOfADelayedRemoval`.

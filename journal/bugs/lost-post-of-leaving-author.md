@@ -11,3 +11,5 @@
 **Cost.** The gap is longer.
 
 **Test.** `TestGapOfADepartedAuthorIncludesItsLostPost` in `client` fails without the fix. `TestLostPostOfALeavingAuthorIsShownOrMarked` runs the seed's schedule.
+
+**Later.** Members now read a superseded version for 30 days after a loss, so a post that a mailbox still holds is shown: `TestPostOnASupersededVersionOutlivesItsAuthorsDeparture`.

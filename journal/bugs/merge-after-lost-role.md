@@ -9,3 +9,5 @@ A model that wrote none of the code found all three on real processes, testing t
 **Cost.** Such posts need a retry.
 
 **Test.** The tests of `client/group_merge_test.go`, which fail without the fix.
+
+**Later.** [Certified rounds](../group-resolution.md) replaced the merges. The same tests check their result.

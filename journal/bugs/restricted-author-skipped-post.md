@@ -18,3 +18,5 @@
 **Cost.** None, as nothing changed.
 
 **Test.** `client.TestSkippedPostOfARestrictedAuthorIsShown` is an expected failure.
+
+**Later.** Fixed: a welcome is to the version that added the member, who reads the original. `TestWelcomeGivesThePostsSinceTheAddition` covers it.

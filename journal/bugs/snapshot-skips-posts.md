@@ -21,3 +21,5 @@ Each copy is sealed to the member's author key. An author answers for each round
 An author who has left, may no longer post, has deleted the text or has an earlier release writes no copy. So the history still marks the gap.
 
 **Test.** `group_missed_posts_test.go` in `client`. Each test fails without the fix.
+
+**Later.** A welcome is now to the version that added the member, so no author has to write a copy: `TestWelcomeGivesThePostsSinceTheAddition`, in `group_skipped_version_test.go`.

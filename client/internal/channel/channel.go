@@ -30,9 +30,10 @@
 //	link           SHA-256("link/channel" || encryption key)                owner's bucket   HPKE ciphertext
 //	reminders      HMAC(link's key, "link/reminder-channel")                none             HPKE ciphertext
 //	approvals      HMAC(link's key, "link/approval-channel")                broadcast        GroupApprovals
-//	welcome        HMAC(author seed, "group/welcome-key" || encryption key) joiner's bucket  Payload
+//	withdrawals    HMAC(approvals' key, "link/withdrawal-channel")          owner's bucket   withdrawal
+//	welcome        random, or derived from the author seed for a check      joiner's bucket  Payload
 //	version check  a link's, with an admin's author key as encryption key   broadcast        HPKE ciphertext
-//	fork           HMAC(group key, "group/fork-channel")                    broadcast        fork claim, or repeated change
+//	fork           HMAC(group key, "group/fork-channel")                    broadcast        group.Retransmission
 //	snapshot       SHA-256("group/snapshot" || snapshot)                    broadcast        GroupSnapshot
 //	posts          the group key                                            broadcast        signed post
 //	changes        HMAC(group key, "group/change-key")                      broadcast        signed post
