@@ -175,7 +175,9 @@ func (c *groupChanges) isMembershipNamed(conversation *conversationRecord, post 
 
 // insertRosterEvents inserts an event for each difference between previous and the current version. actor is zero if unknown.
 // A new member's event has the round of its addition, which decides which lost posts it gets. That is additionRound if the chain lacks it.
-func (c *groupChanges) insertRosterEvents(conversation *conversationRecord, actor participantRecord, round, additionRound uint64, previous *group.State) {
+func (c *groupChanges) insertRosterEvents(
+	conversation *conversationRecord, actor participantRecord, round, additionRound uint64, previous *group.State,
+) {
 	g := conversation.Group
 	insert := func(kind HistoryEventKind, subject participantRecord) {
 		eventRound := round
@@ -216,7 +218,9 @@ func (c *groupChanges) applyRosterChanges(conversation *conversationRecord, prev
 	return len(added) > 0
 }
 
-func (c *groupChanges) findAdditionRound(conversation *conversationRecord, actor participantRecord, memberKey [32]byte, defaultRound uint64) uint64 {
+func (c *groupChanges) findAdditionRound(
+	conversation *conversationRecord, actor participantRecord, memberKey [32]byte, defaultRound uint64,
+) uint64 {
 	if g := conversation.Group; actor == (participantRecord{}) {
 		member, _ := g.state.FindMember(memberKey)
 		if versions := c.resolveGroup(conversation).ListVersionsOfMember(member); len(versions) > 0 && versions[0].Parent != nil {

@@ -165,8 +165,9 @@ func (gi *groupIntents) sendChecks(conversation *conversationRecord) {
 	random.Shuffle(admins)
 	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
 		header := linkHeader{MemberKey: admin.MemberKey, SealingKey: deniable.ConvertPublicKey(admin.AuthorKey)}
+		destination := route{Kind: routeCheck, Key: header.deriveChannelKey()}
 		// It fails only for a key of small order, which no roster has.
-		_ = gi.sendGroupRequest(conversation, conversation.Group, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, new(hushpb.Payload))
+		_ = gi.sendGroupRequest(conversation, conversation.Group, header, destination, new(hushpb.Payload))
 	}
 }
 

@@ -24,7 +24,8 @@ func (e *environment) countOtherAdmins(g *groupRecord) int {
 	}))
 }
 
-// canConfirmVersion reports whether this admin vouches for its version to requester. Two admins who were both away rule out a third's change.
+// canConfirmVersion reports whether this admin vouches for its version to requester.
+// Two admins who were both away rule out a third's change.
 func (e *environment) canConfirmVersion(g *groupRecord, requester group.Member) bool {
 	return !e.isVersionUnconfirmed(g) || g.state.FindRole(requester) == group.RoleAdmin && e.countOtherAdmins(g) == 1
 }
@@ -44,7 +45,8 @@ func (c *groupChecks) reconcileConfirmation(conversation *conversationRecord) {
 	case !g.IsUnconfirmed:
 	case !c.isVersionUnconfirmed(g):
 		c.forks.notices.removeNotice(NoticeGroupUnconfirmed, conversation.ID)
-	case g.CheckRound >= g.ReturnRound && !g.IsWaitNotified && slices.ContainsFunc(c.outbox.listEntries(conversation), (*outboxEntry).isGroupText):
+	case g.CheckRound >= g.ReturnRound && !g.IsWaitNotified &&
+		slices.ContainsFunc(c.outbox.listEntries(conversation), (*outboxEntry).isGroupText):
 		g.IsWaitNotified = true
 		c.db.SaveRecord(conversation)
 		c.forks.notices.addNotice(NoticeGroupUnconfirmed, conversation.ID, c.network.CloseTime(g.ReturnRound))

@@ -99,14 +99,16 @@ var groupFuzzPaths = []func(*groupFuzzCase){
 	},
 	func(c *groupFuzzCase) {
 		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.changes.recordLoss(roundRange{c.round, c.round}); return nil }))
-		c.sendEnvelope(route{Kind: routeFork, Key: group.DeriveForkKey(c.sender.getGroup(c.groupID).state.Key)}, c.mutate(group.Retransmission{Trailer: []byte{1}}.Encode()), nil)
+		c.sendEnvelope(route{Kind: routeFork, Key: group.DeriveForkKey(c.sender.getGroup(c.groupID).state.Key)},
+			c.mutate(group.Retransmission{Trailer: []byte{1}}.Encode()), nil)
 	},
 	func(c *groupFuzzCase) {
 		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.changes.recordLoss(roundRange{c.round, c.round}); return nil }))
 		state := c.sender.getGroup(c.groupID).state
 		payload := &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: testutil.RequireValue(state.BuildChange(nil, nil, false))}}
 		change := c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload)))
-		c.sendEnvelope(route{Kind: routeFork, Key: group.DeriveForkKey(state.Key)}, group.Retransmission{Round: math.MaxUint64, Envelope: change}.Encode(), nil)
+		c.sendEnvelope(route{Kind: routeFork, Key: group.DeriveForkKey(state.Key)},
+			group.Retransmission{Round: math.MaxUint64, Envelope: change}.Encode(), nil)
 	},
 	func(c *groupFuzzCase) {
 		key, payload := deriveResendKey(group.DeriveForkKey(c.sender.getGroup(c.groupID).state.Key)), c.sender.profile.newNamePayload()

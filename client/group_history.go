@@ -58,7 +58,9 @@ func (e *environment) resolveGroup(conversation *conversationRecord) *group.Reso
 	return g.resolution
 }
 
-func (e *environment) resolveChanges(conversation *conversationRecord, root *group.State, round uint64, changes ...group.Change) *group.Resolution {
+func (e *environment) resolveChanges(
+	conversation *conversationRecord, root *group.State, round uint64, changes ...group.Change,
+) *group.Resolution {
 	return group.ResolveState(group.History{
 		GroupID: conversation.ID[:], MemberKey: e.profile.MemberKey, AuthorSeed: conversation.Group.AuthorSeed,
 		Root: root, RootRound: round, Changes: changes, Losses: e.loadLosses(),

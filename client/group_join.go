@@ -332,7 +332,8 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		Kind: HistoryAdded, Actor: j.authors.describeMember(conversation, joining.AdminKey), Subject: j.authors.describeMember(conversation, j.profile.MemberKey),
 	})
 	if joining.SkipsVersions {
-		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, min(cmp.Or(joining.MissedRound, firstRequestRound), joining.Round), joining.Round})
+		firstMissedRound := min(cmp.Or(joining.MissedRound, firstRequestRound), joining.Round)
+		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, firstMissedRound, joining.Round})
 	}
 	j.resender.requestRenewals(conversation, j.clock.getFirstTimelyRound(max(envelope.completionRound, g.WelcomeRound)))
 	return true

@@ -202,7 +202,8 @@ func TestBackdatedRepetitionHidesNoEarlierPost(t *testing.T) {
 		state := conversation.Group.state
 		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{author.profile.MemberKey}, false))
 		envelope := admin.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
-		admin.outbox.resendEnvelope(admin.newRepetition(conversation, group.DeriveForkKey(state.Key), group.Retransmission{Round: 1, Envelope: envelope}))
+		admin.outbox.resendEnvelope(admin.newRepetition(conversation, group.DeriveForkKey(state.Key),
+			group.Retransmission{Round: 1, Envelope: envelope}))
 		return nil
 	}))
 	s.runOnly(admin)

@@ -10,7 +10,8 @@ import (
 // A member can ask through a link before it learns of its removal, and the link's owner can accept that request afterwards.
 
 type openRequestRecord struct {
-	// OpenRequests holds the unanswered requests through links that this member made with an earlier version. They are read only after a removal.
+	// OpenRequests holds the unanswered requests through links that this member made with an earlier version.
+	// They are read only after a removal.
 	OpenRequests []*joiningRecord `cbor:",omitempty"`
 	// LastVersionRound created the last version of the previous membership, or is 0. EndRound is when this member last closed the group.
 	LastVersionRound, EndRound uint64 `cbor:",omitzero"`

@@ -179,7 +179,8 @@ func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 	switch r.kind {
 	case channelCheck:
 		conversation := o.conversations.byID[r.ownerID]
-		return !o.hasReadChanges(conversation, round-1) || o.awaitsRepetition(conversation, max(round-1, o.profile.RestoredRound), maxCatchUpBacklogCount)
+		return !o.hasReadChanges(conversation, round-1) ||
+			o.awaitsRepetition(conversation, max(round-1, o.profile.RestoredRound), maxCatchUpBacklogCount)
 	case channelFork: // The order changes no result, but a rival would be applied and then discarded.
 		conversation := o.conversations.byID[r.ownerID]
 		return conversation.Group.isCurrentFork(r.key) && !o.hasReadChanges(conversation, round-1)

@@ -139,7 +139,8 @@ func (p *groupPosts) precedesRetransmission(conversation *conversationRecord, ro
 	}
 	losses := p.loadLosses()
 	return slices.ContainsFunc(p.resolveGroup(conversation).Chain[1:], func(version *group.Version) bool {
-		return losses.ContainsRound(version.Round) && version.Round < round && (round <= version.StoredRound || version.StoredRound == version.Round)
+		return losses.ContainsRound(version.Round) && version.Round < round &&
+			(round <= version.StoredRound || version.StoredRound == version.Round)
 	})
 }
 

@@ -116,7 +116,8 @@ func (a *groupAdmissions) recordEndedMembership(conversation *conversationRecord
 	if request.LastVersionRound == 0 || a.resolveGroup(conversation).ListVersionsOfMember(request.member)[0].Round > request.LastVersionRound {
 		return false
 	}
-	a.welcomer.timeline.insertEvent(conversation, round, historyEventRecord{Kind: HistoryLeft, Actor: a.authors.describeMember(conversation, memberKey)})
+	event := historyEventRecord{Kind: HistoryLeft, Actor: a.authors.describeMember(conversation, memberKey)}
+	a.welcomer.timeline.insertEvent(conversation, round, event)
 	g.Departed = append(g.Departed, memberKey)
 	a.intents.reconcileGroup(conversation)
 	return true
@@ -167,7 +168,8 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 	case a.findMissedRound(conversation, request) != 0:
 		a.welcomeAgain(conversation, request, envelope.completionRound)
 	case keyID == deriveKeyID(state.Key):
-		if request.NeedsConfirmation && state.FindRole(request.member) != group.RoleNone && a.canConfirmVersion(conversation.Group, request.member) {
+		if request.NeedsConfirmation && state.FindRole(request.member) != group.RoleNone &&
+			a.canConfirmVersion(conversation.Group, request.member) {
 			a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_CURRENT)
 		}
 	case state.FindRole(request.member) != group.RoleNone:

@@ -150,7 +150,8 @@ func (c *groupChanges) applySuccessors(conversation *conversationRecord, version
 // cancelRemoval reads the posts again that were refused for following a removal that is now discarded.
 func (c *groupChanges) cancelRemoval(conversation *conversationRecord) {
 	if g := conversation.Group; g.Removal != nil {
-		c.readers.rereadRounds(c.readers.findReader(conversation.ID, g.state.Key), roundRange{g.Removal.Deadline.Round, c.clock.getCurrentRound()})
+		posts := c.readers.findReader(conversation.ID, g.state.Key)
+		c.readers.rereadRounds(posts, roundRange{g.Removal.Deadline.Round, c.clock.getCurrentRound()})
 		g.Removal = nil
 	}
 }
@@ -258,7 +259,8 @@ func (c *groupChanges) announceAbandonment(conversation *conversationRecord, res
 
 // sendAbandonment makes the members of the guarded version with key check it.
 func (c *composer) sendAbandonment(conversation *conversationRecord, key channel.Key) {
-	envelope := c.sealPayload(conversation, &hushpb.Payload{VersionId: deriveVersionID(group.DeriveForkKey(key)), Control: &hushpb.Payload_IsAbandoned{IsAbandoned: true}})
+	payload := &hushpb.Payload{VersionId: deriveVersionID(group.DeriveForkKey(key)), Control: &hushpb.Payload_IsAbandoned{IsAbandoned: true}}
+	envelope := c.sealPayload(conversation, payload)
 	c.outbox.enqueueEnvelope(conversation, route{Kind: routeAbandoned, Key: key}, envelope, nil)
 }
 

@@ -232,7 +232,8 @@ func TestRepetitionFromBeforeAnInterruptionIsIgnored(t *testing.T) {
 		state := conversation.Group.state
 		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{first.profile.MemberKey}, false))
 		envelope := second.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
-		second.outbox.resendEnvelope(second.newRepetition(conversation, group.DeriveForkKey(state.Key), group.Retransmission{Round: s.round, Envelope: envelope}))
+		second.outbox.resendEnvelope(second.newRepetition(conversation, group.DeriveForkKey(state.Key),
+			group.Retransmission{Round: s.round, Envelope: envelope}))
 		return nil
 	}))
 	s.runUntilIdle()

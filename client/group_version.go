@@ -55,7 +55,8 @@ func (v *groupVersions) moveToVersion(conversation *conversationRecord, state *g
 	g := conversation.Group
 	v.authors.requireProofs(conversation, g.state, state)
 	g.addOpenRequests(slices.DeleteFunc(g.listJoinings(), func(joining *joiningRecord) bool {
-		return g.state == nil && (joining.hasWelcome() && joining.Round <= round || joining.RequestRound+v.network.CountRoundsCeil(maxGroupLag) < round)
+		return g.state == nil && (joining.hasWelcome() && joining.Round <= round ||
+			joining.RequestRound+v.network.CountRoundsCeil(maxGroupLag) < round)
 	}))
 	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
 	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil

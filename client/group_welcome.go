@@ -65,7 +65,9 @@ func (w *groupWelcomer) findFirstMissingVersion(conversation *conversationRecord
 	return nil
 }
 
-func (w *groupWelcomer) sendVersion(conversation *conversationRecord, version *group.Version, intents []intent, skipsVersions func(intent) bool) {
+func (w *groupWelcomer) sendVersion(
+	conversation *conversationRecord, version *group.Version, intents []intent, skipsVersions func(intent) bool,
+) {
 	snapshot := w.authors.encodeSnapshot(conversation, version.State)
 	key := group.DeriveSnapshotKey(snapshot)
 	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: version.Round}
@@ -74,7 +76,9 @@ func (w *groupWelcomer) sendVersion(conversation *conversationRecord, version *g
 	w.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
 	for _, added := range intents {
 		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.profile.newAnnouncementPayload())
-		own := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: version.Round, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound}
+		own := &hushpb.GroupWelcome{
+			SnapshotKey: key[:], Round: version.Round, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound,
+		}
 		if added.MissedRound != 0 {
 			own.AdditionRound = w.findNewestAdditionRound(conversation)
 		}

@@ -155,11 +155,12 @@ func (a *groupAdmissions) receiveWithdrawal(conversation *conversationRecord, en
 		}
 	}
 	g := conversation.Group
-	if index := slices.IndexFunc(g.Intents, func(i intent) bool { return i.Kind == intentAdd && isNamed(i.WelcomeRoute) }); index >= 0 {
+	isWithdrawn := func(i intent) bool { return i.Kind == intentAdd && isNamed(i.WelcomeRoute) }
+	if index := slices.IndexFunc(g.Intents, isWithdrawn); index >= 0 {
 		withdrawn := g.Intents[index]
 		mayBeStored := withdrawn.IsProposed && !g.ProposalID.isZero() && !a.intents.hasUnwrittenProposal(conversation)
 		a.insertWithdrawalEvent(conversation, withdrawn.Member.MemberKey, envelope.completionRound)
-		a.intents.outcomes.finishIntents(conversation, CauseWithdrawn, func(i intent) bool { return i.Kind == intentAdd && isNamed(i.WelcomeRoute) })
+		a.intents.outcomes.finishIntents(conversation, CauseWithdrawn, isWithdrawn)
 		if mayBeStored {
 			a.intents.addIntent(conversation, intent{Kind: intentRemove, Member: withdrawn.Member})
 		} else {
@@ -189,7 +190,8 @@ func (a *groupAdmissions) insertWithdrawalEvent(conversation *conversationRecord
 	}
 }
 
-// mayLackWithdrawal reports whether a withdrawal is known and unread. Any holder of a link can write its channel, so a flood is not awaited.
+// mayLackWithdrawal reports whether a withdrawal is known and unread.
+// Any holder of a link can write its channel, so a flood is not awaited.
 func (o *groupOrder) mayLackWithdrawal(conversation *conversationRecord) bool {
 	return conversation.Group.hasIntent(intentAdd) && slices.ContainsFunc(o.readers.pending, func(r *reader) bool {
 		return r.ownerID == conversation.ID && r.kind == channelWithdrawal && r.countPending() <= maxBacklogCount

@@ -237,8 +237,8 @@ func TestRestoreSendsALoggedWithdrawal(t *testing.T) {
 	backup := requester.takeBackup()
 	s.requestToJoin(id, admin, requester)
 	testutil.PanicOnError(requester.WithdrawGroupRequest(id))
-	testutil.PanicOnError(requester.updateConversation(id, func(conversation *conversationRecord) error {
-		requester.outbox.removeEntries(requester.outbox.listEntries(conversation, routeWelcome)...)
+	testutil.PanicOnError(requester.db.Run(func() error {
+		requester.outbox.removeEntries(requester.outbox.listEntries(requester.conversations.byID[parseIdentifier(id)], routeWelcome)...)
 		return nil
 	}))
 	s.runUntilIdle()

@@ -46,7 +46,9 @@ func (h *History) addChange(parent *State, author byte, round uint64, updated []
 	}
 	payload := hushpb.Marshal(&hushpb.Payload{Sequence: round, Control: &hushpb.Payload_GroupChange{GroupChange: change}})
 	envelope := SignPost(h.GroupID, [32]byte{author}, [32]byte{author}, payload)
-	h.Changes = append(h.Changes, Change{ForkKey: DeriveForkKey(parent.Key), Envelope: envelope, StoredRound: round, Round: round, TrailerRound: round})
+	h.Changes = append(h.Changes, Change{
+		ForkKey: DeriveForkKey(parent.Key), Envelope: envelope, StoredRound: round, Round: round, TrailerRound: round,
+	})
 	signer, _ := parent.FindMember([32]byte{author})
 	for _, member := range parent.Roster {
 		if next, err := parent.ApplyChange(signer, change, envelope, member.MemberKey, member.MemberKey); err == nil {
@@ -208,7 +210,8 @@ func TestReproposalIsValidAndAppliedOnce(t *testing.T) {
 		if tip.RemovesSelf || pending.IsEmpty() {
 			return
 		}
-		change := testutil.RequireValue(tip.BuildChange(pending.Updated, pending.RemovedKeys, tip.IsAnnouncementOnly != pending.TogglesRestriction))
+		isAnnouncementOnly := tip.IsAnnouncementOnly != pending.TogglesRestriction
+		change := testutil.RequireValue(tip.BuildChange(pending.Updated, pending.RemovedKeys, isAnnouncementOnly))
 		admin := listAdmins(tip.Roster)[0].MemberKey
 		envelope := SignPost(h.GroupID, admin, admin, hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}}))
 		h.Changes = append(h.Changes, Change{ForkKey: DeriveForkKey(tip.Key), Envelope: envelope, StoredRound: round + 1, Round: round + 1})
