@@ -22,6 +22,7 @@ func (t *messageTable) prefersCopy(message *messageRecord, round uint64) bool {
 // replaceEvidence gives shown the round, the tag and the evidence of verified, another copy of its post.
 func (t *messageTable) replaceEvidence(shown, verified *messageRecord) {
 	shown.Round, shown.Tag, shown.TimeMs = verified.Round, verified.Tag, min(shown.TimeMs, verified.TimeMs)
+	shown.IsLate = verified.IsLate
 	t.putMessage(shown)
 	t.db.Put(tableEvidence.buildKey(shown.ID[:]), verified.evidence)
 	t.conversations.emitConversation(t.conversations.byID[shown.ConversationID])

@@ -26,7 +26,7 @@ func (t *messageTable) presentMessage(stored *messageRecord) Message {
 	if stored.Author != t.profile.MemberKey {
 		message.Direction, message.SenderName = Incoming, t.findSenderName(stored)
 		frankedMs := max(stored.TimeMs, t.network.CloseTime(stored.Round).UnixMilli()) // A renewed post keeps its time.
-		message.ReportableUntil = time.UnixMilli(frankedMs).Add(directory.MessageLifetime)
+		message.ReportableUntil, message.IsLate = time.UnixMilli(frankedMs).Add(directory.MessageLifetime), stored.IsLate
 		message.IsAfterRemoval = stored.isInHistory() && t.conversations.byID[stored.ConversationID].Group != nil &&
 			t.openLog(stored.ConversationID).WasRemoved(stored.Author, stored.Round)
 	}

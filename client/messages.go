@@ -39,6 +39,8 @@ type messageRecord struct {
 	IsDated bool `cbor:",omitzero"`
 	// FragmentRounds holds, for this member's direct text, the rounds of the fragments that were stored outside the period of Round.
 	FragmentRounds []uint64 `cbor:",omitempty"`
+	// IsLate is Message.IsLate.
+	IsLate bool `cbor:",omitzero"`
 	// IsRecovered is set on a text that a contact sent again or returned, and on a post of another copy of the profile.
 	IsRecovered  bool   `cbor:",omitzero"`
 	IsUnread     bool   `cbor:",omitzero"`

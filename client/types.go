@@ -193,8 +193,10 @@ type Message struct {
 	// Round and Tag are the stored round and the franking tag, once the message is delivered.
 	Round uint64 `json:"round,omitempty"`
 	Tag   []byte `json:"-"`
-	// ReportableUntil is set on incoming messages.
+	// ReportableUntil is set on incoming messages. It is 30 days after the mailbox stored the message, however late that was read.
 	ReportableUntil time.Time `json:"reportable_until,omitzero"`
+	// IsLate marks an incoming message that was read over two days after it was stored. Show ReportableUntil with it.
+	IsLate bool `json:"is_late,omitempty"`
 	// TimerSeconds is not 0 for a disappearing message. ExpiresAt is set once its timer has started.
 	TimerSeconds uint32    `json:"timer_seconds,omitempty"`
 	ExpiresAt    time.Time `json:"expires_at,omitzero"`

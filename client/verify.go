@@ -3,6 +3,7 @@ package client
 import (
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -38,6 +39,7 @@ func (v *contentVerifier) verifyContent(envelope *receivedEnvelope, payload *hus
 			ID: id, Sequence: payload.Sequence, Author: author, Content: content, State: MessageDelivered,
 			TimeMs: v.network.CloseTime(round).UnixMilli(), Round: round, Tag: tag[:], evidence: evidence, announcementRound: envelope.announcementRound,
 			completionRound: envelope.completionRound, OriginalRound: v.findOriginalRound(payload.Sequence, round), IsDated: payload.IsDated,
+			IsLate: round+v.network.CountRounds(directory.ReportWindow-directory.MessageLifetime) < v.clock.getOpenRound(),
 		}
 		if isUnknown {
 			message.unknownContent, message.extension = report.Content, payload.ProtoReflect().GetUnknown()

@@ -31,9 +31,12 @@ func (s *simulation) omitHints(sender *member, write func()) {
 }
 
 // checkRemainingWindow fails if m shows a text that starts with "threat", and has under 30 days to report it.
+// Such a text must state its real deadline.
 func (s *simulation) checkRemainingWindow(m *member, conversationID string) error {
 	for _, message := range testutil.RequireValue(m.ListMessages(conversationID, Page{})) {
 		if remaining := message.Time.Add(directory.ReportWindow).Sub(s.network.CloseTime(s.round)); strings.HasPrefix(message.Text, "threat") && remaining < directory.MessageLifetime {
+			expectEqual(s.t, "IsLate", message.IsLate, true)
+			expectEqual(s.t, "ReportableUntil", message.ReportableUntil.Equal(s.network.CloseTime(message.Round).Add(directory.MessageLifetime)), true)
 			return fmt.Errorf("a new text is reportable for %v, expected %v", remaining, directory.MessageLifetime)
 		}
 	}
@@ -108,4 +111,18 @@ func TestHistoryAnswerCannotRevealATextFromBeforeTheBackup(t *testing.T) {
 	sender.isOffline = false
 	s.runUntilIdle()
 	s.expectTexts(victim, id)
+}
+
+func TestOnlyATextOfOverTwoDaysIsLate(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{47 * time.Hour: false, 49 * time.Hour: true} {
+		s, reader, sender, id := newContactPair(t)
+		reader.isOffline = true
+		text := sender.sendText(id, "text")
+		s.runUntilIdle()
+		s.skipTime(delay)
+		reader.isOffline = false
+		s.runUntilIdle()
+		s.skipTime(delay)
+		expectEqual(t, "IsLate", testutil.RequireValue(reader.GetMessage(text.ID)).IsLate, expected)
+	}
 }

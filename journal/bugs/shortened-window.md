@@ -26,4 +26,19 @@ Each change would lose honest, delivered texts, to lengthen a window that still 
 
 **What was tried.** A contact's state or history answer caused no probe of rounds whose hints the profile had matched. That closed the first and the third trigger, and passed the model. It was undone, because live reads show a text without a hint in the index. A sender could then show a threat that the victim's restore erases, which `TestRestoreRecoversATextThatOnlyLiveReadsShowed` demonstrated. It also hid the delivered text that `TestWithheldStateCannotRevealOlderTexts` expects.
 
+**Why no client can fix it.** Three requirements conflict, and any two can be met:
+
+1. A member who returns within 30 days sees each delivered text.
+2. A member has 30 days to report what it sees.
+3. Moderation erases the keys that name a message's sender 32 days after its round.
+
+A text that is first shown on day 29 needs its key until day 59, unless its author franks it again, which an abuser declines. The recipient cannot tell an abuser's delay from an honest backlog, so it cannot refuse only the former.
+Having the mailbox tier timestamp a hash of the evidence within the window does not help, because moderation can no longer open the sender envelope afterwards. Filing the evidence itself in advance would give moderation every late text without the member's consent.
+
+**Giving up the third was tried.** With `directory.ReportWindow` at 60 days, all three expected failures passed, and so did that of a [late admin](late-admin.md). It was not kept.
+The keys of every message would exist 60 days instead of 32, so a seizure of moderation's disks would name the senders of almost twice as many leaked texts. The mailbox tier's retention of reports, decisions and hints follows the same constant.
+The promise is 30 days from sending, and that holds. A network that prefers the longer window needs that constant to become a parameter of its genesis.
+
+**What the member is told.** A message that is read over two days after its round has `Message.IsLate`. `hush read` and the page show its `ReportableUntil` beside it, and no longer only in the report's dialog.
+
 **Tests.** `client/window_known_issues_test.go`. `TestHistoryAnswerCannotRevealATextFromBeforeTheBackup` passes, and the other three are expected to fail.

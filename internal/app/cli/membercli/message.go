@@ -279,6 +279,9 @@ func (i *invocation) printMessages(messages []client.Message, err error, events 
 			if message.IsAfterRemoval {
 				author = "posted after its author's removal  " + author
 			}
+			if message.IsLate {
+				author = "received late, reportable until " + i.caller.Zone.FormatTime(message.ReportableUntil) + "  " + author
+			}
 			if message.ReplyTo != "" {
 				author = "reply to " + message.ReplyTo + "  " + author
 			}

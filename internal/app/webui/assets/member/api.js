@@ -18,7 +18,7 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'retrying' | 'delivered' | 'failed' | 'cancelled' | 'held',
  *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
- *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean,
+ *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean, is_late?: boolean, reportable_until?: string,
  * }} Message
  */
 /**

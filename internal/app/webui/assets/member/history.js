@@ -121,11 +121,13 @@ function isUnsent(state) {
  * @param {Message} message
  * @param {boolean} canSend
  */
-function renderMetadata({ id, direction, state, is_cancelling, is_from_other_copy, is_after_removal, time, timer_seconds }, canSend) {
+function renderMetadata({ id, direction, state, is_cancelling, is_from_other_copy, is_after_removal, is_late, reportable_until, time, timer_seconds }, canSend) {
   return html.p({ class: 'metadata' },
     direction === 'in' && isReported(id) && html.span({ class: 'reported' }, renderIcon('flag'), strings.reported),
     timer_seconds && !isUnsent(state) ? html.span({}, renderIcon('clock', strings.disappearingMessages), formatDuration(timer_seconds)) : null,
     is_after_removal && html.span({ class: 'failure' }, renderIcon('alert'), strings.afterRemoval),
+    is_late && reportable_until && html.span({},
+      (Date.parse(reportable_until) > Date.now() ? strings.reportableUntil : strings.reportWindowEnded)(formatTime(reportable_until, 'date'))),
     is_from_other_copy && html.span({}, strings.fromOtherCopy),
     html.time({ datetime: time }, formatTime(time, 'time')),
     direction === 'out' && html.span({ title: strings.messageStateHints[state] }, renderIcon(stateIcons[state]), is_cancelling ? strings.cancelling : strings.messageStates[state]),

@@ -1,0 +1,48 @@
+# One source of time in the client
+
+## Problem
+
+The client read three clocks: the wall clock, the session's estimate of the entry's, and the wall clock plus a stored lag. Each feature chose one, and only blocks corrected a wrong date.
+Models that wrote none of the code found four faults in one pass. A fast clock extended a block and lost delivered texts. A slow one deleted a disappearing text with its evidence. A sleep dropped a revoked link's requests.
+One command under a fast clock made contacts ignore a restored profile. A phone sleeps or restarts about 22 times a day, so a time without a connection is the usual case.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A correction in each feature | Rejected. Blocks had 73 lines of it and a clamp, and still had the first fault |
+| Act only once connected | Rejected. A member must be able to block, revoke and write offline |
+| `CLOCK_BOOTTIME` | Rejected. A browser has none, and it does not span a restart |
+| Store a stamp (span, offset) in place of each time, and resolve it when read | Not built. It changes every stored format, and the expiry index is sorted by time |
+| Store plain estimates, and correct them all in the transaction that gets a sample | Chosen. Estimates ascend, so a value identifies its span, and no format changes |
+
+## How a span is dated
+
+The monotonic clock gives each span's length, and so hard bounds for its start. Within them the wall clock gives two candidates: with the offset of the next sample, and with that of the last.
+The first is right if the clock was stepped before the action, and the second if afterwards. If neither fits, the span goes just before the next one, because a device usually corrects its clock when it finds a network.
+The property tests run 200 to 500 seeds. With one step before the actions, every corrected time is within 1 s. With any steps, order and bounds hold.
+
+## A sleep and a forward step look the same
+
+Both advance the wall clock and not the monotonic one. Deleting an expired text at once loses evidence after a step. Waiting for a sample shows an expired text after each sleep, and for ever on a phone without a network.
+So such a text is hidden at once, and erased later. The cost is that the encrypted profile holds it until the next connection, or for a minute of running.
+
+## Sequence numbers
+
+A sequence number is sealed into the envelope, whose hash is the message's ID.
+
+| Option | Result |
+| --- | --- |
+| Use the lower bound until the time is confirmed | Rejected. Copied files would then number below the lost profile with no clock fault at all |
+| The reader clamps it to the stored round | Rejected. Retries store an author's texts out of order |
+| Log a floor | Rejected. Two restored copies would both count from it |
+| Log a lead, and count at half the rate until the time catches up | Chosen for a fast clock. All copies compute the same increasing number |
+| Reseal the unsent text | Chosen for a slow clock. The ID changes |
+
+## Wrong guesses
+
+- The lead seemed to be enough. A clock that is set back by less than the time offline passes every check, and dated a text inside a block that had ended. Its recipient discarded it. That needed the resealing.
+- The tolerance for resealing began at 2 s. A model schedule then showed a restored profile that numbered 1.5 s too low, so there is none during a replay.
+- A sample that arrives after a sleep may have waited in the socket. The session now needs a sample that was requested after the wake, unless the entry's time has jumped too.
+
+A text that a restored copy writes before it has read the lead can still precede the lost profile's. Waiting for the log would delay the first text of every run, so that stays an expected failure.
