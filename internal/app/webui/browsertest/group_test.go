@@ -44,3 +44,22 @@ func TestGroupEventsAndAuthors(t *testing.T) {
 	page.clickControls("Revoke my links to this group")
 	nodetest.WaitUntil(t, "the link is revoked", func() bool { return len(testutil.RequireValue(steward.ListLinks())) == 0 })
 }
+
+func TestAdminSeesARequestThatThePageWithdrew(t *testing.T) {
+	_, console := startNetwork(t)
+	steward := joinMember(t, console, "Steward")
+	groupID := testutil.RequireValue(steward.CreateGroup("Building")).ID
+	admin, requester := openMemberTab(t, t.TempDir(), steward), openMemberTab(t, t.TempDir(), joinMember(t, console, "Tenant"))
+	requester.fillRequest(testutil.RequireValue(steward.CreateLink(client.LinkOptions{GroupID: groupID})).Code, "Flat 4")
+	requester.submitDialog("Send request")
+	admin.clickControls("Requests")
+	admin.waitForText("main", "Flat 4")
+	requester.openDetails()
+	requester.clickControls("Withdraw request")
+	requester.submitDialog("Withdraw request")
+	admin.openChat("Building")
+	admin.waitForText(".history", "withdrew their request")
+	if requests := testutil.RequireValue(steward.ListRequests()); len(requests) != 0 {
+		t.Errorf("%d requests are listed, expected 0", len(requests))
+	}
+}

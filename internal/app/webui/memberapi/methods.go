@@ -93,6 +93,7 @@ var memberMethods = map[string]func(call) (any, error){
 
 	"createGroup":         func(c call) (any, error) { return c.CreateGroup(c.Name) },
 	"renameGroup":         func(c call) (any, error) { return nil, c.RenameGroup(c.ConversationID, c.Name) },
+	"confirmGroupVersion": func(c call) (any, error) { return nil, c.ConfirmGroupVersion(c.ConversationID) },
 	"leaveGroup":          func(c call) (any, error) { return nil, c.LeaveGroup(c.ConversationID) },
 	"removeGroupMember":   func(c call) (any, error) { return nil, c.RemoveGroupMember(c.ConversationID, c.Member) },
 	"setGroupAdmin":       func(c call) (any, error) { return nil, c.SetGroupAdmin(c.ConversationID, c.Member, c.IsEnabled) },

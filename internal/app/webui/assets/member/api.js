@@ -42,17 +42,19 @@ import { postJSON } from '../shared/rpc.js';
  * }} Report
  */
 /** @typedef {{member: string, display_name: string, is_admin: boolean, is_self: boolean, is_blocked: boolean, is_unauthenticated?: boolean}} GroupMember */
-/** @typedef {'removed' | 'change_failed' | 'request_returned' | 'resynchronized' | 'group_diverged'} GroupNoticeKind */
+/** @typedef {'removed' | 'change_failed' | 'request_returned' | 'resynchronized' | 'group_diverged' |
+ *   'removal_delayed' | 'group_without_admin' | 'group_unconfirmed'} GroupNoticeKind */
 /**
  * @typedef {{
  *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'rename' | 'leave', is_enabled?: boolean,
- *   state: 'pending' | 'applied' | 'failed', cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended',
+ *   state: 'pending' | 'applied' | 'failed', cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'withdrawn',
  * }} GroupChange
  */
 /** @typedef {{member: string, name: string, is_self?: boolean, is_unauthenticated?: boolean}} Participant */
 /**
  * @typedef {{
  *   kind: 'renamed' | 'group_renamed' | 'added' | 'key_replaced' | 'removed' | 'left' | 'promoted' | 'demoted' | 'restricted' | 'unrestricted' |
+ *     'request_withdrawn' |
  *     'withheld' | 'collapsed' | 'posts_missed' | 'request_returned' | 'resynchronized' | 'change_failed' | 'requested' | 'timer_agreed' | 'timer_ended',
  *   before_id?: string, actor?: Participant, subject?: Participant, text?: string, message_id?: string, timer_seconds?: number, change?: GroupChange,
  * }} HistoryEvent
@@ -118,6 +120,7 @@ import { postJSON } from '../shared/rpc.js';
  *   createGroup: [{name: string}, Conversation],
  *   renameGroup: [InConversation & {name: string}, null],
  *   leaveGroup: [InConversation, null],
+ *   confirmGroupVersion: [InConversation, null],
  *   removeGroupMember: [InConversation & {member: string}, null],
  *   setGroupAdmin: [InConversation & Toggle & {member: string}, null],
  *   setAnnouncementOnly: [InConversation & Toggle, null],

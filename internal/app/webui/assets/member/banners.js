@@ -1,6 +1,6 @@
 // The state of the connection, the progress of a catch-up, and the client's notices.
 
-import { renderBanner, renderButton } from '../shared/controls.js';
+import { confirmAction, renderBanner, renderButton } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { formatTime, sharedStrings } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
@@ -37,7 +37,12 @@ function renderStatusBanner(status) {
 function renderNotice({ id, kind, time, conversation_id, warning }) {
   const subject = conversation_id ? isolateText(getConversationName(findConversation(conversation_id))) : formatTime(time);
   const explanation = kind === 'warning' ? ` ${formatSanction(warning)}` : '';
-  return renderBanner('warning', strings.notices[kind](subject) + explanation, renderButton(strings.dismiss, () => applyChange('dismissNotice', { id }), { class: 'button small' }));
+  const postAnyway = () => confirmAction(strings.postAnyway, strings.postAnywayHint,
+    () => applyChange('confirmGroupVersion', { conversation_id: conversation_id ?? '' }), html.p({}, subject));
+  return renderBanner('warning', strings.notices[kind](subject) + explanation, [
+    kind === 'group_unconfirmed' && renderButton(strings.postAnyway, postAnyway, { class: 'button small' }),
+    renderButton(strings.dismiss, () => applyChange('dismissNotice', { id }), { class: 'button small' }),
+  ]);
 }
 
 /** @param {Sanction} sanction */

@@ -136,7 +136,9 @@ function renderName({ id, kind, sender, sender_name, text }) {
 function renderDestructiveActions({ id: conversation_id, is_group, state, member }, closeDialog) {
   const [method, label, hint] = is_group && state === 'active'
     ? /** @type {const} */ (['leaveGroup', strings.leaveGroup, strings.leaveGroupHint])
-    : /** @type {const} */ (['deleteConversation', strings.deleteChat, strings.deleteChatHint]);
+    : is_group && state === 'pending'
+      ? /** @type {const} */ (['deleteConversation', strings.withdrawRequest, strings.withdrawRequestHint])
+      : /** @type {const} */ (['deleteConversation', strings.deleteChat, strings.deleteChatHint]);
   return html.div({ class: 'row wrap' },
     member && renderBlockButton(member),
     renderButton(label, () => confirmAction(label, hint, () => applyChange(method, { conversation_id }).then(closeDialog)), { class: 'button danger' }));
