@@ -43,7 +43,7 @@ func BenchmarkIdleRound(b *testing.B) {
 			for b.Loop() {
 				// The round repeats, or false positives would accumulate with nobody to answer their reads.
 				m.clock.IndexRound, rounds[0].Round = s.round, s.round+1
-				testutil.RequireValue(handler.FillSlots(s.round+1, s.keys, 2))
+				testutil.RequireValue(handler.FillSlots(s.buildSlotOffer(m, s.round+1)))
 				testutil.PanicOnError(handler.HandleReceipt(session.Receipt{Round: s.round + 1}))
 				for _, isBroadcast := range []bool{false, true} {
 					testutil.PanicOnError(handler.HandleIndex(session.Index{IsBroadcast: isBroadcast, FirstRound: s.round + 1, LastRound: s.round + 1, Rounds: rounds}))

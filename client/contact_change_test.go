@@ -85,7 +85,7 @@ func TestSlowSessionClockDoesNotShortenABlock(t *testing.T) {
 	s.exchangeTexts(id, "during ", 1, bob)
 	s.deliverIndexes(alice)
 	alice.setMemberBlocked(bob, false)
-	testutil.RequireValue(sessionHandler{alice.Client}.FillSlots(sleepRound+40, s.keys, 0))
+	testutil.RequireValue(sessionHandler{alice.Client}.FillSlots(session.Offer{Round: sleepRound + 40, Keys: s.keys}))
 	alice.isOffline = false
 	s.runRounds(4)
 	s.expectTexts(alice, id, s.exchangeTexts(id, "after ", 1, bob)...)

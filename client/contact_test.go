@@ -107,7 +107,7 @@ func checkReadsEqualWrites(t *testing.T, s *simulation, alice, bob *member, id s
 		expectEqual(t, "round count", s.runUntilIdle(), (test.expectedRecordCount+1)/2+1)
 		s.runRounds(20)
 		expectEqual(t, "write count", alice.operationCount[onion.OperationWrite], test.expectedRecordCount)
-		expectEqual(t, "read count", bob.operationCount[onion.OperationRead], test.expectedRecordCount)
+		expectEqual(t, "read count", bob.operationCount[onion.OperationRead], (test.expectedRecordCount+1)/2) // A page has a round's writes.
 	}
 	return texts
 }

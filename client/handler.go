@@ -3,15 +3,16 @@ package client
 import (
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/internal/client/session"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 // sessionHandler turns each call from the session into one transaction.
 type sessionHandler struct{ *Client }
 
-func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotCount int) ([]session.Slot, error) {
-	return database.Evaluate(&h.db, func() ([]session.Slot, error) {
+func (h sessionHandler) FillSlots(offer session.Offer) (session.Slots, error) {
+	return database.Evaluate(&h.db, func() (session.Slots, error) {
+		round := offer.Round
 		if h.trace.Fill != nil {
 			h.trace.Fill(round)
 		}
@@ -21,7 +22,7 @@ func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotC
 		if h.clock.CatchUpCredit > 0 {
 			h.clock.saveCatchUpCredit(h.session.GetCatchUpCredit())
 		}
-		return h.scheduler.fillSlots(round, keys, slotCount), nil
+		return h.scheduler.fillSlots(offer), nil
 	})
 }
 
@@ -45,13 +46,17 @@ func (h sessionHandler) HandleOverdue(round uint64) error {
 
 func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
 	return h.db.Run(func() error {
-		if h.trace.Outcome != nil {
-			h.trace.Outcome(outcome.Round, outcome.Kind.String())
+		isWrite, traceOutcome := outcome.Class == onion.ClassWrite, h.trace.Pages
+		if isWrite {
+			traceOutcome = h.trace.Outcome
 		}
-		if outcome.Kind == session.OutcomeAborted || outcome.Kind == session.OutcomeRefused {
+		if traceOutcome != nil {
+			traceOutcome(outcome.Round, outcome.Kind.String())
+		}
+		if isWrite && (outcome.Kind == session.OutcomeAborted || outcome.Kind == session.OutcomeRefused) {
 			h.outbox.discardAttempts(outcome.Round)
 		}
-		h.scheduler.finishRound(outcome.Round, outcome.Results)
+		h.scheduler.finishRound(outcome)
 		return nil
 	})
 }

@@ -67,8 +67,13 @@ func (f *indexFollower) applyBucketIndex(index session.Index) {
 		f.clock.advanceResumeRound(f.clock.IndexRound)
 		f.sweepTransients()
 	}
-	if f.connection.isBackground && !f.connection.isLogOnly && f.needsBackgroundProbe() {
+	// The first wave of a catch-up follows this index, and can precede the first broadcast index.
+	switch syncRound := f.connection.status.SyncRound; {
+	case f.connection.isLogOnly:
+	case f.connection.isBackground && f.needsBackgroundProbe():
 		f.probeBroadcastChannels(f.clock.IndexRound)
+	case f.clock.BroadcastRound < syncRound && syncRound <= f.clock.IndexRound:
+		f.probeBroadcastChannels(syncRound)
 	}
 	if f.connection.isBackground {
 		f.groupChecks.maintainGroups()

@@ -34,7 +34,7 @@ func TestCatchUpOnRealServers(t *testing.T) {
 		testutil.RequireValue(sender.Send(id, fmt.Sprint(index)))
 	}
 	cluster.SetClockOffset(time.Hour)
-	time.Sleep(3 * time.Second) // The sender earns its credit from the first decision after the jump.
+	sender.Boost(time.Minute)
 	go func() { _ = sender.Run(ctx) }()
 	testutil.PanicOnError(sender.Flush(ctx))
 

@@ -95,9 +95,9 @@ func (l *linkReminders) appendReminderFlows(flows []schedule.Flow, r *reader) []
 		return period.FirstRound < crowded[0].Period.FirstRound
 	})
 	for _, search := range sampler.searches {
-		flows = append(flows, schedule.Flow{IsBulk: true, ServedRound: &search.servedRound, StartTask: func(*schedule.Plan) *schedule.Task { return l.startSearchRead(r, search) }})
+		flows = append(flows, schedule.Flow{Operations: schedule.OperationsRead, IsBulk: true, ServedRound: &search.servedRound, StartTask: func(*schedule.Plan) *schedule.Task { return l.startSearchRead(r, search) }})
 	}
-	return append(flows, schedule.Flow{IsBulk: true, ServedRound: &sampler.servedRound, StartTask: func(*schedule.Plan) *schedule.Task {
+	return append(flows, schedule.Flow{Operations: schedule.OperationsRead, IsBulk: true, ServedRound: &sampler.servedRound, StartTask: func(*schedule.Plan) *schedule.Task {
 		return l.startSample(link, sampler, channel.Mailbox{Key: deriveReminderKey(r.key), Period: crowded[random.N(len(crowded))].Period})
 	}})
 }

@@ -183,7 +183,7 @@ func TestTextOfAnAbortedRoundIsCancelled(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	message, handler := alice.sendText(id, "text"), sessionHandler{alice.Client}
 	s.round++
-	testutil.RequireValue(handler.FillSlots(s.round, s.keys, alice.slotCount))
+	testutil.RequireValue(handler.FillSlots(s.buildSlotOffer(alice, s.round)))
 	s.deliverIndexes(alice)
 	testutil.PanicOnError(handler.HandleOutcome(session.Outcome{Round: s.round, Kind: session.OutcomeAborted}))
 	testutil.RequireValue(alice.CancelMessage(message.ID))
@@ -279,7 +279,7 @@ func TestTextOfAnOutageIsCancelledIfItsSenderStayedOnline(t *testing.T) {
 		s.reconnectMember(alice)
 		message, handler := alice.sendText(id, "text"), sessionHandler{alice.Client}
 		s.round++
-		testutil.RequireValue(handler.FillSlots(s.round, s.keys, alice.slotCount))
+		testutil.RequireValue(handler.FillSlots(s.buildSlotOffer(alice, s.round)))
 		testutil.PanicOnError(handler.HandleOutcome(session.Outcome{Round: s.round, Kind: session.OutcomeUnknown}))
 		testutil.RequireValue(alice.CancelMessage(message.ID))
 		if s.skipTime(time.Minute); isReconnected {

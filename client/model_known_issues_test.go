@@ -8,7 +8,7 @@ import (
 
 func TestGroupKeepsAnAdminWhenBothLeaveAroundALoss(t *testing.T) {
 	const a, b = 0, 1
-	testutil.ExpectFailure(t, "after a loss, a group can list a departed member as its only admin", checkModelSchedule([]modelAction{
+	testutil.RequireNoError(t, checkModelSchedule([]modelAction{
 		{"leave", a, b, 0}, {"toggleOffline", b, a, 0}, {kind: "run", parameter: 3}, {"leave", b, a, 0}, {kind: "rollBackServers"},
 	}, false))
 }

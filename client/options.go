@@ -35,6 +35,8 @@ type Trace struct {
 	Receipt func(round uint64, slotCount int, latency time.Duration)
 	// Outcome ends a round that held more than cover: "replied", "aborted", "refused" or "unknown".
 	Outcome func(round uint64, kind string)
+	// Pages is Outcome for the read slots of a round, which Outcome omits.
+	Pages func(round uint64, kind string)
 	// Decision reports a verified decision. No round between previousRound and round was opened.
 	Decision func(round, previousRound uint64, isCommitted bool)
 	// Index reports a verified index. Every round up to lastRound is decided.

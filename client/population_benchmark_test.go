@@ -21,7 +21,7 @@ func BenchmarkPopulationRound(b *testing.B) {
 	for b.Loop() {
 		for _, c := range clients {
 			c.clock.IndexRound = s.round
-			testutil.RequireValue(sessionHandler{c}.FillSlots(round, s.keys, 2))
+			testutil.RequireValue(sessionHandler{c}.FillSlots(session.Offer{Round: round, Keys: s.keys, SlotCounts: [...]int{1, 1}}))
 		}
 		for _, c := range clients {
 			testutil.PanicOnError(sessionHandler{c}.HandleReceipt(session.Receipt{Round: round}))

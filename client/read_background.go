@@ -87,7 +87,7 @@ func (s *readScheduler) needsReadForPost(r *reader, round uint64) bool {
 }
 
 // startSpareProbe returns a probe of the group that was read longest ago, or nil.
-func (s *readScheduler) startSpareProbe(round uint64) *schedule.Task {
+func (s *readScheduler) startSpareProbe(plan *schedule.Plan) *schedule.Task {
 	var oldest *reader
 	for _, r := range s.readers.broadcast.list {
 		isProbed := r.kind == channelGroup && !s.conversations.byID[r.ownerID].Group.isRetainedChannel(r.key)
@@ -96,9 +96,9 @@ func (s *readScheduler) startSpareProbe(round uint64) *schedule.Task {
 		}
 	}
 	// During a catch-up or a boost, a background member has a slot in every round.
-	if oldest == nil || round < s.clock.getCountedRound(oldest)+s.network.Schedule.BackgroundRounds/2 {
+	if oldest == nil || plan.Round < s.clock.getCountedRound(oldest)+s.network.Schedule.BackgroundRounds/2 {
 		return nil
 	}
-	s.probeGroup(oldest, round)
-	return s.startRead(oldest, round)
+	s.probeGroup(oldest, plan.Round)
+	return s.startRead(oldest, plan)
 }

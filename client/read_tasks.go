@@ -72,7 +72,10 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 		if s.readPolicy.isPaused(r) || !isCatchingUp && s.isProbePostponed(r) || s.connection.isLogOnly && r.kind != channelLog {
 			continue
 		}
-		reads := schedule.Flow{IsBulk: r.kind != channelContact, ReadyRound: r.cursors[0].OldestRound, ServedRound: &r.servedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startRead(r, plan.Round) }}
+		reads := schedule.Flow{
+			Operations: schedule.OperationsRead, IsBulk: r.kind != channelContact, ReadyRound: r.cursors[0].OldestRound, ServedRound: &r.servedRound,
+			StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startRead(r, plan) },
+		}
 		if r.kind == channelLink {
 			if deferred = s.reminders.appendReminderFlows(deferred, r); s.reminders.yieldsToReminders(r) {
 				continue
@@ -93,13 +96,13 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 	return append(flows, unpinned...), deferred
 }
 
-func (s *readScheduler) startRead(r *reader, round uint64) *schedule.Task {
+func (s *readScheduler) startRead(r *reader, plan *schedule.Plan) *schedule.Task {
 	cursors := r.cursors
 	if overtaking := s.readPolicy.findOvertakingCursor(r); overtaking != nil {
 		cursors = append([]*channel.Cursor{overtaking}, cursors...)
 	}
 	for _, cursor := range cursors {
-		startIndex, ok := cursor.StartRead(s.network.OnionLayout.RecordsPerReply, s.live.buildReadFilter(r, cursor))
+		startIndex, ok := cursor.StartRead(plan.CountPageRecords(), s.live.buildReadFilter(r, cursor))
 		if !ok {
 			continue
 		}
@@ -108,6 +111,7 @@ func (s *readScheduler) startRead(r *reader, round uint64) *schedule.Task {
 			if !slices.Contains(r.cursors, cursor) {
 				return
 			}
+			round := result.AsOf
 			if result.Kind == onion.ResultRecords && round <= cursor.Period.LastRound && s.clock.areEarlierPeriodsIndexed(r, cursor.Period) {
 				r.countRound = max(r.countRound, round)
 			}

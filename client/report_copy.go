@@ -233,13 +233,13 @@ func (c *reportCopies) appendCopyFlow(flows []schedule.Flow, round uint64, impor
 	if !slices.ContainsFunc(c.unstored, isCopyDue) && !slices.ContainsFunc(c.search.Probes, isProbeDue) {
 		return flows
 	}
-	return append(flows, schedule.Flow{IsBulk: true, ServedRound: &c.servedRound, StartTask: func(*schedule.Plan) *schedule.Task {
+	return append(flows, schedule.Flow{Operations: schedule.OperationsMixed, IsBulk: true, ServedRound: &c.servedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
 		for _, record := range c.unstored {
-			if len(record.startedIndexes) < len(record.Fragments) && isCopyDue(record) {
+			if plan.AcceptsWrites() && len(record.startedIndexes) < len(record.Fragments) && isCopyDue(record) {
 				return c.startCopyWrite(record, round)
 			}
 		}
-		if index := slices.IndexFunc(c.search.Probes, isProbeDue); index >= 0 {
+		if index := slices.IndexFunc(c.search.Probes, isProbeDue); index >= 0 && plan.AcceptsReads {
 			return c.startCopyProbe(c.search.Probes[index], round, importReport)
 		}
 		return nil

@@ -65,12 +65,12 @@ func (s *reportSender) prioritizeVerdicts() {
 // appendReportFlows makes the wait for a verdict interactive, and the wait for a resolution bulk work.
 func (s *reportSender) appendReportFlows(flows []schedule.Flow, round uint64) []schedule.Flow {
 	if slices.ContainsFunc(s.reports.open, func(report *reportRecord) bool { return !report.isFiled() }) {
-		flows = append(flows, schedule.Flow{ServedRound: &s.verdictServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, false) }})
+		flows = append(flows, schedule.Flow{Operations: schedule.OperationsMixed, ServedRound: &s.verdictServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, false) }})
 	}
 	if slices.ContainsFunc(s.reports.open, func(report *reportRecord) bool {
 		return report.isFiled() && report.isProbeDue(round, s.clock.IndexRound)
 	}) {
-		flows = append(flows, schedule.Flow{IsBulk: true, ServedRound: &s.resolutionServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, true) }})
+		flows = append(flows, schedule.Flow{Operations: schedule.OperationsMixed, IsBulk: true, ServedRound: &s.resolutionServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, true) }})
 	}
 	if copies := s.reports.copies; len(copies.unstored)+len(copies.search.Probes) > 0 {
 		flows = copies.appendCopyFlow(flows, round, s.reports.importReport)
@@ -84,7 +84,7 @@ func (s *reportSender) startReportTask(plan *schedule.Plan, isFiled bool) *sched
 		if report.isFiled() != isFiled {
 			continue
 		}
-		if started := s.startProbe(report, plan.Round); started != nil {
+		if started := s.startProbe(report, plan); started != nil {
 			return started
 		}
 		if started := s.startReportWrite(report, plan); started != nil {
@@ -96,7 +96,7 @@ func (s *reportSender) startReportTask(plan *schedule.Plan, isFiled bool) *sched
 
 func (s *reportSender) startReportWrite(report *reportRecord, plan *schedule.Plan) *schedule.Task {
 	// A resend starts or continues only after a probe, because an answer may have arrived while the client was offline.
-	if report.isFiled() || report.probedRound < report.ResendRound {
+	if !plan.AcceptsWrites() || report.isFiled() || report.probedRound < report.ResendRound {
 		return nil
 	}
 	// A directory that only this member was given would mark the report, so no attempt outlives its directory.
@@ -154,11 +154,13 @@ func (s *reportSender) completeAttempt(report *reportRecord) {
 	}
 }
 
-func (s *reportSender) startProbe(report *reportRecord, round uint64) *schedule.Task {
+func (s *reportSender) startProbe(report *reportRecord, plan *schedule.Plan) *schedule.Task {
+	round := plan.Round
 	if spread := s.network.CountRoundsCeil(lateProbeSpread); report.isAnswered() && !s.connection.isBackground && round > report.NextProbeRound+spread {
 		report.NextProbeRound = round + random.N(spread)
 	}
-	if !report.isProbeDue(round, s.clock.IndexRound) {
+	// A page shows an earlier round than its own.
+	if !plan.AcceptsReads || !report.isProbeDue(round, s.clock.IndexRound) || !plan.AcceptsWrites() && round == report.NextProbeRound {
 		return nil
 	}
 	report.isProbing = true
@@ -170,9 +172,10 @@ func (s *reportSender) startProbe(report *reportRecord, round uint64) *schedule.
 	}
 	return schedule.NewReadTask(report.Filing.Secret.DeriveAnswerSecret().DeriveAddress(), startIndex, func(result *onion.Result) {
 		if report.isProbing = false; result.Kind == onion.ResultRecords {
-			s.readAnswers(report, round, startIndex, result)
-			if s.db.SaveRecord(report); !report.hasUnreadAnswers {
-				s.finishProbe(report, round)
+			s.readAnswers(report, result.AsOf, startIndex, result)
+			isTooOld := result.AsOf < report.ResendRound && report.ResendRound <= round // A due resend would wait for the next probe.
+			if s.db.SaveRecord(report); !report.hasUnreadAnswers && !isTooOld {
+				s.finishProbe(report, result.AsOf)
 			}
 		}
 	})

@@ -3,7 +3,6 @@ package client
 import (
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/internal/client/session"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/onion"
 )
 
@@ -21,7 +20,8 @@ type scheduler struct {
 	rounds schedule.Scheduler
 }
 
-func (s *scheduler) fillSlots(round uint64, keys *directory.Directory, slotCount int) []session.Slot {
+func (s *scheduler) fillSlots(offer session.Offer) session.Slots {
+	round := offer.Round
 	s.reportSender.prioritizeVerdicts()
 	followsWrite := s.writes.operationRound != 0 && s.writes.operationRound == s.clock.FilledRound
 	s.clock.FilledRound = round
@@ -34,21 +34,21 @@ func (s *scheduler) fillSlots(round uint64, keys *directory.Directory, slotCount
 		flows = s.reportSender.appendReportFlows(s.writes.appendWriteFlows(flows), round)
 	}
 	flows = s.log.appendLogFlow(flows, round)
-	if slotCount == 1 && followsWrite { // Urgent writes, and the reads that they wait for, would otherwise take every turn.
+	if offer.SlotCounts[onion.ClassWrite] == 1 && followsWrite { // Urgent writes, and the reads that they wait for, would otherwise take every turn.
 		for index := range flows {
 			flows[index].IsUrgent = false
 		}
 	}
-	var startSpareTask func(uint64) *schedule.Task
+	var startSpareRead func(*schedule.Plan) *schedule.Task
 	if s.connection.isBackground {
-		startSpareTask = s.reads.startSpareProbe
+		startSpareRead = s.reads.startSpareProbe
 	}
-	return s.rounds.FillRound(round, keys, slotCount, flows, deferred, startSpareTask)
+	return s.rounds.FillRound(offer, flows, deferred, startSpareRead)
 }
 
-// finishRound ends the tasks of round. results is nil if no replies arrived.
-func (s *scheduler) finishRound(round uint64, results []onion.Result) {
-	s.rounds.FinishRound(round, results, func(round uint64) {
+// finishRound ends the tasks of one class of a round.
+func (s *scheduler) finishRound(outcome session.Outcome) {
+	s.rounds.FinishRound(outcome, func(round uint64) {
 		s.clock.recordReply(round)
 		s.rollback.recordReplyRound(round)
 	})

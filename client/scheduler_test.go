@@ -54,23 +54,21 @@ func TestMessageCostsOneWriteAndOneRead(t *testing.T) {
 	}
 }
 
-func TestOlderReadPrecedesNewerWrite(t *testing.T) {
+func TestWriteDoesNotWaitForAnOlderRead(t *testing.T) {
 	s, alice, bob, contactID, _ := newSingleSlotPair(t)
 	alice.sendText(contactID, "older")
 	s.runRound()
 	bob.sendText(contactID, "newer")
 	s.runRound()
-	s.expectOperations(bob, 0, 1)
+	s.expectOperations(bob, 1, 1)
 }
 
 func TestBulkWorkWaitsForMaxStarvedRounds(t *testing.T) {
 	s, alice, bob, contactID, groupID := newSingleSlotPair(t)
-	for range 20 {
-		bob.sendText(contactID, "text")
-	}
-	s.runRounds(5) // These rounds do not count, because no bulk work waits.
+	s.sendBacklog(alice, contactID, 99) // Bob reads 3 of its 8 records a round.
+	s.runRounds(5)                      // These rounds do not count, because no bulk work waits.
 	alice.sendText(groupID, "post")
-	s.runUntil(func() bool { return bob.GetStatus().PendingReadCount > 0 })
+	s.runUntil(func() bool { return len(bob.readers.pending) > 1 })
 	expectEqual(t, "round count", s.runUntil(func() bool { return len(bob.listTexts(groupID)) == 1 }), schedule.MaxStarvedRounds+1)
 }
 
@@ -85,9 +83,9 @@ func TestBusyReporterGetsEveryOtherSlotUntilTheVerdict(t *testing.T) {
 	expectEqual(t, "rounds to write 2 fragments", s.runUntil(func() bool { return len(s.intake) == 1 }), 3)
 	s.runRounds(int(reportwire.ComputeAnswerRound(s.network, s.round) - s.round - 1))
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
-	s.runRound()
+	s.runRounds(2) // A page shows the previous round.
 	expectEqual(t, "state", testutil.RequireValue(bob.GetReport(report.ID)).State, ReportVerified)
-	s.expectOperations(bob, 5, 1)
+	s.expectOperations(bob, 7, 1)
 	s.runRounds(8)
 	s.expectOperations(bob, 8, 0)
 }

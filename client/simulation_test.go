@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -80,13 +79,14 @@ type member struct {
 	backend   store.Store
 	isOffline bool
 	device    simulatedDevice
+	// slotCount is the number of slots of each class in a round. A background member has only write slots.
 	slotCount int
 	// isIndexRefused models a session that refuses its bucket's indexes because it lacks their directory.
 	isIndexRefused bool
 	// delayedOutcome is delivered after the outcome of the next round.
-	delayedOutcome *session.Outcome
-	operationCount map[onion.OperationKind]int
-	events         []Event
+	delayedOutcome, delayedPages *session.Outcome
+	operationCount               map[onion.OperationKind]int
+	events                       []Event
 	// buildTrailer, if set, replaces the honest franking of this member's writes.
 	buildTrailer func(session.Slot) []byte
 }
@@ -146,6 +146,7 @@ func (s *simulation) addMemberWithStore(name string, backend store.Store) *membe
 // restartMember discards the member's memory and its uncommitted writes, as a crash does.
 func (s *simulation) restartMember(m *member) {
 	testutil.PanicOnError(m.backend.Close())
+	m.delayedPages = nil
 	m.Client, m.delayedOutcome = testutil.RequireValue(newClient(s.buildOptions(m), m.backend, loadClient)), nil
 }
 
@@ -153,6 +154,7 @@ func (s *simulation) restartMember(m *member) {
 func (s *simulation) runRound() {
 	s.round++
 	slots, faults, hints := map[*member][]session.Slot{}, map[*member]fault{}, map[uint32][][]byte{}
+	pages := map[*member]*session.Outcome{}
 	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool {
 		return m.isOffline || m.connection.isBackground && s.round%s.network.Schedule.BackgroundRounds != 0
 	})
@@ -162,14 +164,14 @@ func (s *simulation) runRound() {
 		hints[write.Bucket] = append(hints[write.Bucket], write.Hint[:])
 	}
 	for _, m := range online {
-		slots[m], _ = sessionHandler{m.Client}.FillSlots(s.round, s.keys, m.slotCount)
+		offer := s.buildSlotOffer(m, s.round)
+		filled, _ := sessionHandler{m.Client}.FillSlots(offer)
 		s.expectCurrentStatus(m)
-		if len(slots[m]) > m.slotCount {
-			s.t.Fatalf("FillSlots returned %d slots, expected at most %d", len(slots[m]), m.slotCount)
-		}
-		if s.chooseFault != nil && len(slots[m]) > 0 {
+		s.expectValidSlots(offer, filled)
+		if slots[m] = filled[onion.ClassWrite]; s.chooseFault != nil && len(slots[m])+len(filled[onion.ClassRead]) > 0 {
 			faults[m] = s.chooseFault(m)
 		}
+		pages[m] = s.servePages(m, filled[onion.ClassRead], faults[m])
 		for i := range slots[m] {
 			slot := &slots[m][i]
 			if m.operationCount[slot.Operation.Kind]++; s.alterSlot != nil {
@@ -206,6 +208,7 @@ func (s *simulation) runRound() {
 			s.deliverIndexes(m)
 		}
 		s.deliverOutcome(m, slots[m], faults[m])
+		s.deliverPages(m, pages[m], faults[m])
 		if s.round%2 != 0 {
 			s.deliverIndexes(m)
 		}
@@ -281,9 +284,7 @@ func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fa
 		switch stored := s.findRecord(slot.Operation); {
 		case slot.Operation.Kind == onion.OperationNoop || injected == faultRepliesLost:
 		case slot.Operation.Kind == onion.OperationRead:
-			start, _ := slices.BinarySearchFunc(records, slot.Operation.StartIndex, func(record onion.Record, index uint64) int { return cmp.Compare(record.Index, index) })
-			records = records[start:]
-			result.Kind, result.Records = onion.ResultRecords, records[:min(len(records), s.network.OnionLayout.RecordsPerReply)]
+			result = readMailbox(records, slot.Operation.StartIndex, s.network.OnionLayout.RecordsPerReply)
 		case stored != nil:
 			result.Kind, result.Round, result.Trailer = onion.ResultStored, stored.Round, stored.Trailer
 			if slot.Operation.Bucket == onion.BucketReport {

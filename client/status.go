@@ -99,6 +99,11 @@ func (t *statusTracker) computeStatus() Status {
 	status.DataUsage, status.IsBudgetSpent = cmp.Or(t.profile.DataUsage, DataNormal), t.connection.status.IsBudgetSpent
 	status.IsRecoveringReports = t.reports.copies.isSearching()
 	status.IsStorageFull = slices.ContainsFunc(t.outbox.entries, func(entry *outboxEntry) bool { return entry.refusedRound != 0 })
+	for _, entry := range t.outbox.entries {
+		if !entry.MessageID.isZero() && entry.AbandonedState == "" && !entry.isStored() {
+			status.UnsentTextCount++
+		}
+	}
 	for _, r := range t.readers.pending {
 		status.PendingReadCount += r.countPending()
 	}

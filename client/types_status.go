@@ -79,6 +79,8 @@ type Status struct {
 	OutboxSize         int    `json:"outbox_size"`
 	IsBackground       bool   `json:"is_background"`
 	IsBoosted          bool   `json:"is_boosted"`
+	// UnsentTextCount is the number of texts that no recipient can have until the client has been online for longer.
+	UnsentTextCount int `json:"unsent_text_count,omitzero"`
 	// IsLive means that live reads are in use. Without them, new messages are read through the mix, which is slower.
 	IsLive bool `json:"is_live"`
 	// IsBudgetSpent means that the day's slots for boosts and catch-ups are used up. They refill gradually.
@@ -147,7 +149,7 @@ type DataUsage string
 const (
 	// DataNormal is the default.
 	DataNormal DataUsage = "normal"
-	// DataLow reads through the mix only, at two records a second, and uses at most 25 MB an hour.
+	// DataLow sends one record and reads up to three of one mailbox every 1.5 s, and uses about 16 MB an hour.
 	DataLow DataUsage = "low"
 	// DataSaver keeps the background schedule, and uses about 14 MB a day, or more while the network is busy.
 	DataSaver DataUsage = "saver"

@@ -11,8 +11,8 @@ const (
 	// maxHintCount bounds Cursor.HintRounds. The next reply's record count accounts for dropped hints.
 	maxHintCount = 256
 	// readWindow bounds how far past Cursor.NextIndex a read may start, and so the buffered records.
-	// It covers four rounds of a catch-up, whose replies take up to three.
-	readWindow = 256
+	// It covers three waves of a catch-up, which can be in flight together.
+	readWindow = 384
 	// After an accepted loss, a shard skips a multiple of indexGapUnit indexes. Cursor.NextIndex may have passed
 	// the remaining records by up to maxLostRecordCount.
 	indexGapUnit       = 1 << 24
@@ -34,14 +34,17 @@ type Cursor struct {
 	// RereadRound is set by Rewind, and by a RecordCount below NextIndex. The caller passes it to SkipRecords for each record of an earlier round.
 	RereadRound uint64 `cbor:",omitzero"`
 
-	// inFlight holds the start indexes of unfinished reads, and buffered the records that await their turn.
-	inFlight []uint64
+	// inFlight holds the unfinished reads, and buffered the records that await their turn.
+	inFlight []indexRange
 	buffered []*bufferedRecord
 	skip     skipSearch
 	// gapIndex, if above NextIndex, is the lowest index that is known to have no record. Reads end there until
 	// NextIndex reaches it: their records would be outside readWindow, so they would repeat without end.
 	gapIndex uint64
 }
+
+// indexRange holds the indexes from start to before end, which one read can return.
+type indexRange struct{ start, end uint64 }
 
 type bufferedRecord struct {
 	onion.Record
@@ -112,27 +115,27 @@ func (c *Cursor) StartRead(recordsPerReply int, claimRecord func(index, hintRoun
 		if len(c.inFlight) > 0 {
 			return 0, false
 		}
-		c.inFlight = append(c.inFlight, c.selectSkipIndex())
-		return c.inFlight[0], true
+		startIndex = c.selectSkipIndex()
+		c.inFlight = append(c.inFlight, indexRange{startIndex, startIndex + 1})
+		return startIndex, true
 	}
 	end := c.NextIndex + min(c.CountPending(), readWindow)
 	if c.gapIndex > c.NextIndex {
 		end = min(end, c.gapIndex)
 	}
 	for index := c.NextIndex; index < end; index++ {
-		if slices.Contains(c.inFlight, index) {
-			index += uint64(recordsPerReply) - 1
-		} else if c.findRecord(index) == nil && (claimRecord == nil || claimRecord(index, c.findHintRound(index))) {
-			c.inFlight = append(c.inFlight, index)
+		isInFlight := slices.ContainsFunc(c.inFlight, func(read indexRange) bool { return index-read.start < read.end-read.start })
+		if !isInFlight && c.findRecord(index) == nil && (claimRecord == nil || claimRecord(index, c.findHintRound(index))) {
+			c.inFlight = append(c.inFlight, indexRange{index, index + uint64(recordsPerReply)})
 			return index, true
 		}
 	}
 	return 0, false
 }
 
-// FinishRead takes the result of a read in round. Any kind but onion.ResultRecords makes it repeat.
+// FinishRead takes the result of a read, as of round. Any kind but onion.ResultRecords makes it repeat.
 func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
-	c.inFlight = slices.DeleteFunc(c.inFlight, func(index uint64) bool { return index == startIndex })
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(read indexRange) bool { return read.start == startIndex })
 	if result.Kind != onion.ResultRecords {
 		return
 	}

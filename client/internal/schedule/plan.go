@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"slices"
+
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
@@ -14,6 +16,7 @@ type Task struct {
 	// HandleReceipt and HandleOverdue may be nil.
 	HandleReceipt, HandleOverdue func()
 	// HandleResult is called once, unless the process ends. The kind is onion.ResultNone without an authentic reply.
+	// In either class, Result.AsOf is the round as of which the result shows its mailbox.
 	HandleResult func(*onion.Result)
 }
 
@@ -22,8 +25,19 @@ func NewReadTask(address [onion.AddressSize]byte, startIndex uint64, handleResul
 	return &Task{Slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}}, HandleResult: handleResult}
 }
 
+// Operations says which tasks a Flow has.
+type Operations uint8
+
+// A query counts as a write. A flow with OperationsMixed must ask its Plan what it accepts.
+const (
+	OperationsWrite Operations = iota
+	OperationsRead
+	OperationsMixed
+)
+
 // Flow is a source of tasks that takes turns with the others.
 type Flow struct {
+	Operations Operations
 	// Urgent flows, which are not bulk, have the first half of a round's slots to themselves.
 	IsBulk, IsUrgent bool
 	// ReadyRound is the round since which the flow has had work. *ServedRound is its last turn.
@@ -33,11 +47,15 @@ type Flow struct {
 	StartTask func(*Plan) *Task
 }
 
-// Plan is a round whose slots are being filled.
+// Plan is one class of a round whose slots are being filled.
 type Plan struct {
-	Round uint64
-	Keys  *directory.Directory
-	tasks []*Task
+	Round        uint64
+	Keys         *directory.Directory
+	Class        onion.Class
+	AcceptsReads bool
+	// minAsOf is the newest Result.AsOf that a task had got when the plan was made.
+	minAsOf uint64
+	tasks   []*Task
 	// ordinals holds the hint ordinal of each write among tasks.
 	ordinals []channelOrdinal
 }
@@ -45,6 +63,19 @@ type Plan struct {
 type channelOrdinal struct {
 	key     channel.Key
 	ordinal int
+}
+
+// AcceptsWrites reports whether a task may be a write or a query.
+func (p *Plan) AcceptsWrites() bool { return p.Class == onion.ClassWrite }
+
+// CountPageRecords returns the most records that a read returns.
+func (p *Plan) CountPageRecords() int { return p.Keys.GetLayout(p.Class).RecordsPerReply }
+
+// selectFlows returns a copy of the flows that may have a task for the plan.
+func (p *Plan) selectFlows(flows []Flow) []Flow {
+	return slices.DeleteFunc(slices.Clone(flows), func(flow Flow) bool {
+		return flow.Operations == OperationsRead && !p.AcceptsReads || flow.Operations == OperationsWrite && !p.AcceptsWrites()
+	})
 }
 
 // TakeOrdinal returns the hint ordinal of a write. Each channel starts at a random one, so that its

@@ -4,6 +4,7 @@
 // that await a verdict, or those that await a resolution. Flows take turns, the one that has waited
 // longest first, so a long message or a flooding contact delays a short message by one turn.
 // Interactive flows precede bulk flows, except that these get one slot after waiting for MaxStarvedRounds.
+// The read slots are filled first, and then the write slots, each class with its own turns.
 // A deferred flow, such as that of a flooded channel, gets only the slots that no other flow uses.
 package schedule
 
@@ -12,7 +13,6 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/client/session"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/onion"
 )
 
@@ -22,45 +22,57 @@ const MaxStarvedRounds = 3
 // Scheduler holds the tasks of a round until its outcome. The zero value is ready to use. It is not safe for concurrent use.
 type Scheduler struct {
 	// plans holds the rounds that have tasks and no outcome yet.
-	plans             []*Plan
-	starvedRoundCount int
+	plans              []*Plan
+	starvedRoundCounts [onion.ClassCount]int
+	// newestAsOf is the greatest Result.AsOf that a task has got.
+	newestAsOf uint64
 }
 
-// FillRound returns at most slotCount slots for round, and reorders flows and deferred. Unless startSpareTask is
-// nil, it is offered one slot that no flow uses.
-func (s *Scheduler) FillRound(round uint64, keys *directory.Directory, slotCount int, flows, deferred []Flow, startSpareTask func(round uint64) *Task) []session.Slot {
-	if len(flows)+len(deferred) == 0 && startSpareTask == nil {
-		s.starvedRoundCount = 0
-		return nil
+// FillRound returns at most offer.SlotCounts slots, and reorders flows and deferred. Unless startSpareRead is
+// nil, it is offered one slot of each class that accepts reads, if no flow uses that slot.
+func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow, startSpareRead func(*Plan) *Task) (slots session.Slots) {
+	if len(flows)+len(deferred) == 0 && startSpareRead == nil {
+		clear(s.starvedRoundCounts[:])
+		return slots
 	}
 	slices.SortStableFunc(flows, compareWaits)
 	slices.SortStableFunc(deferred, compareWaits)
-	plan := &Plan{Round: round, Keys: keys}
+	for _, class := range []onion.Class{onion.ClassRead, onion.ClassWrite} {
+		slotCount := offer.SlotCounts[class]
+		if slotCount == 0 {
+			continue
+		}
+		plan := &Plan{Round: offer.Round, Keys: offer.Keys, Class: class, minAsOf: s.newestAsOf}
+		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads
+		s.fillPlan(plan, slotCount, plan.selectFlows(flows), plan.selectFlows(deferred))
+		if startSpareRead != nil && plan.AcceptsReads && len(plan.tasks) < slotCount {
+			if task := startSpareRead(plan); task != nil {
+				plan.tasks = append(plan.tasks, task)
+			}
+		}
+		for _, task := range plan.tasks {
+			slots[class] = append(slots[class], task.Slot)
+		}
+		if len(plan.tasks) > 0 {
+			s.plans = append(s.plans, plan)
+		}
+	}
+	return slots
+}
+
+func (s *Scheduler) fillPlan(plan *Plan, slotCount int, flows, deferred []Flow) {
+	starvedRoundCount := &s.starvedRoundCounts[plan.Class]
 	if isUrgent := func(flow Flow) bool { return flow.IsUrgent }; slices.ContainsFunc(flows, isUrgent) {
 		plan.serveFlows(slices.DeleteFunc(slices.Clone(flows), func(flow Flow) bool { return !isUrgent(flow) }), false, (slotCount+1)/2)
 	}
-	isBulkServed := s.starvedRoundCount >= MaxStarvedRounds && plan.serveFlows(flows, true, min(slotCount, len(plan.tasks)+1))
+	isBulkServed := *starvedRoundCount >= MaxStarvedRounds && plan.serveFlows(flows, true, min(slotCount, len(plan.tasks)+1))
 	plan.serveFlows(flows, false, slotCount)
 	hasBulkFlow := slices.ContainsFunc(flows, func(flow Flow) bool { return flow.IsBulk })
-	if s.starvedRoundCount++; !hasBulkFlow || isBulkServed || len(plan.tasks) < slotCount {
-		s.starvedRoundCount = 0
+	if *starvedRoundCount++; !hasBulkFlow || isBulkServed || len(plan.tasks) < slotCount {
+		*starvedRoundCount = 0
 	}
 	plan.serveFlows(flows, true, slotCount)
 	plan.serveFlows(deferred, true, slotCount)
-	if startSpareTask != nil && len(plan.tasks) < slotCount {
-		if task := startSpareTask(round); task != nil {
-			plan.tasks = append(plan.tasks, task)
-		}
-	}
-	if len(plan.tasks) == 0 {
-		return nil
-	}
-	s.plans = append(s.plans, plan)
-	slots := make([]session.Slot, len(plan.tasks))
-	for i, task := range plan.tasks {
-		slots[i] = task.Slot
-	}
-	return slots
 }
 
 func compareWaits(a, b Flow) int {
@@ -69,7 +81,7 @@ func compareWaits(a, b Flow) int {
 
 // ApplyReceipt tells the tasks of round that the entry has stored their onions.
 func (s *Scheduler) ApplyReceipt(round uint64) {
-	for _, task := range s.listTasks(round) {
+	for _, task := range s.findPlan(onion.ClassWrite, round).tasks {
 		if task.HandleReceipt != nil {
 			task.HandleReceipt()
 		}
@@ -78,7 +90,7 @@ func (s *Scheduler) ApplyReceipt(round uint64) {
 
 // MarkOverdue tells the tasks of round that their results are late.
 func (s *Scheduler) MarkOverdue(round uint64) {
-	for _, task := range s.listTasks(round) {
+	for _, task := range s.findPlan(onion.ClassWrite, round).tasks {
 		if task.HandleOverdue != nil {
 			task.HandleOverdue()
 		}
@@ -88,35 +100,48 @@ func (s *Scheduler) MarkOverdue(round uint64) {
 // MarkAllOverdue is MarkOverdue for every round without an outcome.
 func (s *Scheduler) MarkAllOverdue() {
 	for _, plan := range s.plans {
-		s.MarkOverdue(plan.Round)
+		if plan.Class == onion.ClassWrite {
+			s.MarkOverdue(plan.Round)
+		}
 	}
 }
 
-// FinishRound ends the tasks of round. results is nil if no replies arrived. handleReply precedes each authentic result.
-func (s *Scheduler) FinishRound(round uint64, results []onion.Result, handleReply func(round uint64)) {
-	for i, task := range s.listTasks(round) {
-		result := &onion.Result{}
-		if i < len(results) && results[i].Kind != onion.ResultNone {
-			result = &results[i]
-			handleReply(round)
+// FinishRound ends the tasks of one class of a round. handleReply precedes each authentic result, with its AsOf.
+// A page that is older than an earlier result counts as missing, so that no task sees a mailbox shrink.
+func (s *Scheduler) FinishRound(outcome session.Outcome, handleReply func(round uint64)) {
+	plan := s.findPlan(outcome.Class, outcome.Round)
+	for index, task := range plan.tasks {
+		var result onion.Result
+		if index < len(outcome.Results) {
+			result = outcome.Results[index]
 		}
-		task.HandleResult(result)
+		if plan.Class == onion.ClassWrite {
+			result.AsOf = plan.Round
+		}
+		if result.Kind == onion.ResultNone || result.AsOf < plan.minAsOf {
+			result = onion.Result{}
+		} else {
+			s.newestAsOf = max(s.newestAsOf, result.AsOf)
+			handleReply(result.AsOf)
+		}
+		task.HandleResult(&result)
 	}
-	s.plans = slices.DeleteFunc(s.plans, func(plan *Plan) bool { return plan.Round == round })
+	s.plans = slices.DeleteFunc(s.plans, func(other *Plan) bool { return other == plan })
 }
 
 // AbandonRounds ends every round without its replies.
 func (s *Scheduler) AbandonRounds() {
 	for len(s.plans) > 0 {
-		s.FinishRound(s.plans[0].Round, nil, nil)
+		s.FinishRound(session.Outcome{Class: s.plans[0].Class, Round: s.plans[0].Round}, nil)
 	}
 }
 
-func (s *Scheduler) listTasks(round uint64) []*Task {
+// findPlan returns a plan without tasks if there is none.
+func (s *Scheduler) findPlan(class onion.Class, round uint64) *Plan {
 	for _, plan := range s.plans {
-		if plan.Round == round {
-			return plan.tasks
+		if plan.Class == class && plan.Round == round {
+			return plan
 		}
 	}
-	return nil
+	return &Plan{}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/onion"
 )
 
@@ -17,6 +18,46 @@ func newFlow(name byte, taskCount int, template Flow) Flow {
 		return NewReadTask([onion.AddressSize]byte{name}, 0, nil)
 	}
 	return template
+}
+
+// buildSharedOffer returns an offer of write slots that accept reads.
+func buildSharedOffer(round uint64, slotCount int) session.Offer {
+	return session.Offer{Round: round, SlotCounts: [onion.ClassCount]int{onion.ClassWrite: slotCount}, AcceptsReads: true}
+}
+
+func TestReadsUseWriteSlotsOnlyIfThoseAcceptThem(t *testing.T) {
+	for acceptsReads, expected := range map[bool]string{false: "w rr", true: "wrr rr"} {
+		flows := []Flow{newFlow('r', 9, Flow{Operations: OperationsRead, ReadyRound: 1}), newFlow('w', 1, Flow{})}
+		offer := session.Offer{Round: 5, SlotCounts: [onion.ClassCount]int{onion.ClassWrite: 3, onion.ClassRead: 2}, AcceptsReads: acceptsReads}
+		var classes []string
+		for _, slots := range new(Scheduler).FillRound(offer, flows, nil, nil) {
+			var names []byte
+			for _, slot := range slots {
+				names = append(names, slot.Operation.Address[0])
+			}
+			classes = append(classes, string(names))
+		}
+		if actual := strings.Join(classes, " "); actual != expected {
+			t.Errorf("with AcceptsReads %t, the write and read slots are %q, expected %q", acceptsReads, actual, expected)
+		}
+	}
+}
+
+func TestPageOlderThanAnEarlierResultIsMissing(t *testing.T) {
+	var scheduler Scheduler
+	var handledRounds []uint64
+	flow := Flow{Operations: OperationsRead, ServedRound: new(uint64), StartTask: func(*Plan) *Task {
+		return &Task{HandleResult: func(result *onion.Result) { handledRounds = append(handledRounds, result.AsOf) }}
+	}}
+	for index, asOf := range []uint64{8, 7, 8} {
+		offer := session.Offer{Round: uint64(10 + index), SlotCounts: [onion.ClassCount]int{onion.ClassRead: 1}}
+		scheduler.FillRound(offer, []Flow{flow}, nil, nil)
+		pages := []onion.Result{{Kind: onion.ResultRecords, AsOf: asOf}}
+		scheduler.FinishRound(session.Outcome{Class: onion.ClassRead, Round: offer.Round, Results: pages}, func(uint64) {})
+	}
+	if expected := []uint64{8, 0, 8}; !slices.Equal(handledRounds, expected) {
+		t.Errorf("the results are as of %v, expected %v", handledRounds, expected)
+	}
 }
 
 func TestOrderOfSlots(t *testing.T) {
@@ -34,10 +75,10 @@ func TestOrderOfSlots(t *testing.T) {
 	} {
 		var scheduler Scheduler
 		var rounds []string
-		startSpareTask := func(uint64) *Task { return NewReadTask([onion.AddressSize]byte{'s'}, 0, nil) }
+		startSpareTask := func(*Plan) *Task { return NewReadTask([onion.AddressSize]byte{'s'}, 0, nil) }
 		for index := range strings.Fields(test.expected) {
 			var names []byte
-			for _, slot := range scheduler.FillRound(uint64(10+index), nil, 4, test.flows, test.deferred, startSpareTask) {
+			for _, slot := range scheduler.FillRound(buildSharedOffer(uint64(10+index), 4), test.flows, test.deferred, startSpareTask)[onion.ClassWrite] {
 				names = append(names, slot.Operation.Address[0])
 			}
 			rounds = append(rounds, string(names))
@@ -55,10 +96,11 @@ func TestEachTaskGetsOneResult(t *testing.T) {
 	flow := Flow{ServedRound: new(uint64), StartTask: func(*Plan) *Task {
 		return &Task{HandleResult: func(result *onion.Result) { kinds = append(kinds, result.Kind) }}
 	}}
-	scheduler.FillRound(1, nil, 1, []Flow{flow}, nil, nil)
-	scheduler.FillRound(2, nil, 2, []Flow{flow}, nil, nil)
+	scheduler.FillRound(buildSharedOffer(1, 1), []Flow{flow}, nil, nil)
+	scheduler.FillRound(buildSharedOffer(2, 2), []Flow{flow}, nil, nil)
 	for range 2 {
-		scheduler.FinishRound(2, []onion.Result{{Kind: onion.ResultStored}}, func(round uint64) { replyRounds = append(replyRounds, round) })
+		outcome := session.Outcome{Round: 2, Results: []onion.Result{{Kind: onion.ResultStored}}}
+		scheduler.FinishRound(outcome, func(round uint64) { replyRounds = append(replyRounds, round) })
 		scheduler.AbandonRounds()
 	}
 	if expected := []onion.ResultKind{onion.ResultStored, onion.ResultNone, onion.ResultNone}; !slices.Equal(kinds, expected) || !slices.Equal(replyRounds, []uint64{2}) {

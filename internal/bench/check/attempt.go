@@ -45,6 +45,7 @@ func (c *Checker) addFragmentEvent(message *message, event history.Event) {
 	}
 	fragment := message.fragments[event.Fragment]
 	if event.Type == history.TypeStored {
+		c.lastCommitAt = max(c.lastCommitAt, event.Time) // With low data, the entry omits most decisions.
 		fragment.acknowledgedAt = min(fragment.acknowledgedAt, event.Time)
 		c.setStoredRound(message, event.Fragment, event.Round)
 		return

@@ -52,6 +52,8 @@ const (
 	TypeReceipt Type = "receipt"
 	// TypeOutcome ends a Round in which Member had real slots. State is a session.OutcomeKind.
 	TypeOutcome Type = "outcome"
+	// TypePages is TypeOutcome for read slots, which that omits.
+	TypePages Type = "pages"
 	// TypeDecision is a verified decision, at its first arrival in the process: Round, PreviousRound, IsCommitted.
 	TypeDecision Type = "decision"
 	// TypeIndex is the first verified index in the process that reaches Round, which is therefore decided.

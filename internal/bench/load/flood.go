@@ -25,7 +25,7 @@ func (g *Generator) connectFlooder(ctx context.Context, index int) error {
 		return err
 	}
 	number := g.Plan.Workload.Members.Count + g.Plan.Slice.ComputeNumber(index)
-	f := &flooder{participant: participant{generator: g, number: number, presence: workload.PresenceFlooding}, slotsByRound: map[uint64][]floodSlot{}}
+	f := &flooder{participant: participant{generator: g, number: number, presence: workload.PresenceFlooding}, slotsByRound: map[classRound][]floodSlot{}}
 	f.recordEvent(history.Event{Type: history.TypeMember, Presence: f.presence, Fingerprint: franking.FormatFingerprint(publicKey)})
 	f.session, err = session.New(session.Config{Shared: g.Shared, Membership: membership, MemberKey: memberKey, Handler: f, IsBackground: true, TimesDecisions: index == 0})
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/onion"
@@ -22,7 +21,7 @@ type flooder struct {
 	// reports holds the reports without a verdict, oldest first.
 	reports []*floodReport
 	// slotsByRound holds the slots that await their outcome.
-	slotsByRound map[uint64][]floodSlot
+	slotsByRound map[classRound][]floodSlot
 }
 
 type floodReport struct {
@@ -50,30 +49,45 @@ func (f *flooder) addReport(number uint64, encoded []byte) {
 	f.reports = append(f.reports, &floodReport{number: number, filing: filing})
 }
 
+type classRound struct {
+	class onion.Class
+	round uint64
+}
+
+func (r *floodReport) buildProbe() onion.Operation {
+	return onion.Operation{Kind: onion.OperationRead, Address: r.filing.Secret.DeriveAnswerSecret().DeriveAddress(), StartIndex: r.answerIndex}
+}
+
 // FillSlots writes fragments and reads answers, for the oldest reports first.
-func (f *flooder) FillSlots(round uint64, keys *directory.Directory, slotCount int) (slots []session.Slot, err error) {
+func (f *flooder) FillSlots(offer session.Offer) (slots session.Slots, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	addSlot := func(report *floodReport, operation onion.Operation) {
+	hasSlot := func(class onion.Class) bool { return len(slots[class]) < offer.SlotCounts[class] }
+	addSlot := func(class onion.Class, report *floodReport, operation onion.Operation) {
 		report.inFlightCount++
-		slots = append(slots, session.Slot{Operation: operation})
-		f.slotsByRound[round] = append(f.slotsByRound[round], floodSlot{report, operation})
+		slots[class] = append(slots[class], session.Slot{Operation: operation})
+		key := classRound{class, offer.Round}
+		f.slotsByRound[key] = append(f.slotsByRound[key], floodSlot{report, operation})
 	}
 	for _, report := range f.reports {
-		if len(slots) == slotCount {
+		if !hasSlot(onion.ClassWrite) && (!hasSlot(onion.ClassRead) || !report.isSealed) {
 			break
 		}
 		if !report.isSealed {
-			if report.unsent, err = report.filing.Seal(f.generator.Network, keys); err != nil {
-				return nil, err
+			if report.unsent, err = report.filing.Seal(f.generator.Network, offer.Keys); err != nil {
+				return slots, err
 			}
 			report.isSealed = true
 		}
-		for ; len(report.unsent) > 0 && len(slots) < slotCount; report.unsent = report.unsent[1:] {
-			addSlot(report, report.unsent[0])
+		for ; len(report.unsent) > 0 && hasSlot(onion.ClassWrite); report.unsent = report.unsent[1:] {
+			addSlot(onion.ClassWrite, report, report.unsent[0])
 		}
-		if report.inFlightCount == 0 && round >= report.answerRound {
-			addSlot(report, onion.Operation{Kind: onion.OperationRead, Address: report.filing.Secret.DeriveAnswerSecret().DeriveAddress(), StartIndex: report.answerIndex})
+		switch {
+		case report.inFlightCount+len(report.unsent) > 0:
+		case offer.Round > report.answerRound && hasSlot(onion.ClassRead):
+			addSlot(onion.ClassRead, report, report.buildProbe())
+		case offer.Round >= report.answerRound && hasSlot(onion.ClassWrite) && offer.AcceptsReads:
+			addSlot(onion.ClassWrite, report, report.buildProbe())
 		}
 	}
 	return slots, nil
@@ -81,10 +95,11 @@ func (f *flooder) FillSlots(round uint64, keys *directory.Directory, slotCount i
 
 // HandleOutcome retries every write that was not acknowledged.
 func (f *flooder) HandleOutcome(outcome session.Outcome) error {
-	f.recordOutcome(outcome.Round, outcome.Kind.String())
+	f.recordOutcome(outcome.Class, outcome.Round, outcome.Kind.String())
+	key := classRound{outcome.Class, outcome.Round}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for index, slot := range f.slotsByRound[outcome.Round] {
+	for index, slot := range f.slotsByRound[key] {
 		var result onion.Result
 		if outcome.Kind == session.OutcomeReplied {
 			result = outcome.Results[index]
@@ -100,7 +115,7 @@ func (f *flooder) HandleOutcome(outcome session.Outcome) error {
 			slot.report.unsent = append(slot.report.unsent, slot.operation)
 		}
 	}
-	delete(f.slotsByRound, outcome.Round)
+	delete(f.slotsByRound, key)
 	f.reports = slices.DeleteFunc(f.reports, func(report *floodReport) bool { return report.isAnswered })
 	return nil
 }

@@ -50,7 +50,7 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 	}
 	m.options = client.Options{Trace: &client.Trace{
 		Event: m.handleEvent, Fill: m.handleFill, Receipt: m.handleReceipt, Outcome: m.handleOutcome, Decision: g.recordDecision, Index: m.handleIndex,
-		LiveRow: m.handleLiveRow, Record: m.handleRecord,
+		Pages: m.handlePages, LiveRow: m.handleLiveRow, Record: m.handleRecord,
 		Attempt: func(attempt client.Attempt) { m.recordAttempt(history.TypeAttempt, attempt) },
 		Stored:  func(attempt client.Attempt) { m.recordAttempt(history.TypeStored, attempt) },
 	}}

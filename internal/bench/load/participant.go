@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/onion"
 )
 
 // participant is what chatting and flooding members have in common.
@@ -53,8 +54,12 @@ func (p *participant) recordReceipt(round uint64, slotCount int, latency time.Du
 	p.recordEvent(history.Event{Type: history.TypeReceipt, Round: round, SlotCount: slotCount, Latency: latency, IsIndexLate: isIndexLate})
 }
 
-func (p *participant) recordOutcome(round uint64, kind string) {
-	p.recordEvent(history.Event{Type: history.TypeOutcome, Round: round, State: kind})
+func (p *participant) recordOutcome(class onion.Class, round uint64, kind string) {
+	eventType := history.TypeOutcome
+	if class == onion.ClassRead {
+		eventType = history.TypePages
+	}
+	p.recordEvent(history.Event{Type: eventType, Round: round, State: kind})
 }
 
 func (p *participant) recordStatus(status connectionStatus) {

@@ -7,6 +7,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/onion"
 )
 
 const trackedRoundCount = 64
@@ -90,5 +91,10 @@ func (m *member) handleReceipt(round uint64, slotCount int, latency time.Duratio
 
 func (m *member) handleOutcome(round uint64, kind string) {
 	m.stages.lastOutcomeRound = round
-	m.recordOutcome(round, kind)
+	m.recordOutcome(onion.ClassWrite, round, kind)
+}
+
+func (m *member) handlePages(round uint64, kind string) {
+	m.stages.lastOutcomeRound = round
+	m.recordOutcome(onion.ClassRead, round, kind)
 }

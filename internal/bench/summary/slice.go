@@ -90,6 +90,8 @@ func (s *sliceState) AddEvent(event history.Event) {
 		}
 	case history.TypeOutcome:
 		s.addOutcome(event)
+	case history.TypePages:
+		s.ReadOutcomes[event.State]++
 	case history.TypeDecision:
 		if isAfterSetup {
 			s.addDecision(event)

@@ -95,8 +95,9 @@ type Summary struct {
 	Verdicts map[string]int `json:"verdicts"`
 	// Rounds is keyed by "committed", "aborted", "skipped", and "epochs" for the epochs that they span.
 	Rounds map[string]int `json:"rounds"`
-	// Outcomes counts how the submissions with real slots ended.
-	Outcomes map[string]int `json:"outcomes"`
+	// Outcomes counts how the submissions with real write slots ended, and ReadOutcomes those with real read slots.
+	Outcomes     map[string]int `json:"outcomes"`
+	ReadOutcomes map[string]int `json:"read_outcomes"`
 	// WasOverloaded means that the entry reduced the slot rate at some time.
 	WasOverloaded bool `json:"overloaded"`
 	// LateIndexShare is the share of foreground submissions that were filled without the previous round's index.

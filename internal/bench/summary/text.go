@@ -22,6 +22,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	printRow("rounds\t%s", formatCounts(s.Rounds))
 	printRow("faults\t%s", formatCounts(s.FaultCounts))
 	printRow("submissions\t%s; slot rate reduced: %t", formatCounts(s.Outcomes), s.WasOverloaded)
+	printRow("read submissions\t%s", formatCounts(s.ReadOutcomes))
 	printRow("availability\t%.2f%% of submissions refused; longest gap in delivery %.1f s", 100*s.RefusedShare, s.LongestGapSeconds)
 	printRow("indexes\t%.1f%% missed the next round", 100*s.LateIndexShare)
 	printRow("live reads\t%.2f%% of the deliveries to online members", 100*s.LiveShare)

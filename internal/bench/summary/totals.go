@@ -49,6 +49,7 @@ func newTotals() *totals {
 			Verdicts:             map[string]int{},
 			Rounds:               map[string]int{"committed": 0, "aborted": 0, "skipped": 0},
 			Outcomes:             map[string]int{},
+			ReadOutcomes:         map[string]int{},
 			Faults:               []Fault{},
 			Roles:                map[string]Usage{},
 			ClientBytesPerSecond: map[string]float64{},

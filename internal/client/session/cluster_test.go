@@ -39,17 +39,20 @@ func TestWriteAndReadOnCluster(t *testing.T) {
 		t.Fatalf("a second use of the invite returned %v, expected ErrJoinRefused", err)
 	}
 
-	var nextSlot atomic.Pointer[Slot]
-	session, handler := runRecordedSession(t, Config{Shared: shared, Membership: membership, MemberKey: memberKey}, func(uint64) []Slot {
-		if slot := nextSlot.Swap(nil); slot != nil {
+	var nextSlots [onion.ClassCount]atomic.Pointer[Slot]
+	takeSlot := func(class onion.Class) []Slot {
+		if slot := nextSlots[class].Swap(nil); slot != nil {
 			return []Slot{*slot}
 		}
 		return nil
-	})
-	performSlot := func(slot Slot) onion.Result {
+	}
+	handler := newRecordingHandler(func(uint64) []Slot { return takeSlot(onion.ClassWrite) })
+	handler.FillReads = func(Offer) []Slot { return takeSlot(onion.ClassRead) }
+	session, _ := runSession(t, Config{Shared: shared, Membership: membership, MemberKey: memberKey}, handler)
+	performSlot := func(class onion.Class, slot Slot) onion.Result {
 		for {
 			testutil.RequireNoError(t, ctx.Err())
-			nextSlot.Store(&slot)
+			nextSlots[class].Store(&slot)
 			if outcome := testutil.ReceiveValue(t, handler.Outcomes); outcome.Kind == OutcomeReplied && outcome.Results[0].Kind != onion.ResultNone {
 				return outcome.Results[0]
 			}
@@ -62,7 +65,7 @@ func TestWriteAndReadOnCluster(t *testing.T) {
 		Hint:    [onion.HintSize]byte{1, 2, 3, 4},
 		Body:    bytes.Repeat([]byte{7}, cluster.Network.OnionLayout.RecordBodySize),
 	}}
-	stored := performSlot(write)
+	stored := performSlot(onion.ClassWrite, write)
 	verifier := franking.Verifier{Network: cluster.Network.ID, HopKeys: session.Store().FindNewestDirectory(stored.Round).FrankingKeys}
 	_, err = verifier.VerifyMessage(stored.Round, write.Seed, write.Content, stored.Trailer, [32]byte(publicKey))
 	testutil.RequireNoError(t, err)
@@ -85,7 +88,7 @@ func TestWriteAndReadOnCluster(t *testing.T) {
 			cluster.StopNode(node.Name)
 		}
 	}
-	read := performSlot(Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: write.Operation.Address}})
+	read := performSlot(onion.ClassRead, Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: write.Operation.Address}})
 	if read.RecordCount != 1 || !bytes.Equal(read.Records[0].Body, write.Operation.Body) {
 		t.Fatalf("the read returned %+v, expected the one record", read)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/onion"
 )
 
 // dispatcher runs Handler calls in order, on a worker that it holds only while there are any. The queue
@@ -33,8 +34,8 @@ func (d *dispatcher) enqueueCall(call func() error) {
 	d.flushCalls()
 }
 
-func (d *dispatcher) enqueueOutcome(round uint64, kind OutcomeKind) {
-	d.enqueueCall(func() error { return d.handler.HandleOutcome(Outcome{Round: round, Kind: kind}) })
+func (d *dispatcher) enqueueOutcome(class onion.Class, round uint64, kind OutcomeKind) {
+	d.enqueueCall(func() error { return d.handler.HandleOutcome(Outcome{Class: class, Round: round, Kind: kind}) })
 }
 
 // enqueueBulkCall keeps the order among its own calls. One that isLong, and those behind it, yield to the

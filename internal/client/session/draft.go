@@ -23,19 +23,24 @@ type draft struct {
 	keys           *directory.Directory
 	slotAllowance  uint32
 	scheduledCount int
+	acceptsReads   bool
+	// isWave means that reads is a wave of the catch-up.
+	isWave bool
 	// output is the memory into which sealSlots writes.
 	output *submission
 
-	// These are nil if the round has no slots. The run of preparation sets the next two fields.
+	// These are nil if the round has no slots. The run of preparation sets the elements of the next two fields.
 	fillRequest, preparation *batch[*draft]
 	slots                    []preparedSlot
+	reads                    []onion.Request
 	// isPrepared stays false if a hop has published an invalid onion key.
 	isPrepared bool
 
 	// These fields are guarded by drafter.mutex, and do not change after isClosed.
 	isClosed bool
-	// filled replaces the first slots' cover.
-	filled []frankedSlot
+	// filled and filledReads replace the first slots' cover.
+	filled      []frankedSlot
+	filledReads []Slot
 }
 
 type preparedSlot struct {
@@ -80,6 +85,12 @@ func prepareDrafts(drafts []*draft) {
 			requests = append(requests, request)
 		}
 	}
+	for _, d := range drafts {
+		for index := range d.reads {
+			d.reads[index] = onion.Request{Class: onion.ClassRead, Round: d.round, DirectoryDigest: d.keys.Digest, HopKeys: *d.keys.OnionKeys(d.round)}
+			requests = append(requests, &d.reads[index])
+		}
+	}
 	err := onion.PrepareRequests(drafts[0].drafter.member.network.ID, requests)
 	for _, d := range drafts {
 		d.isPrepared = err == nil
@@ -118,7 +129,7 @@ func sendDrafts(drafts []*draft) {
 	}
 	franking.SignTags(drafts[0].drafter.member.network.ID, memberKeys, tags)
 	for _, d := range drafts {
-		d.drafter.finishDraft(d, d.sealSlots(tags[:len(d.slots)]))
+		d.drafter.finishDraft(d, d.sealSlots(tags[:len(d.slots)]), d.sealReads())
 		tags = tags[len(d.slots):]
 	}
 }
@@ -134,18 +145,42 @@ func (d *draft) closeSlots() {
 	for index, content := range d.filled {
 		d.slots[index].setContent(content)
 	}
+	for index, slot := range d.filledReads {
+		d.reads[index].Operation = slot.Operation
+	}
+}
+
+// sealReads returns nil if there is nothing to send.
+func (d *draft) sealReads() *readSubmission {
+	if !d.isPrepared || len(d.reads) == 0 {
+		return nil
+	}
+	layout := d.keys.GetLayout(onion.ClassRead)
+	onionSize := layout.OnionSize(int(directory.Entry))
+	sealed := &readSubmission{
+		round: d.round, layout: layout, slotCount: len(d.reads), isWave: d.isWave,
+		replyKeys: make([]onion.ReplyKeys, len(d.reads)), filledCount: len(d.filledReads),
+		message: &hushpb.LaneSubmission{Round: d.round, DirectorySerial: d.keys.Serial, Onions: make([]byte, len(d.reads)*onionSize)},
+	}
+	for index := range d.reads {
+		var err error
+		if sealed.replyKeys[index], err = layout.SealOnion(sealed.message.Onions[index*onionSize:][:onionSize], &d.reads[index]); err != nil {
+			return nil // fillSlots has already checked the operation.
+		}
+	}
+	return sealed
 }
 
 // sealSlots returns nil if there is nothing to send.
 func (d *draft) sealSlots(tags []franking.SignedTag) *submission {
-	if !d.isPrepared {
+	if !d.isPrepared || len(d.slots) == 0 {
 		return nil
 	}
 	network := d.drafter.member.network
 	slotSize := memberlink.GetSlotSize(network)
 	sealed, slots := d.output, resizeSlice(d.output.message.Slots, len(tags)*slotSize)
 	*sealed = submission{round: d.round, sendAt: d.sendAt, slotCount: len(tags), filledCount: len(d.filled), replyKeys: resizeSlice(sealed.replyKeys, len(tags))}
-	sealed.message = hushpb.Submission{Round: d.round, DirectorySerial: d.keys.Serial, Slots: slots}
+	sealed.message = hushpb.Submission{Round: d.round, DirectorySerial: d.keys.Serial, Slots: slots, ShortReplies: !d.acceptsReads}
 	if int(d.slotAllowance) < d.scheduledCount*directory.AllowanceRounds {
 		sealed.message.SlotAllowance, sealed.message.ScheduledSlotCount = d.slotAllowance, uint32(d.scheduledCount)
 	}

@@ -6,7 +6,12 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
+
+// maxAnswerDelayRounds covers both passes of a round, and is short enough for the deadline of DeadlineRounds.
+const maxAnswerDelayRounds = 2
 
 // drafter decides each round's slot count and times, asks the Handler for its slots, and submits the result.
 type drafter struct {
@@ -54,14 +59,19 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 		status.IsCatchingUp, status.IsBoosted = r.schedule.catchUpRoundsLeft > 0, now < r.schedule.boostEnd
 		status.IsBudgetSpent = r.schedule.CountBudgetSlots(r.schedule.budget, next.round) < 2*r.schedule.SlotLimit
 	})
-	if next.round == 0 {
-		r.uplink.requestClockSample()
-	} else if slotCount := r.schedule.takeSlots(next.round, now); slotCount > 0 && next.keys != nil {
-		next.slots = resizeSlice(spareSlots, slotCount)
-		next.output = r.submissions.allocateSubmission()
+	var writeCount, readCount int
+	if next.round != 0 {
+		waveCount := r.schedule.catchUp.planWave(next.sendAt)
+		writeCount, readCount = r.schedule.takeSlots(next.round, now), max(r.schedule.countReadSlots(next.round, now), waveCount)
+		next.acceptsReads, next.isWave = r.schedule.acceptsReads(now), waveCount > 0
+	}
+	if writeCount+readCount > 0 && next.keys != nil {
+		if next.slots, next.reads = resizeSlice(spareSlots, writeCount), make([]onion.Request, readCount); writeCount > 0 {
+			next.output = r.submissions.allocateSubmission()
+		}
 		next.preparation = shared.preparations.addItem(next.prepareAt, next)
 		next.fillRequest = shared.fills.addItem(next.fillAt, next)
-	} else if slotCount > 0 {
+	} else if writeCount > 0 || next.round == 0 {
 		// A wrong clock may be why the round has no directory, and without a submission no refusal corrects it.
 		r.uplink.requestClockSample()
 	}
@@ -90,10 +100,16 @@ func (r *drafter) discardDraft() {
 	if r.draft == nil {
 		return
 	}
-	if len(r.draft.filled) > 0 {
-		r.dispatcher.enqueueOutcome(r.draft.round, OutcomeRefused)
-	}
+	r.reportUnsent(onion.ClassWrite, len(r.draft.filled))
+	r.reportUnsent(onion.ClassRead, len(r.draft.filledReads))
 	r.draft.isClosed, r.draft = true, nil
+}
+
+// reportUnsent ends a class of the draft, in which the Handler has filledCount slots. The caller holds mutex.
+func (r *drafter) reportUnsent(class onion.Class, filledCount int) {
+	if filledCount > 0 {
+		r.dispatcher.enqueueOutcome(class, r.draft.round, OutcomeRefused)
+	}
 }
 
 // requestFill leaves a round to cover if it is far ahead of every signed round. Otherwise a wrong
@@ -117,36 +133,52 @@ func (r *drafter) fillSlots(d *draft) error {
 	if isClosed {
 		return nil
 	}
-	slots, err := r.dispatcher.handler.FillSlots(d.round, d.keys, len(d.slots))
-	if err != nil || len(slots) == 0 {
+	offer := Offer{Round: d.round, Keys: d.keys, AcceptsReads: d.acceptsReads}
+	offer.SlotCounts[onion.ClassWrite], offer.SlotCounts[onion.ClassRead] = len(d.slots), len(d.reads)
+	slots, err := r.dispatcher.handler.FillSlots(offer)
+	if err != nil || len(slots[onion.ClassWrite])+len(slots[onion.ClassRead]) == 0 {
 		return err
 	}
-	if len(slots) > len(d.slots) {
-		return fmt.Errorf("FillSlots returned %d slots, expected at most %d", len(slots), len(d.slots))
+	if err := validateSlots(offer, slots); err != nil {
+		return err
 	}
-	filled, encoded := make([]frankedSlot, len(slots)), make([]byte, r.member.network.OnionLayout.OperationSize())
-	for index, slot := range slots {
-		// An invalid operation must fail here, where the Handler can be told.
-		if err := r.member.network.OnionLayout.EncodeOperation(encoded, &slot.Operation); err != nil {
-			return err
-		}
+	filled := make([]frankedSlot, len(slots[onion.ClassWrite]))
+	for index, slot := range slots[onion.ClassWrite] {
 		filled[index] = frankSlot(slot, d.round)
 	}
 
 	r.mutex.Lock()
 	r.timing.addFillDuration(readMonotonic() - startedAt)
 	if isClosed = d.isClosed; !isClosed {
-		d.filled = filled
+		d.filled, d.filledReads = filled, slots[onion.ClassRead]
 	}
 	r.mutex.Unlock()
-	if isClosed {
-		return r.dispatcher.handler.HandleOutcome(Outcome{Round: d.round, Kind: OutcomeRefused})
+	for class := onion.Class(0); isClosed && err == nil && class < onion.ClassCount; class++ {
+		if len(slots[class]) > 0 {
+			err = r.dispatcher.handler.HandleOutcome(Outcome{Class: class, Round: d.round, Kind: OutcomeRefused})
+		}
+	}
+	return err
+}
+
+// validateSlots makes an invalid operation fail where the Handler can be told.
+func validateSlots(offer Offer, slots Slots) error {
+	for class := range onion.Class(onion.ClassCount) {
+		if len(slots[class]) > offer.SlotCounts[class] {
+			return fmt.Errorf("FillSlots returned %d %v slots, expected at most %d", len(slots[class]), class, offer.SlotCounts[class])
+		}
+		layout := offer.Keys.GetLayout(class)
+		for _, slot := range slots[class] {
+			if err := layout.EncodeOperation(make([]byte, layout.OperationSize()), &slot.Operation); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// finishDraft sends sealed, which may be nil, and schedules the next round.
-func (r *drafter) finishDraft(d *draft, sealed *submission) {
+// finishDraft sends sealed and reads, either of which may be nil, and schedules the next round.
+func (r *drafter) finishDraft(d *draft, sealed *submission, reads *readSubmission) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.draft != d {
@@ -157,28 +189,56 @@ func (r *drafter) finishDraft(d *draft, sealed *submission) {
 	// If the process was short of CPU time, later rounds than that of d have closed.
 	r.submissions.checkDeadlines(max(d.round+1, r.member.network.RoundAt(r.clock.estimateTime(readMonotonic()))) - 1)
 	r.status.checkStall(r.member.network, d.round)
+	if reads == nil || r.uplink.connection == nil || d.isWave && !r.schedule.catchUp.isWaveReady(d.sendAt) {
+		reads = nil
+		r.reportUnsent(onion.ClassRead, len(d.filledReads))
+	} else {
+		r.submissions.reads.addReads(reads)
+	}
 	if sealed == nil {
-		r.discardDraft()
+		r.reportUnsent(onion.ClassWrite, len(d.filled))
 		r.scheduleRound(nil)
 		r.uplink.sendSubmissions()
-		return
+	} else {
+		// A wave follows in its own frame, so that its size cannot make the write slots late.
+		if reads != nil && !reads.isWave {
+			reads.message.Round, reads.message.DirectorySerial = 0, 0
+			sealed.reads, reads = reads.message, nil
+		}
+		r.submissions.addSubmission(sealed)
+		r.status.recordSubmission(sealed.round)
+		if r.scheduleRound(d.slots); r.draft != nil && !r.member.timesDecisions {
+			r.setFrameOptions(sealed)
+		}
+		r.uplink.sendSubmissions(sealed)
 	}
-	r.submissions.addSubmission(sealed)
-	r.status.recordSubmission(sealed.round)
-	if r.scheduleRound(d.slots); r.draft != nil && !r.member.timesDecisions {
-		indexDelay, replyDelay := r.computeFrameDelays(sealed)
-		sealed.message.IndexDelayMs, sealed.message.ReplyDelayMs = uint32(indexDelay.Milliseconds()), uint32(replyDelay.Milliseconds())
+	if reads != nil {
+		r.uplink.connection.sendFrames(&hushpb.ClientFrame{Reads: reads.message})
 	}
-	r.uplink.sendSubmissions(sealed)
+}
+
+// setFrameOptions tells the entry which frames it may merge or omit. The caller holds mutex.
+func (r *drafter) setFrameOptions(sealed *submission) {
+	network, message := r.member.network, &sealed.message
+	// The indexes show which rounds committed. An occasional decision bounds the entry's clock.
+	message.OmitsDecision = r.schedule.isLowData && sealed.round < r.feed.lastDecidedRound+network.CountRounds(clockSampleInterval)
+	if r.schedule.catchUp.pageCount > 0 {
+		return // Any round may have the next wave.
+	}
+	indexDelay, replyDelay := r.computeFrameDelays(sealed)
+	message.IndexDelayMs, message.ReplyDelayMs = uint32(indexDelay.Milliseconds()), uint32(replyDelay.Milliseconds())
+	if r.schedule.isLowData && !r.schedule.acceptsReads(sealed.sentAt) {
+		message.AnswerDelayMs = uint32((maxAnswerDelayRounds * network.RoundInterval).Milliseconds())
+	}
 }
 
 // computeFrameDelays returns how long after reading sealed the entry may delay an index and replies. The entry sees
 // the results, so they depend only on the schedule and on whether a live connection is open (I10). The caller holds mutex.
 func (r *drafter) computeFrameDelays(sealed *submission) (indexDelay, replyDelay time.Duration) {
 	interval, untilNextSend := r.member.network.RoundInterval, r.draft.sendAt-sealed.sentAt
-	if len(r.draft.slots) == 0 {
+	if len(r.draft.slots)+len(r.draft.reads) == 0 {
 		untilNextSend += time.Duration(r.schedule.countEmptyRounds(r.draft.round, sealed.sentAt)) * interval
-	} else if r.member.frontCount.Load() > 0 && len(r.draft.slots) <= r.schedule.ForegroundSlots {
+	} else if r.member.frontCount.Load() > 0 && len(r.draft.slots) <= r.schedule.ForegroundSlots && r.schedule.catchUpRoundsLeft == 0 {
 		// Live reads need a round's index only with the next round's key, so both can share the next receipt's write.
 		// A member with extra slots is reading through the mix, or has asked for speed.
 		untilNextReceipt := interval + interval/2

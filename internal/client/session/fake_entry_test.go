@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,6 +41,7 @@ type fakeEntry struct {
 	isIgnoringHello atomic.Bool
 
 	submissions   chan received[*hushpb.Submission]
+	reads         chan received[*hushpb.ClientFrame]
 	subscriptions chan received[*hushpb.IndexRequest]
 	// liveLinks gets each live connection, which the test serves.
 	liveLinks chan *fakeLink
@@ -63,6 +65,7 @@ func startFakeEntry(t testing.TB) *fakeEntry {
 		t:             t,
 		identityKeys:  map[directory.Operator]ed25519.PrivateKey{},
 		submissions:   make(chan received[*hushpb.Submission], 4096),
+		reads:         make(chan received[*hushpb.ClientFrame], 4096),
 		liveLinks:     make(chan *fakeLink, 4096),
 		subscriptions: make(chan received[*hushpb.IndexRequest], 4096),
 	}
@@ -132,6 +135,12 @@ func (e *fakeEntry) serveLink(link *fakeLink) {
 	defer link.Close()
 	for frame := new(hushpb.ClientFrame); link.ReadFrame(frame) == nil; frame = new(hushpb.ClientFrame) {
 		now := e.readClock()
+		if frame.Reads != nil && !link.isPaused.Load() {
+			select {
+			case e.reads <- received[*hushpb.ClientFrame]{link, frame}:
+			default: // The test ignores them.
+			}
+		}
 		switch {
 		case link.isPaused.Load(), frame.GetHello() != nil && e.isIgnoringHello.Load():
 		case frame.GetHello() != nil && e.isSuspending.Load():
@@ -174,33 +183,36 @@ func (e *fakeEntry) signReceipt(memberKey [32]byte, message *hushpb.Submission) 
 
 // mixSubmission peels every slot, and answers each with result.
 func (e *fakeEntry) mixSubmission(message *hushpb.Submission, result onion.Result) (operations []onion.Operation, replies *hushpb.Replies) {
-	layout, slotSize := e.network.OnionLayout, memberlink.GetSlotSize(e.network)
-	encodedResult, err := layout.AppendResult(nil, &result)
-	testutil.RequireNoError(e.t, err)
+	layout := e.network.OnionLayout
+	replySize := (&submission{message: hushpb.Submission{ShortReplies: message.ShortReplies}}).getReplySize(layout)
 	replies = &hushpb.Replies{Round: message.Round}
-	for index := range e.countSlots(message) {
-		input, layers := message.Slots[index*slotSize:][memberlink.SlotHeaderSize:slotSize], onion.NewLayers(onion.HopCount)
-		for hop, key := range e.onionKeys {
-			peeler, err := onion.NewPeeler(onion.PeelerConfig{
-				Layout: layout, Network: e.network.ID, DirectoryDigest: e.directoryDigest, Position: hop + 1, Round: message.Round, PrivateKey: key,
-			})
-			testutil.RequireNoError(e.t, err)
-			output := make([]byte, layout.OnionSize(hop+2))
-			testutil.RequireNoError(e.t, peeler.PeelOnions(layers.Slice(hop, hop+1), input, len(input), output, len(output)))
-			if input = output; !layers.Valid[hop] {
-				e.t.Fatalf("layer %d of slot %d is invalid", hop+1, index)
-			}
-		}
-		operation, err := layout.ParseOperation(input)
-		testutil.RequireNoError(e.t, err)
-		reply := make([]byte, layout.ReplySize())
-		testutil.RequireNoError(e.t, layout.SealReplies(layers.ReplyKeys[onion.HopCount-1:], [][]byte{encodedResult}, reply))
-		for hop := onion.HopCount - 2; hop >= 0; hop-- {
-			testutil.RequireNoError(e.t, layout.WrapReplies(layers.ReplyKeys[hop:hop+1], reply))
-		}
-		operations, replies.Data = append(operations, operation), append(replies.Data, reply...)
+	for slot := range slices.Chunk(message.Slots, memberlink.GetSlotSize(e.network)) {
+		operation, reply := e.mixOnion(layout, message.Round, slot[memberlink.SlotHeaderSize:], result)
+		operations, replies.Data = append(operations, operation), append(replies.Data, reply[:replySize]...)
 	}
 	return operations, replies
+}
+
+// mixOnion peels input, and answers it with result.
+func (e *fakeEntry) mixOnion(layout onion.Layout, round uint64, input []byte, result onion.Result) (onion.Operation, []byte) {
+	layers := onion.NewLayers(onion.HopCount)
+	for hop, key := range e.onionKeys {
+		peeler, err := onion.NewPeeler(onion.PeelerConfig{
+			Layout: layout, Network: e.network.ID, DirectoryDigest: e.directoryDigest, Position: hop + 1, Round: round, PrivateKey: key,
+		})
+		testutil.RequireNoError(e.t, err)
+		output := make([]byte, layout.OnionSize(hop+2))
+		testutil.RequireNoError(e.t, peeler.PeelOnions(layers.Slice(hop, hop+1), input, len(input), output, len(output)))
+		if input = output; !layers.Valid[hop] {
+			e.t.Fatalf("layer %d of an onion of round %d is invalid", hop+1, round)
+		}
+	}
+	reply, encodedResult := make([]byte, layout.ReplySize()), testutil.RequireValue(layout.AppendResult(nil, &result))
+	testutil.RequireNoError(e.t, layout.SealRepliesAsOf(result.AsOf, layers.ReplyKeys[onion.HopCount-1:], [][]byte{encodedResult}, reply))
+	for hop := onion.HopCount - 2; hop >= 0; hop-- {
+		testutil.RequireNoError(e.t, layout.WrapReplies(layers.ReplyKeys[hop:hop+1], reply))
+	}
+	return testutil.RequireValue(layout.ParseOperation(input)), reply
 }
 
 // recordingHandler fills slots with Fill, and copies events to channels.
@@ -212,16 +224,21 @@ type recordingHandler struct {
 	Statuses chan Status
 
 	OverdueRounds chan uint64
+	// FillReads may be nil.
+	FillReads func(Offer) []Slot
 }
 
 func newRecordingHandler(fill func(round uint64) []Slot) *recordingHandler {
 	const capacity = 4096
-	return &recordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity), make(chan uint64, capacity)}
+	return &recordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity), make(chan uint64, capacity), nil}
 }
 
 // runRecordedSession runs a session until the test ends.
 func runRecordedSession(t testing.TB, config Config, fill func(round uint64) []Slot) (*Session, *recordingHandler) {
-	handler := newRecordingHandler(fill)
+	return runSession(t, config, newRecordingHandler(fill))
+}
+
+func runSession(t testing.TB, config Config, handler *recordingHandler) (*Session, *recordingHandler) {
 	config.Handler = handler
 	session, err := New(config)
 	testutil.RequireNoError(t, err)
@@ -240,8 +257,14 @@ func recordValue[T any](values chan<- T, value T) error {
 	return nil
 }
 
-func (h *recordingHandler) FillSlots(round uint64, _ *directory.Directory, _ int) ([]Slot, error) {
-	return h.Fill(round), nil
+func (h *recordingHandler) FillSlots(offer Offer) (slots Slots, err error) {
+	if offer.SlotCounts[onion.ClassWrite] > 0 {
+		slots[onion.ClassWrite] = h.Fill(offer.Round)
+	}
+	if offer.SlotCounts[onion.ClassRead] > 0 && h.FillReads != nil {
+		slots[onion.ClassRead] = h.FillReads(offer)
+	}
+	return slots, nil
 }
 func (h *recordingHandler) HandleReceipt(value Receipt) error { return recordValue(h.Receipts, value) }
 func (h *recordingHandler) HandleOverdue(round uint64) error {

@@ -105,7 +105,7 @@ func (f *roundFeed) handleIndex(signed *hushpb.Signed) error {
 		f.dispatcher.enqueueCall(call)
 		return nil
 	}
-	f.schedule.credit.indexRound = index.LastRound
+	f.schedule.catchUp.recordIndex(readMonotonic(), index.LastRound)
 	f.dispatcher.enqueueBulkCall(call, len(index.Rounds) > maxPromptIndexRounds)
 	return nil
 }

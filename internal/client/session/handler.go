@@ -18,16 +18,15 @@ import (
 // A decision, or the receipt of a round that held only cover, may be reported up to a round late.
 // Decisions and indexes are shared between sessions and must not be modified.
 type Handler interface {
-	// FillSlots returns at most slotCount slots for round, which runs under keys. The session adds
-	// cover. Rounds strictly increase. Persist each attempt before returning. If it returns any slot,
-	// exactly one HandleOutcome follows for round before Run returns.
-	FillSlots(round uint64, keys *directory.Directory, slotCount int) ([]Slot, error)
+	// FillSlots returns at most offer.SlotCounts slots. The session adds cover. Rounds strictly increase. Persist each
+	// attempt before returning. For each class in which it returns a slot, exactly one HandleOutcome follows before Run returns.
+	FillSlots(offer Offer) (Slots, error)
 	// HandleReceipt reports a verified receipt, also for a round that held only cover.
 	HandleReceipt(receipt Receipt) error
 	// HandleOverdue reports that a round with slots and a receipt has no outcome when the session sends
 	// the round that is DeadlineRounds later. It may be omitted once the session is no longer online.
 	HandleOverdue(round uint64) error
-	// HandleOutcome ends a round for which FillSlots returned slots. Outcomes may be out of round order.
+	// HandleOutcome ends one class of a round, in which FillSlots returned slots. Outcomes may be out of round order.
 	HandleOutcome(outcome Outcome) error
 	// HandleDecision reports a verified decision. Rounds strictly increase but may be omitted. Every
 	// round up to decision.Round is final: it can no longer store a write.
@@ -41,7 +40,20 @@ type Handler interface {
 	HandleStatus(status Status) error
 }
 
-// Slot is the content of one onion.
+// Offer describes the slots of one round, which runs under Keys.
+type Offer struct {
+	Round uint64
+	Keys  *directory.Directory
+	// SlotCounts is indexed by onion.Class.
+	SlotCounts [onion.ClassCount]int
+	// AcceptsReads is true if a write slot may hold a read. Otherwise its reply has no room for a record.
+	AcceptsReads bool
+}
+
+// Slots is indexed by onion.Class. The most urgent reads go first, because an overloaded entry answers only a prefix.
+type Slots [onion.ClassCount][]Slot
+
+// Slot is the content of one onion. A read slot has only an Operation.
 type Slot struct {
 	Operation onion.Operation
 	// Seed derives the tag and the masks. If it is zero, the session draws them at random. A caller
@@ -51,7 +63,7 @@ type Slot struct {
 	Content []byte
 }
 
-// Receipt means that a quorum of the entry shard has saved all slots of a round.
+// Receipt means that a quorum of the entry shard has saved all write slots of a round.
 type Receipt struct {
 	Round uint64
 	// SlotCount includes cover.
@@ -81,12 +93,14 @@ func (k OutcomeKind) String() string {
 	return [...]string{"unknown", "replied", "aborted", "refused"}[k]
 }
 
-// Outcome is the end of one round.
+// Outcome is the end of one class of a round.
 type Outcome struct {
+	Class onion.Class
 	Round uint64
 	Kind  OutcomeKind
 	// Results is set with OutcomeReplied, and parallels the slots from FillSlots. A reply that is not
-	// authentic has kind onion.ResultNone, which says nothing about the operation.
+	// authentic has kind onion.ResultNone, which says nothing about the operation. A page shows its
+	// mailbox as of Result.AsOf, which is at most Round.
 	Results []onion.Result
 }
 
@@ -138,7 +152,7 @@ type Status struct {
 	State State
 	// Cause explains StateOffline.
 	Cause string
-	// IsCatchingUp is true during the burst of slots that follows connecting.
+	// IsCatchingUp is true for Schedule.CatchUpRounds after coming online.
 	IsCatchingUp bool
 	// IsBoosted is true during the period requested with Session.Boost.
 	IsBoosted bool

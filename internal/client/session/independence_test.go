@@ -21,7 +21,7 @@ func TestSlotsAreCountedIndependentlyOfTheFill(t *testing.T) {
 	config.Handler = newRecordingHandler(nil)
 	session := testutil.RequireValue(New(config))
 	testutil.RequireNoError(t, shared.mergeDocuments(proto.CloneOf(entry.documents)))
-	session.status.current.State, session.schedule = StateOnline, newSchedule(directory.Schedule{ForegroundSlots: 2}, false)
+	session.status.current.State, session.schedule = StateOnline, newSchedule(directory.Schedule{ForegroundSlots: 2}, entry.network.RoundInterval, false)
 	session.clock.addSample(time.Now().UnixNano(), readMonotonic(), readMonotonic())
 	scheduleAfter := func(round uint64, fillDuration time.Duration) *draft {
 		session.drafter.lastScheduledRound, session.timing.fillDuration = round, delayEstimate{Value: fillDuration}

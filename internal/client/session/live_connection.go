@@ -237,7 +237,7 @@ func (f *frontConnection) takeQuery(answer *hushpb.LiveAnswer) *pendingQuery {
 }
 
 func (f *frontConnection) computeSilenceTimeout() time.Duration {
-	return f.live.member.network.RoundInterval + frontSilenceMargin
+	return f.live.member.network.RoundInterval + frontSilenceMargin + f.minRoundTrip
 }
 
 func (f *frontConnection) scheduleCheck(round uint64, dueAt instant) {

@@ -16,7 +16,7 @@ func TestScheduleRateIsLimitedByTheAllowance(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		mode := rapid.IntRange(0, 2).Draw(t, "mode")
 		rates := directory.Schedule{ForegroundSlots: 2, SlotLimit: 16, BackgroundRounds: 64, DayRounds: 1024}
-		tested := schedule{Schedule: rates, isBackground: mode == 0, allowance: rapid.Uint32Range(1, directory.MaxSlotAllowance).Draw(t, "allowance"), phase: rapid.Uint32().Draw(t, "phase")}
+		tested := schedule{Schedule: rates, roundInterval: testRoundInterval, isBackground: mode == 0, allowance: rapid.Uint32Range(1, directory.MaxSlotAllowance).Draw(t, "allowance"), phase: rapid.Uint32().Draw(t, "phase")}
 		if mode == 2 {
 			tested.boostEnd = 1
 		}

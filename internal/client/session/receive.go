@@ -89,6 +89,9 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 	if frame.Replies != nil {
 		r.submissions.handleReplies(frame.Replies)
 	}
+	if frame.Pages != nil {
+		r.submissions.reads.handlePages(frame.Pages)
+	}
 	if frame.Refusal != nil {
 		if frame.Refusal.Reason != hushpb.Refusal_REASON_OVERLOADED {
 			connection.clockSamplesLeft = max(connection.clockSamplesLeft, 1) // The clock may be the cause.
@@ -126,8 +129,8 @@ func (r *receiver) handleWelcome(welcome *hushpb.Welcome) error {
 	if r.status.isOnline() && r.feed.lastDecidedRound <= knownRound+maxFailoverRounds {
 		return nil
 	}
-	if !r.member.shared.skipsCatchUp.Load() {
-		r.schedule.startCatchUp(r.feed.nextIndexRound, r.feed.lastDecidedRound)
+	if r.schedule.drawPhase(); !r.member.shared.skipsCatchUp.Load() {
+		r.schedule.startCatchUp(readMonotonic(), r.feed.nextIndexRound, r.feed.lastDecidedRound)
 	}
 	r.status.updateStatus(func(status *Status) {
 		status.State, status.Cause = StateOnline, ""

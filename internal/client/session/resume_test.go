@@ -16,7 +16,7 @@ func TestReconnectionAfterASuspensionStartsACatchUp(t *testing.T) {
 	// The state of a session that was last online at the network's start, and has seen no time pass since.
 	session.mutex.Lock()
 	session.feed.lastDecidedRound, session.feed.nextIndexRound = 1, 2
-	session.schedule.catchUpRoundsLeft, session.schedule.credit = 0, catchUpCredit{}
+	session.schedule.catchUpRoundsLeft, session.schedule.catchUp = 0, catchUp{}
 	session.status.updateStatus(func(status *Status) { status.SyncRound, status.IsCatchingUp = 1, false })
 	session.mutex.Unlock()
 	for testutil.ReceiveValue(t, handler.Statuses).SyncRound != 1 {

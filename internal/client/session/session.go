@@ -63,6 +63,7 @@ type Session struct {
 	clock       entryClock
 	schedule    schedule
 	timing      timing
+	reads       readTable
 	submissions submissionTable
 	feed        roundFeed
 	uplink      uplink
@@ -88,12 +89,13 @@ func New(config Config) (*Session, error) {
 			privateKey:     config.MemberKey, publicKey: [32]byte(config.MemberKey.Public().(ed25519.PublicKey)), homeIndex: rand.Int(),
 		},
 		dispatcher: dispatcher{handler: config.Handler, workers: config.Shared.handlerWorkers},
-		schedule:   newSchedule(store.Network.Schedule, config.IsBackground),
+		schedule:   newSchedule(store.Network.Schedule, store.Network.RoundInterval, config.IsBackground),
 		timing:     newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
 	}
-	s.schedule.credit.slotCount = config.CatchUpCredit
+	s.schedule.catchUp.pageCount = config.CatchUpCredit
 	s.status = statusTracker{dispatcher: &s.dispatcher}
-	s.submissions = submissionTable{member: &s.member, dispatcher: &s.dispatcher, clock: &s.clock, schedule: &s.schedule, timing: &s.timing}
+	s.reads = readTable{dispatcher: &s.dispatcher, schedule: &s.schedule}
+	s.submissions = submissionTable{member: &s.member, dispatcher: &s.dispatcher, clock: &s.clock, timing: &s.timing, reads: &s.reads}
 	s.feed = roundFeed{
 		member: &s.member, dispatcher: &s.dispatcher, status: &s.status, schedule: &s.schedule,
 		nextIndexRound: max(config.NextIndexRound, config.Membership.JoinRound, 1),
@@ -137,6 +139,7 @@ func (s *Session) Run(ctx context.Context) error {
 	s.drafter.isRunning, s.uplink.connection = false, nil
 	s.drafter.discardDraft()
 	s.submissions.finishSubmissions(OutcomeUnknown, func(uint64) bool { return true })
+	s.reads.finishReads(OutcomeUnknown, func(uint64) bool { return true })
 	s.status.setState(StateOffline, "")
 	s.mutex.Unlock()
 	return cmp.Or(s.dispatcher.drainCalls(), ctx.Err())
@@ -167,14 +170,14 @@ func (s *Session) SetBackground(isBackground bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.schedule.isBackground != isBackground {
-		s.standby.modeChangedAt = readMonotonic()
+		s.standby.modeChangedAt, s.schedule.hasRamp = readMonotonic(), false
 	}
 	if s.schedule.isBackground = isBackground; s.uplink.connection != nil {
 		s.uplink.connection.subscriptionEpoch = 0
 	}
 }
 
-// SetLowData selects whether time offline earns only the slots that the member would have used online.
+// SetLowData selects whether the foreground schedule is one frame in 1.5 s, on one connection, from the next round on.
 func (s *Session) SetLowData(isLowData bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -199,7 +202,7 @@ func (s *Session) Boost(duration time.Duration) time.Duration {
 func (s *Session) SetAbsence(absence time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.schedule.minOfflineRounds = s.member.network.CountRounds(absence)
+	s.schedule.minAbsence = absence
 }
 
 // Traffic returns the totals since New.
@@ -214,9 +217,9 @@ func (s *Session) GetNextIndexRound() uint64 {
 	return s.feed.nextIndexRound
 }
 
-// GetCatchUpCredit returns the unspent credit, for Config.CatchUpCredit of the member's next session.
+// GetCatchUpCredit returns the pages that remain of the catch-up, for Config.CatchUpCredit of the member's next session.
 func (s *Session) GetCatchUpCredit() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.schedule.credit.slotCount
+	return s.schedule.catchUp.pageCount
 }

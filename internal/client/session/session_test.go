@@ -183,7 +183,7 @@ func TestScheduleIgnoresBlockedHandlerAndFailover(t *testing.T) {
 		<-unblocked
 		return fillRead(round)
 	})
-	expected := append(slices.Repeat([]int{3}, 60), 1, 1, 1, 1, 1, 1) // The catch-up is 12 s of 200 ms rounds.
+	expected := slices.Repeat([]int{1}, 66) // The catch-up is 12 s of 200 ms rounds, and has no write slots.
 	var slotCounts []int
 	for lastRound := uint64(0); len(slotCounts) < len(expected); {
 		if next := testutil.ReceiveValue(t, entry.submissions); next.message.Round > lastRound {

@@ -66,10 +66,10 @@ func NewShared() *Shared {
 	}
 }
 
-// SkipCatchUp sets whether the sessions that come online from now on omit the catch-up burst, and open their standby at once.
-// It is off by default, because the burst is how a returning member reads a backlog. A load generator turns
-// it on while it connects members who stand for ones that have long been online, and so saves 168
-// onions for each. See journal/load-generator.md.
+// SkipCatchUp sets whether the sessions that come online from now on omit the catch-up, and open their standby at once.
+// It is off by default, because the catch-up is how a returning member reads a backlog. A load generator turns
+// it on while it connects members who stand for ones that have long been online, and so saves about 200
+// read slots for each. See journal/load-generator.md.
 func (s *Shared) SkipCatchUp(isSkipped bool) { s.skipsCatchUp.Store(isSkipped) }
 
 // CountAbsenceIndexes returns the bytes and the committed rounds of the long indexes that the sessions have received.

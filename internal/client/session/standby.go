@@ -56,6 +56,9 @@ func (k *standbyKeeper) detachStandby(connection *connection) (wasPromoted bool)
 
 // needsStandby depends only on the mode, which the entry sees anyway (I10).
 func (k *standbyKeeper) needsStandby() bool {
+	if k.schedule.isLowData {
+		return false
+	}
 	return !k.schedule.isBackground || readMonotonic()-k.modeChangedAt < standbyRetention
 }
 

@@ -25,7 +25,7 @@ func TestLateSendReportsEveryMissedDeadline(t *testing.T) {
 	saved := &submission{round: entry.network.RoundAt(time.Now()) - 2*DeadlineRounds, hasReceipt: true, filledCount: 1}
 	session.submissions.addSubmission(saved)
 	session.drafter.draft = &draft{plan: plan{round: saved.round + 1}}
-	if session.drafter.finishDraft(session.drafter.draft, nil); !saved.isOverdue {
+	if session.drafter.finishDraft(session.drafter.draft, nil, nil); !saved.isOverdue {
 		t.Errorf("isOverdue is false after %d rounds, expected true", 2*DeadlineRounds)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // has its outcome, or is reported as overdue.
 const DeadlineRounds = 3
 
-// submission is a round's slots, from sending until their outcome.
+// submission is a round's write slots, from sending until their outcome.
 type submission struct {
 	round uint64
 	// sendAt is the planned instant, and sentAt the actual one.
@@ -29,6 +29,22 @@ type submission struct {
 	digest                 memberlink.Digest
 	replyKeys              []onion.ReplyKeys
 	message                hushpb.Submission
+	// reads, unless it is nil, shares the frame of the first attempt.
+	reads *hushpb.LaneSubmission
+}
+
+// buildFrame returns the frame of the next attempt.
+func (s *submission) buildFrame() *hushpb.ClientFrame {
+	frame := &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Submission{Submission: &s.message}, Reads: s.reads}
+	s.reads = nil
+	return frame
+}
+
+func (s *submission) getReplySize(layout onion.Layout) int {
+	if s.message.ShortReplies {
+		return layout.ShortReplySize()
+	}
+	return layout.ReplySize()
 }
 
 // submissionTable follows each submission to its one outcome, and tells the Handler. Its callers hold the session's mutex.
@@ -36,8 +52,8 @@ type submissionTable struct {
 	member     *member
 	dispatcher *dispatcher
 	clock      *entryClock
-	schedule   *schedule
 	timing     *timing
+	reads      *readTable
 
 	// pending holds the submissions without an outcome, ascending by round.
 	pending []*submission
@@ -82,7 +98,7 @@ func (t *submissionTable) finishSubmissions(kind OutcomeKind, isFinished func(ro
 			continue
 		}
 		if t.spare = pending; pending.filledCount > 0 {
-			t.dispatcher.enqueueOutcome(pending.round, kind)
+			t.dispatcher.enqueueOutcome(onion.ClassWrite, pending.round, kind)
 		}
 	}
 	t.pending = slices.DeleteFunc(t.pending, func(pending *submission) bool { return isFinished(pending.round) })
@@ -90,13 +106,16 @@ func (t *submissionTable) finishSubmissions(kind OutcomeKind, isFinished func(ro
 
 func (t *submissionTable) expireSubmissions() {
 	now := t.clock.estimateTime(readMonotonic())
-	t.finishSubmissions(OutcomeUnknown, func(round uint64) bool {
+	isExpired := func(round uint64) bool {
 		return now.Sub(t.member.network.CloseTime(round)).Abs() > t.member.network.RoundTimeout+outcomeTimeout
-	})
+	}
+	t.finishSubmissions(OutcomeUnknown, isExpired)
+	t.reads.finishReads(OutcomeUnknown, isExpired)
 }
 
-// recordFailover ends the submissions that went to another shard than shardNumber.
+// recordFailover ends the reads, and the submissions that went to another shard than shardNumber.
 func (t *submissionTable) recordFailover(shardNumber uint32) {
+	t.reads.finishReads(OutcomeUnknown, func(uint64) bool { return true })
 	for _, pending := range slices.Clone(t.pending) {
 		if pending.isDelayedByFailover = true; pending.shardNumber != 0 && pending.shardNumber != shardNumber {
 			t.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == pending.round })
@@ -175,11 +194,9 @@ func (t *submissionTable) handleRefusal(refusal *hushpb.Refusal, submissionAge t
 		}
 	} else if !pending.hasReceipt {
 		kind = OutcomeRefused
-		isOverloaded := refusal.Reason == hushpb.Refusal_REASON_OVERLOADED
-		if isOverloaded {
+		if refusal.Reason == hushpb.Refusal_REASON_OVERLOADED {
 			t.timing.drawRefusalLead()
 		}
-		t.schedule.refundCredit(pending.round, pending.slotCount, isOverloaded)
 		t.sampleAnswerDelay(pending, submissionAge)
 	}
 	t.finishSubmissions(kind, func(round uint64) bool { return round == refusal.Round })
@@ -196,17 +213,18 @@ func (t *submissionTable) applyDecision(decision *hushpb.Decision) {
 
 func (t *submissionTable) handleReplies(replies *hushpb.Replies) {
 	pending, layout := t.findSubmission(replies.Round), t.member.network.OnionLayout
-	if pending == nil || pending.filledCount == 0 || len(replies.Data) != pending.slotCount*layout.ReplySize() {
+	if pending == nil || pending.filledCount == 0 || len(replies.Data) != pending.slotCount*pending.getReplySize(layout) {
 		t.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == replies.Round })
 		return
 	}
 	t.pending = slices.DeleteFunc(t.pending, func(other *submission) bool { return other == pending })
 	t.spare = pending
-	round, replyKeys, data := pending.round, slices.Clone(pending.replyKeys[:pending.filledCount]), bytes.Clone(replies.Data[:pending.filledCount*layout.ReplySize()])
+	round, replySize := pending.round, pending.getReplySize(layout)
+	replyKeys, data := slices.Clone(pending.replyKeys[:pending.filledCount]), bytes.Clone(replies.Data[:pending.filledCount*replySize])
 	t.dispatcher.enqueueCall(func() error {
 		results := make([]onion.Result, len(replyKeys))
 		for index, keys := range replyKeys {
-			if result, err := layout.OpenReply(keys, data[index*layout.ReplySize():][:layout.ReplySize()]); err == nil {
+			if result, err := layout.OpenReply(keys, data[index*replySize:][:replySize]); err == nil {
 				results[index] = result
 			}
 		}

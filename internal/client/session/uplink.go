@@ -41,7 +41,7 @@ func (u *uplink) sendSubmissions(submissions ...*submission) {
 	}
 	for _, sent := range submissions {
 		sent.message.FirstAttempt, sent.shardNumber = sent.shardNumber == 0, connection.shardNumber
-		frames = append(frames, &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Submission{Submission: &sent.message}})
+		frames = append(frames, sent.buildFrame())
 	}
 	if request := u.feed.updateSubscription(connection); request != nil {
 		frames = append(frames, &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_IndexRequest{IndexRequest: request}})

@@ -20,6 +20,9 @@ import (
 // oneShotSendTimeout bounds how long a command without --wait stays online to send.
 const oneShotSendTimeout = 10 * time.Second
 
+// oneShotBoostDuration lets the longest text leave within oneShotSendTimeout, on any data setting.
+const oneShotBoostDuration = 12 * time.Second
+
 const queueHint = "whatever was queued is kept, and is sent the next time this profile is online ('hush run')"
 
 // invocation is one run of an action.
@@ -51,7 +54,10 @@ func (i *invocation) runOneShot(run func(*invocation) error) error {
 	defer online.Wait()
 	ctx, cancel := context.WithCancelCause(i.command.Context())
 	defer cancel(nil)
-	i.goOnline = sync.OnceFunc(func() { online.Go(func() { cancel(i.Run(ctx)) }) })
+	i.goOnline = sync.OnceFunc(func() {
+		i.Boost(oneShotBoostDuration) // Every such command does, so this shows the entry nothing about its messages (I10).
+		online.Go(func() { cancel(i.Run(ctx)) })
+	})
 	return i.runWithTimeout(ctx, run)
 }
 

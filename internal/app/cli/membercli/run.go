@@ -34,11 +34,20 @@ func newRunCommand() *cobra.Command {
 			var printer sync.WaitGroup
 			defer printer.Wait()
 			printer.Go(func() { followNotices(command.Context(), command.ErrOrStderr(), member) })
-			return errors.Join(explainDamage(RunAgent(command.Context(), options.Directory, member)), member.Close())
+			err = explainDamage(RunAgent(command.Context(), options.Directory, member))
+			warnOfUnsentTexts(command, member.GetStatus())
+			return errors.Join(err, member.Close())
 		},
 	}
 	command.Flags().BoolVar(&isBackground, "background", false, "use far less data in this run; messages take up to 3 minutes, and posts longer with over three groups ('hush profile data saver' lasts)")
 	return command
+}
+
+// warnOfUnsentTexts precedes the end of a command that has kept the member online.
+func warnOfUnsentTexts(command *cobra.Command, status client.Status) {
+	if status.UnsentTextCount > 0 {
+		command.PrintErrf("Unsent messages: %d. They are sent the next time this profile is online ('hush run').\n", status.UnsentTextCount)
+	}
 }
 
 // openWhenUnlocked opens a profile, and allows a one-shot command that holds it time to finish.

@@ -37,6 +37,7 @@ func servePage(command *cobra.Command, port int) (err error) {
 	var member *client.Client
 	defer func() {
 		if member != nil {
+			warnOfUnsentTexts(command, member.GetStatus())
 			err = errors.Join(err, member.Close())
 		}
 	}()

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/onion"
+)
+
+// buildSlotOffer returns the slots of m in round.
+func (s *simulation) buildSlotOffer(m *member, round uint64) session.Offer {
+	offer := session.Offer{Round: round, Keys: s.keys, AcceptsReads: m.connection.isBackground}
+	if offer.SlotCounts[onion.ClassWrite] = m.slotCount; !offer.AcceptsReads {
+		offer.SlotCounts[onion.ClassRead] = m.slotCount
+	}
+	return offer
+}
+
+func (s *simulation) expectValidSlots(offer session.Offer, slots session.Slots) {
+	for class := range onion.Class(onion.ClassCount) {
+		if len(slots[class]) > offer.SlotCounts[class] {
+			s.t.Fatalf("FillSlots returned %d %v slots, expected at most %d", len(slots[class]), class, offer.SlotCounts[class])
+		}
+		for _, slot := range slots[class] {
+			if isRead := slot.Operation.Kind == onion.OperationRead; isRead != (class == onion.ClassRead) && (!isRead || !offer.AcceptsReads) {
+				s.t.Fatalf("FillSlots put an operation of kind %d in a %v slot", slot.Operation.Kind, class)
+			}
+		}
+	}
+}
+
+func readMailbox(records []onion.Record, startIndex uint64, maxCount int) onion.Result {
+	start, _ := slices.BinarySearchFunc(records, startIndex, func(record onion.Record, index uint64) int { return cmp.Compare(record.Index, index) })
+	return onion.Result{Kind: onion.ResultRecords, RecordCount: getRecordCount(records), Records: records[start:min(len(records), start+maxCount)]}
+}
+
+// findCommittedRound returns the newest round that committed before s.round, or 0.
+func (s *simulation) findCommittedRound() uint64 {
+	if committed := s.hints[0]; len(committed) > 0 {
+		return committed[len(committed)-1].Round
+	}
+	return 0
+}
+
+// servePages answers read slots as of the previous committed round. It returns nil without slots.
+func (s *simulation) servePages(m *member, slots []session.Slot, injected fault) *session.Outcome {
+	if len(slots) == 0 {
+		return nil
+	}
+	outcome, asOf := &session.Outcome{Class: onion.ClassRead, Round: s.round, Kind: session.OutcomeReplied}, s.findCommittedRound()
+	for index, slot := range slots {
+		if m.operationCount[slot.Operation.Kind]++; s.alterSlot != nil {
+			s.alterSlot(m, &slot)
+		}
+		var result onion.Result
+		isLost := injected == faultRefused || injected == faultAborted || injected == faultRepliesLost || injected == faultFirstOnionDropped && index == 0
+		if !isLost && asOf != 0 && slot.Operation.Kind == onion.OperationRead {
+			records := s.mailboxes[slot.Operation.Address]
+			for len(records) > 0 && records[len(records)-1].Round == s.round {
+				records = records[:len(records)-1]
+			}
+			result = readMailbox(records, slot.Operation.StartIndex, s.keys.GetLayout(onion.ClassRead).RecordsPerReply)
+			result.AsOf = asOf
+		}
+		outcome.Results = append(outcome.Results, result)
+	}
+	return outcome
+}
+
+// deliverPages takes the result of servePages. Delayed pages follow those of the next round.
+func (s *simulation) deliverPages(m *member, pages *session.Outcome, injected fault) {
+	outcomes := []*session.Outcome{pages, m.delayedPages}
+	if m.delayedPages = nil; injected == faultRepliesDelayed {
+		m.delayedPages, outcomes = pages, outcomes[1:]
+	}
+	for _, outcome := range outcomes {
+		if outcome != nil {
+			_ = sessionHandler{m.Client}.HandleOutcome(*outcome)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package session
+
+import (
+	"math"
+	"time"
+)
+
+// Every client must use the same numbers, or the entry could tell them apart. journal/phone-schedule.md has the reasons.
+const (
+	// A catch-up has hourPageCount × hours^absenceExponent pages, from minCatchUpPages to maxCatchUpPages.
+	hourPageCount   = 30
+	absenceExponent = 0.6
+	minCatchUpPages = 12
+	maxCatchUpPages = 512
+	// A wave has two thirds of the remaining pages, or all of the last minWavePages. With maxWavePages, its frame still
+	// fits TCP's initial window, and so does not miss its round on a connection that was idle.
+	minWavePages = 8
+	maxWavePages = 40
+	// A wave leaves at least waveDelay after the frame that the Handler needs to fill it, and dayIndexDelay more for
+	// each day of indexes. These are fixed: the Handler's running time must move no send (I10).
+	waveDelay     = 100 * time.Millisecond
+	dayIndexDelay = time.Second
+	// A wave is prepared before that frame has arrived if it is due from minWaveWait to maxWaveWait after the request.
+	minWaveWait = 600 * time.Millisecond
+	maxWaveWait = 1100 * time.Millisecond
+)
+
+// countCatchUpPages returns the size of the catch-up after absence.
+func countCatchUpPages(absence time.Duration) int {
+	return int(min(max(math.Round(hourPageCount*math.Pow(absence.Hours(), absenceExponent)), minCatchUpPages), maxCatchUpPages))
+}
+
+// catchUp divides the read slots that follow an absence into waves, each of which is one round's. It changes only with what the
+// entry knows: when the member was online, when the entry sent indexes and pages, and how many slots it accepted (I10).
+//
+// The first wave waits for the indexes, without which the member does not know what to read. Each later one waits for the
+// pages of the previous one, which have the mailboxes' sizes, except that a full wave follows a full wave at once.
+type catchUp struct {
+	// pageCount slots have not been sent, or were not answered.
+	pageCount int
+	// syncRound is the newest decided round when the member came online. awaitsIndex is true until its index has arrived.
+	syncRound   uint64
+	awaitsIndex bool
+	// indexDelay is the time that the Handler gets for the indexes.
+	indexDelay time.Duration
+	// pendingCount waves have no outcome. The last one, or else the request for the indexes, was sent at requestedAt.
+	pendingCount int
+	requestedAt  instant
+	// readyAt is the earliest send of the next wave, once nothing is awaited.
+	readyAt instant
+	// waveLimit is maxWavePages, or less after a wave that was not answered whole.
+	waveLimit int
+	// isStreaming is true from a wave that was answered whole until one that is not.
+	isStreaming bool
+}
+
+// start takes a member who comes online at now, after absence, and lacks indexDuration of indexes up to syncRound.
+func (c *catchUp) start(now instant, absence, indexDuration time.Duration, syncRound uint64) {
+	*c = catchUp{
+		pageCount: min(max(c.pageCount, countCatchUpPages(absence)), maxCatchUpPages), pendingCount: c.pendingCount,
+		syncRound: syncRound, awaitsIndex: indexDuration > 0, indexDelay: time.Duration(indexDuration.Hours() / 24 * float64(dayIndexDelay)),
+		requestedAt: now - minWaveWait, readyAt: now + waveDelay, waveLimit: maxWavePages,
+	}
+}
+
+// recordIndex takes the arrival of an index of the member's bucket.
+func (c *catchUp) recordIndex(now instant, lastRound uint64) {
+	if c.awaitsIndex && lastRound >= c.syncRound {
+		c.awaitsIndex, c.readyAt = false, now+waveDelay+c.indexDelay
+	}
+}
+
+func (c *catchUp) countWavePages() int {
+	if c.pageCount <= minWavePages {
+		return c.pageCount
+	}
+	return min(max((2*c.pageCount+2)/3, minWavePages), max(c.waveLimit, minWavePages))
+}
+
+// isWaveReady reports whether the next wave may leave at sendAt.
+func (c *catchUp) isWaveReady(sendAt instant) bool {
+	if c.isStreaming && c.countWavePages() == maxWavePages {
+		return true
+	}
+	return !c.awaitsIndex && c.pendingCount == 0 && c.readyAt <= sendAt
+}
+
+// planWave returns the size of the wave to prepare for sendAt, or 0. isWaveReady then decides whether it leaves.
+func (c *catchUp) planWave(sendAt instant) int {
+	if wait := sendAt - c.requestedAt; c.isWaveReady(sendAt) || minWaveWait <= wait && wait <= maxWaveWait {
+		return c.countWavePages()
+	}
+	return 0
+}
+
+// recordWave takes the sending of a wave.
+func (c *catchUp) recordWave(now instant, pageCount int) {
+	c.pageCount, c.pendingCount, c.requestedAt = max(c.pageCount-pageCount, 0), c.pendingCount+1, now
+}
+
+// finishWave takes the outcome of a wave. The slots that the entry refused, or whose round failed, are sent again, cover included.
+func (c *catchUp) finishWave(now instant, pageCount, answeredCount int) {
+	c.pageCount, c.pendingCount = min(c.pageCount+pageCount-answeredCount, maxCatchUpPages), c.pendingCount-1
+	if c.isStreaming = answeredCount == pageCount; c.isStreaming {
+		c.readyAt, c.waveLimit = max(c.readyAt, now+waveDelay), min(2*c.waveLimit, maxWavePages)
+	} else {
+		c.readyAt, c.waveLimit = max(c.readyAt, now+minWaveWait), max(pageCount/2, answeredCount, minWavePages)
+	}
+}

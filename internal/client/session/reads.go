@@ -1,0 +1,92 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
+)
+
+// readSubmission is a round's read slots, from sending until their outcome. It gets no receipt, and is never sent again.
+type readSubmission struct {
+	round     uint64
+	layout    onion.Layout
+	slotCount int
+	// isWave means that the slots are the catch-up's.
+	isWave bool
+	// replyKeys has an element for each slot. The Handler's filledCount slots precede the cover.
+	replyKeys   []onion.ReplyKeys
+	filledCount int
+	message     *hushpb.LaneSubmission
+}
+
+// readTable follows each readSubmission to its one outcome, and tells the Handler. Its callers hold the session's mutex.
+type readTable struct {
+	dispatcher *dispatcher
+	schedule   *schedule
+
+	pending []*readSubmission
+}
+
+func (t *readTable) addReads(sent *readSubmission) {
+	if t.pending = append(t.pending, sent); sent.isWave {
+		t.schedule.catchUp.recordWave(readMonotonic(), sent.slotCount)
+	}
+}
+
+// takeReads removes the submissions whose round isFinished, of which the entry has answered answeredCount slots.
+func (t *readTable) takeReads(answeredCount int, isFinished func(round uint64) bool) (taken []*readSubmission) {
+	t.pending = slices.DeleteFunc(t.pending, func(pending *readSubmission) bool {
+		if !isFinished(pending.round) {
+			return false
+		}
+		if taken = append(taken, pending); pending.isWave {
+			t.schedule.catchUp.finishWave(readMonotonic(), pending.slotCount, answeredCount)
+		}
+		return true
+	})
+	return taken
+}
+
+// finishReads ends, without pages, the submissions whose round isFinished.
+func (t *readTable) finishReads(kind OutcomeKind, isFinished func(round uint64) bool) {
+	for _, finished := range t.takeReads(0, isFinished) {
+		if finished.filledCount > 0 {
+			t.dispatcher.enqueueOutcome(onion.ClassRead, finished.round, kind)
+		}
+	}
+}
+
+// handlePages takes the entry's answer, which may cover only the first slots.
+func (t *readTable) handlePages(pages *hushpb.LaneReplies) {
+	index := slices.IndexFunc(t.pending, func(pending *readSubmission) bool { return pending.round == pages.Round })
+	if index < 0 {
+		return
+	}
+	answered, isAnswered := t.pending[index], func(round uint64) bool { return round == pages.Round }
+	pageSize := answered.layout.ReplySize()
+	switch pageCount := len(pages.Data) / pageSize; {
+	case pages.Outcome > hushpb.LaneReplies_OUTCOME_FAILED:
+		t.finishReads(OutcomeRefused, isAnswered)
+	case pages.Outcome != hushpb.LaneReplies_OUTCOME_ANSWERED || len(pages.Data)%pageSize != 0 || pageCount > answered.slotCount:
+		t.finishReads(OutcomeUnknown, isAnswered)
+	default:
+		if t.takeReads(pageCount, isAnswered); answered.filledCount == 0 {
+			return
+		}
+		data := bytes.Clone(pages.Data[:min(pageCount, answered.filledCount)*pageSize])
+		t.dispatcher.enqueueCall(func() error { return t.dispatcher.handler.HandleOutcome(answered.openPages(data)) })
+	}
+}
+
+// openPages runs on the dispatcher. data has the pages of a prefix of the filled slots.
+func (s *readSubmission) openPages(data []byte) Outcome {
+	results := make([]onion.Result, s.filledCount)
+	for index, page := range slices.Collect(slices.Chunk(data, s.layout.ReplySize())) {
+		if result, err := s.layout.OpenReply(s.replyKeys[index], page); err == nil && result.AsOf <= s.round {
+			results[index] = result
+		}
+	}
+	return Outcome{Class: onion.ClassRead, Round: s.round, Kind: OutcomeReplied, Results: results}
+}
