@@ -23,6 +23,19 @@ A phone reads the newest records first, which would have needed more.
 
 The migration of 100,000 texts with evidence took 8.3, 9.0 and 10.1 s, on an encrypted SQLite profile and 32 cores with a load of about 40.
 
+## Cost
+
+These are alternate runs of the commit and its parent, on 32 cores with a load of over 50, so the times are noisy.
+
+| Benchmark | Before | After |
+| --- | --- | --- |
+| `Message/Series`, ms for one text at both members | 0.93, 0.98, 1.21 | 0.98, 1.44, 1.25 |
+| The same, allocations | 1,928 | 2,042 |
+| Open and list all of 100,000 texts, one run | 1.06 s | 1.77 s, because each name is a seek |
+| Open and list one page; open and search | 0.16 s; 1.35 s | 0.15 s; 1.35 s |
+
+A text's content is now stored three times: in its update, its row and its evidence.
+
 ## What was wrong at first
 
 - "The current name is the one with the highest sequence number" lost a rule: of two equal names, the one with the later round must be the one to report. `TestRepeatedNameKeepsTheNewerEvidence` caught it.
