@@ -94,7 +94,7 @@ func (a *accountApplier) findReadRound(conversation *conversationRecord) uint64 
 
 // applyChatDeletion erases the chat. If this copy has used it since, or has not left it, it erases only the deleted texts.
 func (a *accountApplier) applyChatDeletion(id identifier, record *account.Record) {
-	a.evictNickname(id, record.Timestamp)
+	a.account.EvictChat(id, record.Timestamp)
 	conversation := a.conversations.byID[id]
 	deletion, ok := account.Decode[account.ChatDeletion](record)
 	if conversation == nil || !ok {
@@ -106,7 +106,9 @@ func (a *accountApplier) applyChatDeletion(id identifier, record *account.Record
 		if message.Round == 0 { // This copy has not sent it.
 			return record.IsForeign && message.TimeMs > record.Timestamp.Time().UnixMilli()
 		}
-		return !deletion.CoversStoredText(message.ID, message.Round)
+		// Copied files can write a queued text again before they have read the log.
+		wasQueued := message.Author == a.profile.MemberKey && getSequenceRound(message.Sequence) <= deletion.ReadRound
+		return !wasQueued && !deletion.CoversStoredText(message.ID, message.Round)
 	})
 	beginning := a.account.Find(id.buildRegisterKey(account.KindContact))
 	if conversation.Group != nil {
@@ -119,13 +121,6 @@ func (a *accountApplier) applyChatDeletion(id identifier, record *account.Record
 	}
 	for _, message := range texts {
 		a.eraseText(message)
-	}
-}
-
-// evictNickname drops a nickname from before a chat's deletion at timestamp, whose own deletion may have expired from the log.
-func (a *accountApplier) evictNickname(id identifier, timestamp account.Timestamp) {
-	if record := a.account.Find(id.buildRegisterKey(account.KindNickname)); record != nil && !record.IsDeleted() && record.Timestamp <= timestamp {
-		a.account.Evict(record.Key)
 	}
 }
 
@@ -142,13 +137,7 @@ func (a *accountApplier) eraseChat(conversation *conversationRecord) {
 	default:
 		a.versions.hideGroup(conversation)
 	}
-	for _, record := range a.account.ListKind(account.KindTextDeletion) {
-		// The group's link would let a thief test these. The end of the membership stands for them.
-		if _, isOfChat := account.ParseTextSubject(record.Key, conversation.ID); isOfChat && conversation.Group != nil {
-			a.account.Evict(record.Key)
-		}
-	}
-	if a.conversations.byID[conversation.ID] == nil {
+	if a.conversations.byID[conversation.ID] == nil && !a.account.isReplaying { // Another copy may have added the contact.
 		for _, kind := range []account.Kind{account.KindContact, account.KindVerification, account.KindTimer, account.KindRetainedTexts} {
 			a.account.EvictSeries(conversation.ID.buildRegisterKey(kind))
 		}

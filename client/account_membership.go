@@ -244,7 +244,7 @@ func (a *accountApplier) applyMembershipEnd(id identifier, record *account.Recor
 		if !conversation.isHidden() {
 			a.eraseChat(conversation)
 		}
-		a.evictNickname(groupID, record.Timestamp)
+		a.account.EvictChat(groupID, record.Timestamp)
 	}
 	if end.IsChatDeleted && !isCurrentMembership(a.conversations.byID[groupID], id) {
 		a.account.evictMembership(id)

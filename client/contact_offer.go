@@ -95,7 +95,7 @@ func (h *contactHandshake) receiveOffer(groupConversation *conversationRecord, s
 	if message == nil {
 		return false
 	}
-	if h.requests.isRequestAnswered(message.ID) {
+	if h.requests.screenContactRequest(conversation, message.ID) {
 		h.keepAnsweredRequest(conversation, message)
 		return true
 	}

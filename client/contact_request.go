@@ -152,7 +152,7 @@ func (h *contactHandshake) receiveContactRequest(link *linkRecord, envelope *rec
 	} else if conversation = existing; conversation.Contact == nil {
 		return false
 	}
-	if h.requests.isRequestAnswered(message.ID) {
+	if h.requests.screenContactRequest(conversation, message.ID) {
 		h.keepAnsweredRequest(conversation, message)
 		return true
 	}

@@ -116,7 +116,7 @@ func (t *requestTable) recordAnswer(request *requestRecord, isAnswered bool) {
 
 // isRequestLogged reports whether any copy of the profile has received the request.
 func (t *requestTable) isRequestLogged(id identifier) bool {
-	return t.account.Find(id.buildRegisterKey(account.KindRequest)) != nil
+	return len(t.account.ListSeries(id.buildRegisterKey(account.KindRequest))) > 0
 }
 
 // isRequestAnswered reports whether the log shows that another copy accepted or declined the request.
@@ -124,4 +124,22 @@ func (t *requestTable) isRequestAnswered(id identifier) bool {
 	record := t.account.Find(id.buildRegisterKey(account.KindRequest))
 	isAnswered, _ := account.Decode[bool](record)
 	return isAnswered && record.IsForeign
+}
+
+// buildRepeatedRequestKey returns the key that marks a request of a member whose chat was listed, and which so needed no answer.
+func buildRepeatedRequestKey(id identifier) account.Key {
+	return id.buildRegisterKey(account.KindRequest).WithChangeID(1)
+}
+
+// screenContactRequest reports whether another copy has dealt with the request with id, from the contact of conversation.
+// A listed chat takes a repeated request again, because the other copy's reply may never have been sent.
+func (t *requestTable) screenContactRequest(conversation *conversationRecord, id identifier) bool {
+	if t.isRequestAnswered(id) {
+		return true
+	}
+	if conversation.isListed() {
+		t.account.recordFact(buildRepeatedRequestKey(id), true)
+		return false
+	}
+	return t.account.Find(buildRepeatedRequestKey(id)) != nil
 }

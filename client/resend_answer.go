@@ -30,13 +30,11 @@ func (re *resender) answerResendRequest(conversation *conversationRecord, envelo
 	round := max(re.clock.getCurrentRound(), re.connection.status.SyncRound)
 	for _, id := range request.EnvelopeIds {
 		if len(id) == len(identifier{}) && builder.size < maxAnswerSize {
-			if request.DeadlineRound != 0 { // The contact reads renewals.
-				re.replaceMissingSeed(conversation, identifier(id))
-			}
+			re.replaceMissingSeed(conversation, identifier(id))
 			re.answerEnvelopeID(conversation, &builder, identifier(id))
 		}
 	}
-	if request.DeadlineRound != 0 && round > request.DeadlineRound {
+	if round > request.DeadlineRound {
 		for _, text := range builder.answer.Texts {
 			re.renewText(conversation, re.messages.findMessage(identifier(text.Id)), round)
 		}

@@ -95,10 +95,8 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 		SealingKey: resend.SealingKey.Public[:], Attempt: resend.Attempt + resend.RepeatCount,
 		FirstRound: resend.FirstRound, LastRound: resend.LastRound, FirstSequence: resend.FirstSequence, AnswerChannel: resend.AnswerChannel,
 	}
-	// The oldest come first, so that each text is inserted after its predecessors. Those that lack only a renewal come
-	// last, because a contact who runs an earlier release sends none.
+	// The oldest come first, so that each text is inserted after its predecessors.
 	unreadables := re.resends.listUnreadable(conversation.ID)
-	slices.SortStableFunc(unreadables, func(a, b *unreadableRecord) int { return min(len(a.Payload), 1) - min(len(b.Payload), 1) })
 	r := re.readers.findReader(conversation.ID, conversation.Contact.ReceivingKey)
 	hasBacklog := re.hasBacklog(resend) // A renewal or an answer may be among the unread records.
 	for _, unreadable := range unreadables {

@@ -32,7 +32,7 @@ const (
 	KindCheckpoint      Kind = 11 // membership: a part of its keys in a later round, a series. See SplitCheckpoint
 	KindMembershipEnd   Kind = 12 // membership: MembershipEnd
 	KindNickname        Kind = 13 // conversation: string. Only the deletion of the chat deletes it
-	KindRequest         Kind = 14 // message: bool, which is true once the request is answered
+	KindRequest         Kind = 14 // message: bool, which is true once it is answered. ChangeID 1 marks a listed contact's
 	KindLink            Kind = 15 // link: its keys and options
 	KindRevocation      Kind = 16 // link: Revocation, a series
 	KindReadMark        Kind = 17 // conversation, or an own text: Mark, a series

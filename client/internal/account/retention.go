@@ -46,6 +46,22 @@ func (s *State) ListRefreshes(dueRound uint64) []*Record {
 	return records
 }
 
+// EvictChat drops what named a chat before its deletion at timestamp. The nickname's own deletion may have expired
+// from the log. A group's link would let a thief test its deleted texts, for which the end of the membership stands.
+func (s *State) EvictChat(conversationID ID, timestamp Timestamp) {
+	if record := s.Find(NewKey(KindNickname, conversationID[:])); record != nil && !record.IsDeleted() && record.Timestamp <= timestamp {
+		s.Evict(record.Key)
+	}
+	if s.Find(NewKey(KindContact, conversationID[:])) != nil {
+		return
+	}
+	for _, record := range s.ListKind(KindTextDeletion) {
+		if _, isOfChat := ParseTextSubject(record.Key, conversationID); isOfChat && record.Timestamp <= timestamp {
+			s.Evict(record.Key)
+		}
+	}
+}
+
 // EvictExpired drops the records that decide nothing from firstLive on, which is when the mailboxes' oldest round began.
 // hasLog is false for a profile that logs nothing.
 func (s *State) EvictExpired(firstLive Timestamp, hasLog bool) {
