@@ -175,6 +175,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "leave":
 		if w.recordCall(actor.LeaveGroup(o.groupID), "%v leaves", getModelName(actor)) {
 			o.recordMembershipChange(actor)
+			o.hasEnded[actor] = true
 		}
 	case "join":
 		w.requestMembership(actor, target, action.parameter%2 == 0, 1+action.parameter%3/2)

@@ -16,12 +16,8 @@ import (
 // modelDeadlineRounds is the promised number. It is not imported, so that a change to the client's shows.
 const modelDeadlineRounds = 3
 
-var (
-	// modelSplitNotices tell a member that a loss of data had left it on another channel than its group.
-	modelSplitNotices = []NoticeKind{"resynchronized", "group_diverged"}
-	// modelLossNotices tell a member of lost messages.
-	modelLossNotices = append([]NoticeKind{"missed_messages", "undecryptable", "restored", "outdated", "rollback"}, modelSplitNotices...)
-)
+// modelLossNotices need a loss of data that explains them. A resynchronized group has lost no post, so that notice excuses none.
+var modelLossNotices = []NoticeKind{"missed_messages", "undecryptable", "restored", "outdated", "rollback", "resynchronized", "group_diverged"}
 
 const modelCauseBlocked = "it was sent and delivered during a block"
 
@@ -42,7 +38,7 @@ type modelMessage struct {
 	wasPending bool
 	// isAbandoned means that the author has deleted the message, or restored a profile that may lack it.
 	isAbandoned bool
-	// isExposed means that a profile or the servers lost data after the message was sent. Only the notice of a split excuses the loss of any other.
+	// isExposed means that a profile or the servers lost data after the message was sent. Only group_diverged excuses the loss of any other.
 	isExposed bool
 	// isMissingAtAuthor means that the author's restored profile lacks the message, and has not said so.
 	isMissingAtAuthor bool
@@ -100,8 +96,8 @@ type modelOracle struct {
 	runNumbers map[*member]int
 	writes     []modelWrite
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
-	// and hasChanged all who ever had one.
-	isChanging, hasChanged map[*member]bool
+	// hasChanged all who ever had one, and hasEnded all who ever had a removal or a departure.
+	isChanging, hasChanged, hasEnded map[*member]bool
 	// removals holds each admin and the member whom it was allowed to remove, until either outcome is seen.
 	removals map[modelPair]bool
 	// hasRestored holds the members whose profile has returned to a copy, and hasRemoved those who have tried to remove another.
@@ -118,6 +114,7 @@ func newModelOracle(network *simulation) *modelOracle {
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
 		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, mayBeAhead: map[*member]bool{}, mayLackLead: map[*member]bool{},
+		hasEnded: map[*member]bool{},
 	}
 }
 
@@ -178,8 +175,7 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 		case m == author:
 			continue
 		case conversationID == o.groupID:
-			isSplitKnown := o.hasRolledBack && (findModelConversation(author, o.groupID).MayBeStale || findModelConversation(m, o.groupID).MayBeStale)
-			delivery.isOwed = !isSplitKnown && !o.isChanging[m] && o.isInRoster(author, m) && o.isInRoster(m, m)
+			delivery.isOwed = !o.isChanging[m] && o.isInRoster(author, m) && o.isInRoster(m, m)
 			delivery.wasSettledMember = delivery.isOwed
 		case conversationID == o.chatIDs[modelPair{author, m}]:
 			delivery.isOwed = true
@@ -226,7 +222,7 @@ func (o *modelOracle) recordWithdrawal(author, recipient *member) {
 
 // recordRemoval keeps the removed member's entitlement to the posts that are already delivered.
 func (o *modelOracle) recordRemoval(admin, removed *member) {
-	o.hasChanged[removed], o.hasRemoved[admin] = true, true
+	o.hasChanged[removed], o.hasEnded[removed], o.hasRemoved[admin] = true, true, true
 	o.isChanging[removed], o.removals[modelPair{admin, removed}] = true, true
 	for _, message := range o.messages {
 		if delivery := message.deliveries[removed]; delivery != nil && message.conversationID == o.groupID && message.state != MessageDelivered {
@@ -309,7 +305,6 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMes
 
 func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 	o.hasRolledBack = true
-	clear(o.blocks)
 	for _, message := range o.messages {
 		message.isExposed = true
 		for index, round := range message.storedRounds {
@@ -398,7 +393,8 @@ func (o *modelOracle) observeNotice(m *member, notice Notice) {
 		reportModelViolation("false_warning", "%s has the notice %s about %s, without a loss of data that explains it", getModelName(m), notice.Kind, o.describeConversation(m, notice.ConversationID))
 	}
 	for _, message := range o.messages {
-		if !message.isExposed && !slices.Contains(modelSplitNotices, notice.Kind) || notice.ConversationID != "" && notice.ConversationID != message.conversationID {
+		mayBeLost := notice.Kind == "group_diverged" || notice.Kind != "resynchronized" && message.isExposed
+		if !mayBeLost || notice.ConversationID != "" && notice.ConversationID != message.conversationID {
 			continue
 		}
 		message.isMissingAtAuthor = message.isMissingAtAuthor && m != message.author
@@ -438,7 +434,7 @@ func (o *modelOracle) isResendPromised(message *modelMessage, recipient *member)
 
 // isResendPrevented reports whether recipient's membership may have ended before a post was sent again. If its author
 // cannot send it, the post must stop being delivered.
-func (o *modelOracle) isResendPrevented(recipient *member) bool { return o.hasChanged[recipient] }
+func (o *modelOracle) isResendPrevented(recipient *member) bool { return o.hasEnded[recipient] }
 
 func (o *modelOracle) observeBlocks(m *member) {
 	blocked := testutil.RequireValue(m.ListBlocked())
@@ -530,16 +526,11 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 		if isPost && delivery.isResendAnnounced && o.isResendPrevented(m) { // The change may have preceded the resend.
 			continue
 		}
-		// A deleted chat shows no gap. Its notice of the unanswered resend request takes minutes, and finishRun checks the message again.
-		if !isPost && o.hasBlocked[modelPair{message.author, m}] && findModelConversation(m, message.conversationID).ID == "" {
-			continue
-		}
 		if o.isLossUndetectable(message, delivery.restores...) {
 			continue
 		}
 		// While its author has it and answers, only a loss of data may turn a message into a gap.
-		// An author who has left after a rollback may have posted on a version that the recipient had superseded.
-		isAuthorUnreachable := o.hasBlocked[modelPair{message.author, m}] || isPost && o.hasRolledBack && o.hasChanged[message.author]
+		isAuthorUnreachable := o.hasBlocked[modelPair{message.author, m}]
 		if !message.isExposed && !message.isAbandoned && !isAuthorUnreachable || !o.hasGap(m, message) {
 			reportModelViolation("silent_loss", "%s from %s to %s is delivered, but %s does not see it, and neither was told",
 				message.label, getModelName(message.author), o.describeConversation(message.author, message.conversationID), getModelName(m))
@@ -614,7 +605,7 @@ func (o *modelOracle) mayHaveCopy(m *member, message *modelMessage) bool {
 func (o *modelOracle) checkGroup() {
 	for _, viewer := range o.network.members {
 		roster := listModelRoster(viewer, o.groupID)
-		if len(roster) == 0 || findModelConversation(viewer, o.groupID).MayBeStale {
+		if len(roster) == 0 {
 			continue
 		}
 		if !slices.ContainsFunc(roster, func(entry string) bool { return strings.HasSuffix(entry, "(admin)") }) {
@@ -623,7 +614,6 @@ func (o *modelOracle) checkGroup() {
 		for _, m := range o.network.members {
 			isListed, ownRoster := o.isInRoster(viewer, m), listModelRoster(m, o.groupID)
 			switch {
-			case findModelConversation(m, o.groupID).MayBeStale: // The member is told to join again.
 			case isListed && len(ownRoster) == 0:
 				reportModelViolation("false_member", "%s lists %s, whose state is %s", getModelName(viewer), getModelName(m), findModelConversation(m, o.groupID).State)
 			case len(ownRoster) > 0 && !slices.Equal(roster, ownRoster):
