@@ -128,6 +128,7 @@ func (o *groupOutcomes) settlePosts(conversation *conversationRecord) {
 		}
 		switch deadline, state := entry.Deadline, conversation.Group.state; {
 		case deadline != nil && deadline.excludesEntry(entry):
+			entry.WasHeld = entry.WasHeld || o.mayIgnoreDeadline(conversation.Group, *deadline)
 			o.outbox.finishEntry(entry, MessageFailed)
 		case deadline == nil && state != nil && o.groupOrder.mayLackChange(conversation, entry.getCompletionRound()-1):
 		default:
@@ -156,17 +157,20 @@ func (o *groupOutcomes) setMatchingDeadlines(conversation *conversationRecord, d
 	for _, entry := range o.outbox.listEntries(conversation, routePost) {
 		if entry.isGroupText() && entry.Deadline == nil && isMatch(entry) {
 			entry.Deadline, entries = &deadline, append(entries, entry)
-			entry.WasHeld = entry.WasHeld || entry.isAttempted() && o.mayHaveRivalChange(conversation.Group, deadline)
+			entry.WasHeld = entry.WasHeld || entry.isAttempted() && o.mayIgnoreDeadline(conversation.Group, deadline)
 			o.db.SaveRecord(entry)
 		}
 	}
 	return entries
 }
 
-// mayHaveRivalChange reports whether other members may have applied a lost change instead of that of deadline, and still read its channel.
-func (o *groupOutcomes) mayHaveRivalChange(g *groupRecord, deadline postDeadline) bool {
-	return g.findRetainedChannel(group.DeriveForkKey(deadline.Key)) != nil && slices.ContainsFunc(o.loadLosses(), func(lost group.RoundRange) bool {
-		return lost.LastRound < deadline.Round && deadline.Round <= lost.LastRound+o.network.CountRoundsCeil(maxGroupLag)
+// mayIgnoreDeadline reports whether other members may still accept posts on the channel of deadline: the servers have
+// lost its change, or those members may have applied a lost change instead.
+func (o *groupOutcomes) mayIgnoreDeadline(g *groupRecord, deadline postDeadline) bool {
+	isRetained := g.findRetainedChannel(group.DeriveForkKey(deadline.Key)) != nil
+	return slices.ContainsFunc(o.loadLosses(), func(lost group.RoundRange) bool {
+		mayHaveRival := lost.LastRound < deadline.Round && deadline.Round <= lost.LastRound+o.network.CountRoundsCeil(maxGroupLag)
+		return isRetained && mayHaveRival || lost.ContainsRound(deadline.Round)
 	})
 }
 

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// The deadline stands for a restriction that the author had fetched before the servers lost it, and applies only now.
+func TestPostAfterALostRestrictionDoesNotFailIfAMemberShowsIt(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Reader")
+	author, reader, backupRound := s.members[1], s.members[2], s.round
+	s.runRounds(4)
+	s.restoreServers(backupRound)
+	s.runOnly(s.members...)
+	post := author.sendText(id, "post")
+	testutil.PanicOnError(author.updateConversation(id, func(conversation *conversationRecord) error {
+		author.outcomes.setPostDeadline(conversation, postDeadline{conversation.Group.state.Key, backupRound + 2})
+		return nil
+	}))
+	s.runUntilIdle()
+	s.expectTexts(reader, id, "post")
+	expectEqual(t, "state", author.getState(post), MessageHeld)
+}
