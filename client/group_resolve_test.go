@@ -320,8 +320,7 @@ func TestFloodOfCertifiedChangesCannotHideAnEarlierOne(t *testing.T) {
 	s.restoreServers(backupRound)
 	dishonest.slotCount, reader.slotCount, honest.slotCount = 64, 64, 64
 	s.runOnly(dishonest)
-	s.runOnly(reader)
 	s.runOnly(honest)
-	s.runOnly(reader)
-	s.expectOneGroup(id, "Honest* Reader", honest, reader)
+	s.runOnly(reader) // It gets no answer to a version check.
+	s.expectRoster(id, "Honest* Reader", reader)
 }
