@@ -246,3 +246,20 @@ func TestRestoreSendsALoggedWithdrawal(t *testing.T) {
 	s.runOnly(admin, s.replaceProfile(requester, backup))
 	expectEqual(t, "request count", admin.countRequests(), 0)
 }
+
+// The admin accepts the first request before any withdrawal is written.
+func TestSecondDeletionKeepsTheKeyOfAnAcceptedRequest(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, requester := s.members[0], s.addMember("Requester")
+	link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code
+	testutil.RequireValue(requester.JoinGroup(link, "", ""))
+	s.runUntilIdle()
+	requester.isOffline = true
+	testutil.PanicOnError(requester.DeleteConversation(id))
+	testutil.RequireValue(requester.JoinGroup(link, "", ""))
+	testutil.PanicOnError(requester.DeleteConversation(id))
+	s.acceptRequests(admin)
+	expectEqual(t, "member count after the acceptance", admin.findConversation(id).MemberCount, 2)
+	s.runOnly(admin, requester)
+	s.expectRoster(id, "Admin*", admin)
+}
