@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -52,6 +53,10 @@ func (gi *groupIntents) renameGroup(groupID, name string) error {
 	if err := cmp.Or(err, nameErr, gi.outbox.checkSpace()); err != nil {
 		return err
 	}
+	gi.outbox.removeEntries(slices.DeleteFunc(gi.outbox.listEntries(conversation, routePost), func(entry *outboxEntry) bool {
+		content, _ := franking.ParseContent(entry.Content)
+		return content.Kind != franking.KindGroupName // A replaced name must not leave.
+	})...)
 	gi.addIntent(conversation, intent{Kind: intentRename, Name: name})
 	return nil
 }

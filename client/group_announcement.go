@@ -157,7 +157,7 @@ func (a *groupAnnouncer) repeatGroupName(conversation *conversationRecord) {
 // newOwnGroupNamePayload returns a payload that franks the group's name, or nil unless this member
 // chose it. Franking another admin's text would make it reportable against this member (I2).
 func newOwnGroupNamePayload(conversation *conversationRecord) *hushpb.Payload {
-	if conversation.DisplayName == "" || !conversation.DisplayNameID.isZero() {
+	if conversation.DisplayName == "" || !conversation.DisplayNameID.isZero() || conversation.Group.hasIntent(intentRename) {
 		return nil
 	}
 	payload := newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: conversation.DisplayName})

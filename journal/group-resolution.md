@@ -42,6 +42,12 @@ A change that no loss affects is applied to the current version alone. Otherwise
 
 Members derive a change's franking seed, so a member and moderation together can attribute a change to its admin. A profile holds 30 days of superseded keys, which it could already recover from its log.
 
+## Checks
+
+The model checker ran seeds 2000 to 2099 of seven mixes with groups, losses and restores. One seed failed, with a direct text and no group.
+Three process-level reproductions had an admin accept a request after its author had deleted the chat, and the admin no longer lists such a request.
+Their checks are now `TestSecondDeletionKeepsTheKeyOfAnAcceptedRequest`, `TestRestoreKeepsAWithdrawal` and `TestRestoreKeepsTheNicknameOfAGroupAfterAWithdrawal`.
+
 ## Not built
 
 - A retransmission does not carry its directory. If a directory is lost with the change, its witnesses and the others can order a rival differently. Version checks then report the fork, and a link ends it.
