@@ -9,6 +9,7 @@ import { postJSON } from '../shared/rpc.js';
 /**
  * @typedef {{
  *   state: 'connecting' | 'online' | 'offline' | 'suspended', is_catching_up: boolean, pending_index_rounds: number,
+ *   unsent_text_count?: number,
  *   completed_read_count: number, pending_read_count: number, is_background: boolean, is_boosted: boolean, is_overloaded: boolean,
  *   data_usage: string, is_budget_spent: boolean, is_storage_full: boolean, is_stalled: boolean, is_suspended: boolean, suspension?: Sanction,
  *   is_recovering_reports?: boolean,

@@ -2,7 +2,7 @@
 // and loads run one at a time, so that each knows the stored text that it replaces.
 
 import { renderPage } from '../shared/page.js';
-import { CallError, coalesceCalls, waitMilliseconds } from '../shared/rpc.js';
+import { CallError, coalesceCalls, isClientInPage, waitMilliseconds } from '../shared/rpc.js';
 import { callMethod } from './api.js';
 import { getDraft, state } from './state.js';
 /** @import { Draft, PendingSend } from './state.js' */
@@ -165,5 +165,6 @@ async function sendUntilAnswered({ conversationId: conversation_id, text, replyT
 addEventListener('beforeunload', (event) => {
   void saveDraftsNow();
   const isSaveOverdue = unsavedIds.size > 0 && (state.disconnection || performance.now() - saveProgressTime > saveTimeoutMs);
-  if (isSaveOverdue || state.pendingSends.some(({ isDelayed }) => isDelayed)) event.preventDefault();
+  const stopsSending = isClientInPage && Boolean(state.status?.unsent_text_count);
+  if (isSaveOverdue || stopsSending || state.pendingSends.some(({ isDelayed }) => isDelayed)) event.preventDefault();
 });

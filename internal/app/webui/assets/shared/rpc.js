@@ -9,6 +9,9 @@ export { CallError, isTransportCode } from './transport.js';
 /** scripts/build-web adds this element to the page. */
 const workerURL = document.querySelector('meta[name=hush-worker]')?.getAttribute('content');
 
+/** Whether closing this page also stops the client. */
+export const isClientInPage = Boolean(workerURL);
+
 export const { postRequest, followStream } = workerURL ? createWorkerTransport(workerURL) : createHttpTransport();
 
 /**
