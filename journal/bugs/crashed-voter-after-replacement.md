@@ -7,7 +7,8 @@
 **Cause.** After a crash, B needs the answer of every voter. The topology cuts C off at once, and the group cannot commit C's removal without B.
 
 **Fix.** C's node already polls the remaining replicas, to learn when it may erase its own. It now also gives a waiting replica a *departure*, under that replica's nonce: its term, and a bound on what it has committed.
-The bound is its commit index if it is running and no longer leads, and otherwise the end of its log. The end of the log alone would not do: a leader that is cut off appends entries that nobody can ever fetch.
+The bound is its commit index if it no longer leads, or has stopped cleanly, and otherwise the end of its log. The end of the log alone would not do: a leader that is cut off appends entries that nobody can ever fetch.
+A first version used it for every stopped replica, and so failed whenever C had been the leader and had learned of its removal. A clean stop now records the commit.
 
 C's certificate is revoked, so a departure is never taken as a fact. It counts only if B's and A's logs already reach its bound, and if A is current. A false one can do no more than `node resume`.
 

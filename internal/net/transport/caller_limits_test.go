@@ -38,13 +38,23 @@ func TestConnectionMemoryOfOneListedNodeIsBounded(t *testing.T) {
 }
 
 func TestClosedConnectionsReleaseTheirSlots(t *testing.T) {
-	// An error after a frame ends the connection.
-	failLate := func(_ context.Context, _ []byte, response *transport.BulkConn) error {
-		return errors.Join(response.WriteFrame(nil), errors.New("late failure"))
+	var callCount atomic.Int64
+	acknowledge := func(_ context.Context, _ []byte, response *transport.BulkConn) error {
+		callCount.Add(1)
+		return response.WriteFrame(nil)
 	}
-	simulateLink(t, failLate, func(t *testing.T, pool *transport.Pool, _ *mtuListener) {
-		for range 1100 {
-			testutil.RequireNoError(t, sendBulkRequest(t.Context(), pool, nil))
+	simulateLink(t, acknowledge, func(t *testing.T, pool *transport.Pool, _ *mtuListener) {
+		const connectionCount = 1100
+		for range connectionCount {
+			testutil.RequireValue(transport.Hedge(t.Context(), pool, []string{"hop1-1"}, nil, func(ctx context.Context, attempt *transport.Attempt) (error, error) {
+				return attempt.CallBulk(ctx, nil, func(response *transport.BulkConn) error {
+					_, err := response.ReadFrame(func(size int) []byte { return make([]byte, size) })
+					return errors.Join(err, errors.New("an error of the caller closes its connection"))
+				}), nil
+			}))
+		}
+		if count := callCount.Load(); count != connectionCount {
+			t.Errorf("the server admitted %d of %d successive connections", count, connectionCount)
 		}
 	})
 }

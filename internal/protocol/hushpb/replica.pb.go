@@ -612,8 +612,10 @@ type ReplicaCleanStop struct {
 	Partners []string `protobuf:"bytes,4,rep,name=partners,proto3" json:"partners,omitempty"`
 	// The session of each peer that had stopped, and had not been heard since, by node name.
 	StoppedSessions map[string]uint64 `protobuf:"bytes,5,rep,name=stopped_sessions,json=stoppedSessions,proto3" json:"stopped_sessions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, no session of this replica has committed a later entry.
+	FinalCommit   *ReplicaPosition `protobuf:"bytes,6,opt,name=final_commit,json=finalCommit,proto3" json:"final_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaCleanStop) Reset() {
@@ -677,6 +679,13 @@ func (x *ReplicaCleanStop) GetPartners() []string {
 func (x *ReplicaCleanStop) GetStoppedSessions() map[string]uint64 {
 	if x != nil {
 		return x.StoppedSessions
+	}
+	return nil
+}
+
+func (x *ReplicaCleanStop) GetFinalCommit() *ReplicaPosition {
+	if x != nil {
+		return x.FinalCommit
 	}
 	return nil
 }
@@ -1353,14 +1362,15 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"\x11ReplicaStopNotice\"4\n" +
 	"\x13ReplicaStopResponse\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\x01 \x01(\x06R\tsessionId\"\xb5\x02\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\"\xf2\x02\n" +
 	"\x10ReplicaCleanStop\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12)\n" +
 	"\x10membership_index\x18\x03 \x01(\x04R\x0fmembershipIndex\x12\x1a\n" +
 	"\bpartners\x18\x04 \x03(\tR\bpartners\x12Y\n" +
-	"\x10stopped_sessions\x18\x05 \x03(\v2..hush.v1.ReplicaCleanStop.StoppedSessionsEntryR\x0fstoppedSessions\x1aB\n" +
+	"\x10stopped_sessions\x18\x05 \x03(\v2..hush.v1.ReplicaCleanStop.StoppedSessionsEntryR\x0fstoppedSessions\x12;\n" +
+	"\ffinal_commit\x18\x06 \x01(\v2\x18.hush.v1.ReplicaPositionR\vfinalCommit\x1aB\n" +
 	"\x14StoppedSessionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdf\x01\n" +
@@ -1466,24 +1476,25 @@ var file_hush_v1_replica_proto_depIdxs = []int32{
 	14, // 8: hush.v1.ReplicaProbeResponse.membership:type_name -> hush.v1.ReplicaMembership
 	11, // 9: hush.v1.ReplicaDeparture.bound:type_name -> hush.v1.ReplicaPosition
 	17, // 10: hush.v1.ReplicaCleanStop.stopped_sessions:type_name -> hush.v1.ReplicaCleanStop.StoppedSessionsEntry
-	1,  // 11: hush.v1.ReplicaSnapshotChunk.message:type_name -> hush.v1.ReplicaMessage
-	9,  // 12: hush.v1.ReplicaStagedRanges.ranges:type_name -> hush.v1.ReplicaKeyRange
-	13, // 13: hush.v1.ReplicaMembership.members:type_name -> hush.v1.ReplicaMember
-	14, // 14: hush.v1.ReplicaCheckpoint.membership:type_name -> hush.v1.ReplicaMembership
-	15, // 15: hush.v1.ReplicaRecord.checkpoint:type_name -> hush.v1.ReplicaCheckpoint
-	12, // 16: hush.v1.ReplicaRecord.entries:type_name -> hush.v1.ReplicaEntry
-	7,  // 17: hush.v1.ReplicaRecord.clean_stop:type_name -> hush.v1.ReplicaCleanStop
-	1,  // 18: hush.v1.Replica.Send:input_type -> hush.v1.ReplicaMessage
-	8,  // 19: hush.v1.Replica.InstallSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
-	8,  // 20: hush.v1.Replica.StageSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
-	0,  // 21: hush.v1.Replica.Send:output_type -> hush.v1.ReplicaAck
-	0,  // 22: hush.v1.Replica.InstallSnapshot:output_type -> hush.v1.ReplicaAck
-	8,  // 23: hush.v1.Replica.StageSnapshot:output_type -> hush.v1.ReplicaSnapshotChunk
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 11: hush.v1.ReplicaCleanStop.final_commit:type_name -> hush.v1.ReplicaPosition
+	1,  // 12: hush.v1.ReplicaSnapshotChunk.message:type_name -> hush.v1.ReplicaMessage
+	9,  // 13: hush.v1.ReplicaStagedRanges.ranges:type_name -> hush.v1.ReplicaKeyRange
+	13, // 14: hush.v1.ReplicaMembership.members:type_name -> hush.v1.ReplicaMember
+	14, // 15: hush.v1.ReplicaCheckpoint.membership:type_name -> hush.v1.ReplicaMembership
+	15, // 16: hush.v1.ReplicaRecord.checkpoint:type_name -> hush.v1.ReplicaCheckpoint
+	12, // 17: hush.v1.ReplicaRecord.entries:type_name -> hush.v1.ReplicaEntry
+	7,  // 18: hush.v1.ReplicaRecord.clean_stop:type_name -> hush.v1.ReplicaCleanStop
+	1,  // 19: hush.v1.Replica.Send:input_type -> hush.v1.ReplicaMessage
+	8,  // 20: hush.v1.Replica.InstallSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
+	8,  // 21: hush.v1.Replica.StageSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
+	0,  // 22: hush.v1.Replica.Send:output_type -> hush.v1.ReplicaAck
+	0,  // 23: hush.v1.Replica.InstallSnapshot:output_type -> hush.v1.ReplicaAck
+	8,  // 24: hush.v1.Replica.StageSnapshot:output_type -> hush.v1.ReplicaSnapshotChunk
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_replica_proto_init() }

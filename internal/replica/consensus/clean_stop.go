@@ -72,16 +72,17 @@ func (n *Node) BeginStop() {
 	n.deferUntilDurable(func() {
 		membership := n.log.membership
 		self := findMemberByID(membership, n.id)
-		if !n.isCurrent() || self == nil || self.IsLearner || n.log.getLastMembershipIndex() != membership.Index {
+		if !n.isCurrent() || self == nil || self.IsLearner {
 			attempt.isComplete = true
 			return
 		}
 		for _, member := range membership.Members {
-			if member != self && !member.IsLearner {
+			// During a membership change, the stop has neither witnesses nor partners.
+			if member != self && !member.IsLearner && n.log.getLastMembershipIndex() == membership.Index {
 				attempt.failureCounts[member.Name] = 0
 			}
 		}
-		attempt.witnessCount = (len(attempt.failureCounts) + 1) / 2
+		attempt.witnessCount = max((len(attempt.failureCounts)+1)/2, 1)
 		attempt.partnerCount = max(len(attempt.failureCounts)-1, 1)
 		attempt.isCollecting = !attempt.isComplete
 		n.tickStop()
@@ -124,6 +125,9 @@ func (n *Node) tickStop() {
 func (n *Node) writeStop() {
 	attempt := n.stopAttempt
 	record := &hushpb.ReplicaCleanStop{SessionId: n.sessionID, MembershipIndex: n.log.membership.Index, StoppedSessions: map[string]uint64{}}
+	if commit, isComplete := n.getOwnCommit(); isComplete {
+		record.FinalCommit = commit.encode()
+	}
 	var stoppedNames []string
 	for _, member := range n.log.membership.Members {
 		if stop, isWitnessed := n.witnessedStops[member.Name]; isWitnessed && stop.successorID == 0 {
@@ -141,10 +145,8 @@ func (n *Node) writeStop() {
 		record.Partners = names[:attempt.partnerCount]
 	}
 	attempt.isCollecting, attempt.deadlineTick = false, n.now+stopTimeoutTicks
-	if len(record.Witnesses)+len(record.Partners)+len(record.StoppedSessions) > 0 {
-		attempt.record = record
-		n.emitWrite(nil, false)
-	}
+	attempt.record = record
+	n.emitWrite(nil, false)
 	n.deferUntilDurable(func() { attempt.isComplete = true })
 }
 

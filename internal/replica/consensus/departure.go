@@ -22,14 +22,20 @@ func (n *Node) GetDepartureNonce(name string) uint64 {
 	return n.round.nonce
 }
 
+// getOwnCommit returns the last entry that this replica knows to be committed. That is a better bound than the end of its log:
+// a leader that is cut off appends entries which no other log has, and never commits them once it has stepped down or stopped.
+// isComplete means that it includes all that earlier processes of this replica have committed.
+func (n *Node) getOwnCommit() (commit position, isComplete bool) {
+	commit = n.log.getPosition(max(n.raft.BasicStatus().GetCommit(), n.applied.index))
+	return commit, n.isCurrent() && n.completedReadID >= n.readinessReadID && len(n.pendingWrites) == 0 && commit.term != 0
+}
+
 // BuildDeparture returns the departure of this running replica.
 func (n *Node) BuildDeparture() *hushpb.ReplicaDeparture {
 	status := n.raft.BasicStatus()
 	bound := n.last
-	// A leader that is cut off appends entries that no other log has. Once it has stepped down, it can never commit them.
-	// Its commit index includes all that it has committed, if it has read the group's since it started.
-	if status.RaftState != raft.StateLeader && n.isCurrent() && n.completedReadID >= n.readinessReadID && len(n.pendingWrites) == 0 {
-		bound = n.log.getPosition(max(status.GetCommit(), n.applied.index))
+	if commit, isComplete := n.getOwnCommit(); isComplete && status.RaftState != raft.StateLeader {
+		bound = commit
 	}
 	return &hushpb.ReplicaDeparture{Id: n.id, IncarnationId: n.incarnationID, Term: status.GetTerm(), Bound: bound.encode()}
 }
@@ -37,7 +43,9 @@ func (n *Node) BuildDeparture() *hushpb.ReplicaDeparture {
 // BuildStoredDeparture returns the departure of a replica that is not running.
 func BuildStoredDeparture(stored *hushpb.ReplicaRecord) *hushpb.ReplicaDeparture {
 	bound := position{stored.GetCheckpoint().GetTerm(), stored.GetCheckpoint().GetIndex()}
-	if entries := stored.GetEntries(); len(entries) > 0 {
+	if commit := stored.GetCleanStop().GetFinalCommit(); commit != nil {
+		bound = decodePosition(commit)
+	} else if entries := stored.GetEntries(); len(entries) > 0 {
 		bound = position{entries[len(entries)-1].Term, entries[len(entries)-1].Index}
 	}
 	return &hushpb.ReplicaDeparture{Id: stored.GetId(), IncarnationId: stored.GetIncarnationId(), Term: stored.GetTerm(), Bound: bound.encode()}

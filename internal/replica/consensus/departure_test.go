@@ -1,6 +1,10 @@
 package consensus
 
-import "testing"
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/replica/wal"
+)
 
 // replaceVoter cuts removed off, as its operator's new topology does.
 func (s *simulator) replaceVoter(removed *host, kept ...*host) {
@@ -26,6 +30,28 @@ func TestCrashedVoterRecoversWithTheDepartureOfAReplacedLeader(t *testing.T) {
 	s.requireStillRecovering(t, followers[0])
 	s.sendDeparture(removed, followers[0])
 	s.runUntil("the group converges", s.isConverged)
+}
+
+func TestDepartureOfAStoppedLeaderBoundsOnlyItsCommittedEntries(t *testing.T) {
+	for _, isCommitLost := range []bool{false, true} {
+		s, removed, followers := startScenario(1, 3)
+		recovering, backup := followers[0], followers[0].disk.clone()
+		if isCommitLost {
+			s.partitionHosts(followers[1])
+			s.commitCommand(removed)
+		}
+		s.replaceDisk(recovering, backup)
+		s.replaceVoter(removed, followers...)
+		s.proposeCommand(removed) // No other log gets this entry.
+		s.stopHost(removed)
+		s.startHost(recovering)
+		s.runTicks(50)
+		node := recovering.process.node
+		node.ReceiveDeparture(removed.name, node.GetDepartureNonce(removed.name), BuildStoredDeparture(wal.Replay(removed.disk.records...)))
+		if node.hasRecovered == isCommitLost {
+			t.Errorf("hasRecovered is %t, and isCommitLost is %t", node.hasRecovered, isCommitLost)
+		}
+	}
 }
 
 func TestDepartureDoesNotCoverACommandThatOnlyItsSenderHolds(t *testing.T) {
