@@ -22,3 +22,4 @@ The median from send to read was 518, 496 and 479 ms against 477, 502 and 456 on
 Decisions now also wait for the entry's quorum, without which no round opens. `hush_mailbox_release_duration_seconds` has the wait.
 
 **Test.** `TestRolledBackControlAbortsNothingWithoutEveryShard`, `TestDecisionThatNoOtherGroupStoredIsNotRepeated` and `TestReleasedDecisionHaltsARolledBackTier` in `internal/role/mailbox`.
+A reproduction with processes waited for a hop to verify a commit while the entry was dead, which can no longer happen. The first of these tests has its schedule.

@@ -46,12 +46,13 @@ func TestClosedConnectionsReleaseTheirSlots(t *testing.T) {
 	simulateLink(t, acknowledge, func(t *testing.T, pool *transport.Pool, _ *mtuListener) {
 		const connectionCount = 1100
 		for range connectionCount {
-			testutil.RequireValue(transport.Hedge(t.Context(), pool, []string{"hop1-1"}, nil, func(ctx context.Context, attempt *transport.Attempt) (error, error) {
+			_, err := transport.Hedge(t.Context(), pool, []string{"hop1-1"}, nil, func(ctx context.Context, attempt *transport.Attempt) (error, error) {
 				return attempt.CallBulk(ctx, nil, func(response *transport.BulkConn) error {
 					_, err := response.ReadFrame(func(size int) []byte { return make([]byte, size) })
 					return errors.Join(err, errors.New("an error of the caller closes its connection"))
 				}), nil
-			}))
+			})
+			testutil.RequireNoError(t, err)
 		}
 		if count := callCount.Load(); count != connectionCount {
 			t.Errorf("the server admitted %d of %d successive connections", count, connectionCount)
