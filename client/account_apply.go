@@ -51,7 +51,10 @@ func (a *accountApplier) applyRegister(record *account.Record) (isApplied bool) 
 		a.applyTextDeletion(record.Key)
 	case account.KindContact:
 		a.applyContact(record)
-	case account.KindVerification, account.KindTimer:
+	case account.KindTimer:
+		a.insertTimerEvent(id, record)
+		a.applyContactOptions(id)
+	case account.KindVerification:
 		a.applyContactOptions(id)
 	case account.KindMembership, account.KindMembershipStart, account.KindCheckpoint:
 		return a.applyMembership(id)

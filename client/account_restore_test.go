@@ -140,3 +140,26 @@ func TestLogOfAPhoneUsesFewSlots(t *testing.T) {
 		t.Fatalf("the log took %d writes and %d reads, expected a refresh and at most %d of each", writeCount, readCount, limit)
 	}
 }
+
+func TestRestoreShowsWhereTheLostProfileChangedTheTimer(t *testing.T) {
+	s, alice, bob, id := newTimedContactPair(t)
+	backup := bob.takeBackup()
+	for _, timer := range []time.Duration{0, time.Minute, 0} {
+		testutil.PanicOnError(bob.SetTimer(id, timer))
+		s.runUntilIdle()
+	}
+	s.exchangeTexts(id, "kept ", 1, alice)
+	expected := strings.Join(bob.describeHistory(id), "\n")
+	expectEqual(t, "history", strings.Join(s.replaceProfile(bob, backup).describeHistory(id), "\n"), expected)
+}
+
+// The servers' loss makes Alice write an earlier request for history again, after her current one.
+func TestRetransmittedRequestDisplacesNoAnswer(t *testing.T) {
+	const a, b = 0, 1
+	for range 5 {
+		testutil.RequireNoError(t, checkModelWorld(newModelWorld(true), []modelAction{
+			{"post", b, a, 4}, {"send", a, b, 0}, {"copyProfile", a, b, 1}, {"send", b, a, 0}, {kind: "settleAll"},
+			{"restoreFiles", b, a, 0}, {"send", a, b, 4}, {kind: "rollBackServers"}, {"crash", a, b, 1}, {"send", b, a, 1},
+		}))
+	}
+}

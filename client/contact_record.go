@@ -27,6 +27,8 @@ type contactRecord struct {
 	// AnswerKey is that of the channel on which the contact answers this copy's request for history, or zero.
 	AnswerKey channel.Key `cbor:",omitzero"`
 	Sessions  ratchet.Sessions
+	// PeerAnswerChannel is the greatest hushpb.ResendRequest.AnswerChannel of the contact.
+	PeerAnswerChannel uint64 `cbor:",omitzero"`
 	// PeerSequence and TimerSequence are the highest sequence numbers of the contact's payloads and timers.
 	PeerSequence, TimerSequence       uint64
 	OwnTimerSeconds, PeerTimerSeconds uint32

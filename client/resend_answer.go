@@ -54,9 +54,11 @@ func (re *resender) answerResendRequest(conversation *conversationRecord, envelo
 	}
 	database.PutTransient(&re.db, answeredKey, re.clock.getCurrentRound(), round)
 	destination := route{routeContact, deriveAnswerKey(conversation.Contact.SendingKey, request.AnswerChannel), conversation.Contact.BucketValue}
-	if request.AnswerChannel != 0 { // The copy of the contact's profile that awaited those has been replaced, or asks again.
-		re.outbox.removeEntries(slices.DeleteFunc(re.outbox.listEntries(conversation, routeContact), func(entry *outboxEntry) bool {
-			return !conversation.isHistoryAnswer(entry) || entry.Route == destination
+	if contact := conversation.Contact; request.AnswerChannel > contact.PeerAnswerChannel { // A later restore needs no earlier answer.
+		contact.PeerAnswerChannel = request.AnswerChannel
+		re.db.SaveRecord(conversation)
+		re.outbox.removeEntries(slices.DeleteFunc(re.outbox.listEntries(conversation), func(entry *outboxEntry) bool {
+			return !conversation.isHistoryAnswer(entry)
 		})...)
 	}
 	re.outbox.enqueueEnvelope(conversation, destination, append([]byte{typeResendAnswer}, sealed...), builder.answer.State)

@@ -86,7 +86,7 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 		resend.LastRound = 0
 	}
 	if resend.LastRound != 0 && resend.AnswerChannel == 0 {
-		resend.AnswerChannel = 1 + random.N[uint64](math.MaxUint64)
+		resend.AnswerChannel = round<<16 | random.N[uint64](1<<16)
 		conversation.Contact.AnswerKey = deriveAnswerKey(conversation.Contact.ReceivingKey, resend.AnswerChannel)
 		re.db.SaveRecord(conversation)
 		re.readers.updateReaders(conversation)

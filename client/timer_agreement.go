@@ -32,17 +32,13 @@ func (s *contactSync) setTimer(conversation *conversationRecord, timer time.Dura
 		return err
 	}
 	contact := conversation.Contact
-	previousSeconds := contact.OwnTimerSeconds
 	seconds := uint32(timer / time.Second)
 	s.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_TimerSeconds{TimerSeconds: seconds}})
 	round := getSequenceRound(conversation.Sequence)
 	s.account.appendChoice(conversation.ID.buildRegisterKey(account.KindTimer), account.TimerChange{
-		Seconds: seconds, Round: round, FirstRound: max(round, contact.PeerTimerRound+1), // A change that follows the contact's is the newer one.
+		Seconds: seconds, Round: round, Sequence: conversation.Sequence,
+		FirstRound: max(round, contact.PeerTimerRound+1), // A change that follows the contact's is the newer one.
 	})
-	if seconds != previousSeconds {
-		change := buildTimerUpdate(s.profile.MemberKey, contact.OwnTimerSeconds, s.clock.getOpenRound(), conversation.Sequence)
-		s.timeline.insertTimerEvent(conversation, change, previousSeconds, contact.PeerTimerSeconds)
-	}
 	return nil
 }
 

@@ -23,6 +23,9 @@ rule for each field, and a choice that changed nothing was invisible to the comp
 Contacts, requests and memberships change state by protocol, and not only by the member's choice. They record each transition. For groups, saving the
 conversation triggers that, so one comparison remains, of one group's membership. It was kept because a group changes state in about ten functions.
 
+`TestRestoredAccountEqualsTheLostOne` applies random actions, restores a random earlier copy, and compares what the member sees. Its first 100 seeds had 21 failures,
+although every other test passed. A replay listed a deleted contact's repeated request, and an earlier deletion of a chat evicted the registers of a later chat.
+
 A wrong first version bound a deleted text's ID to its group by a hash, and kept that for good. The group's link would have let a thief test it. Deleting the chat now evicts those.
 
 ## The first release's undated values
@@ -57,7 +60,9 @@ channel, which is read in order, and the next restore read all earlier answers a
 | --- | ---: | ---: |
 | Answers on the contact's channel | 55 | 597 |
 
-A request for history now names a channel for its answers, and the contact drops its unsent answers to an earlier restore.
+A request for history now names a channel for its answers, and the contact drops its unsent answers to earlier restores.
+At first, "earlier" meant read earlier. The model showed that a request which is written again after a loss by the servers then displaced the answer to the current one.
+Dropping nothing took 113 rounds if the contact had been offline. The channel's number now starts with the request's round.
 `TestRepeatedRestoresDelayNoNewText` has a shorter history. It took 268 rounds before, and now requires at most 50.
 
 ## What cannot be fixed

@@ -47,6 +47,8 @@ type TimerChange struct {
 	_                 struct{} `cbor:",toarray"`
 	Seconds           uint32
 	Round, FirstRound uint64
+	// Sequence is that of the payload that told the contact, or 0 for a change of an earlier release.
+	Sequence uint64
 }
 
 // ListTimerChanges returns this member's changes of the timer with a contact, oldest first. It omits a repeated choice.

@@ -36,6 +36,7 @@ type ResendRequest struct {
 	// If not 0: the texts of an answer after this round are shown only with a renewal, which franks them again.
 	DeadlineRound uint64 `protobuf:"varint,7,opt,name=deadline_round,json=deadlineRound,proto3" json:"deadline_round,omitempty"`
 	// If not 0: the answer has its own channel, whose key derives from this number and the contact channel's key.
+	// A later restore has a greater number.
 	AnswerChannel uint64 `protobuf:"fixed64,8,opt,name=answer_channel,json=answerChannel,proto3" json:"answer_channel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
