@@ -92,16 +92,19 @@ func (a *accountSchedule) applyAction() {
 			return err
 		}},
 		{"answer", func() error {
-			for _, request := range testutil.RequireValue(owner.ListRequests()) {
-				if flag {
-					return owner.DeclineRequest(request.ID)
-				}
-				return getError(owner.AcceptRequest(request.ID, nickname))
+			requests, err := owner.ListRequests()
+			switch {
+			case len(requests) == 0:
+				return err
+			case flag:
+				return owner.DeclineRequest(requests[0].ID)
 			}
-			return nil
+			return getError(owner.AcceptRequest(requests[0].ID, nickname))
 		}},
 		{"skip 11 hours", func() error { a.skipTime(11 * time.Hour); a.runRounds(4); return nil }},
-		{"be removed", func() error { return peer.RemoveGroupMember(a.groupLinks[peerIndex].GroupID, owner.GetProfile().Member) }},
+		{"be removed", func() error {
+			return peer.RemoveGroupMember(a.groupLinks[peerIndex].GroupID, owner.GetProfile().Member)
+		}},
 		{"be accepted", func() error { a.acceptRequests(peer); return nil }},
 	}
 	action := actions[a.random.IntN(len(actions))]
