@@ -69,7 +69,9 @@ func (a *accountApplier) applyRegister(record *account.Record) (isApplied bool) 
 	case account.KindLink, account.KindRevocation:
 		return a.applyLink(id)
 	case account.KindSequenceLead:
-		a.clock.raiseSequenceLead(record.Key.ChangeID)
+		if a.clock.raiseSequenceLead(record.Key.ChangeID) && a.profile.Replay != nil {
+			a.outbox.markMisdatedEntries(func(*outboxEntry) bool { return true })
+		}
 	case account.KindRetainedTexts:
 		a.applyRetainedTexts(id)
 	case account.KindReportSeries:

@@ -36,7 +36,11 @@ func (c *Client) redateRecords(correction *networktime.Correction) {
 		}
 		c.db.SaveRecord(entry)
 	}
-	c.outbox.markMisdatedEntries(previousRounds)
+	toleranceRounds := uint64(clockToleranceRounds)
+	if c.profile.Replay != nil { // A block allows for that error, and the lost profile's sequence numbers do not.
+		toleranceRounds = 0
+	}
+	c.outbox.markMisdatedEntries(func(entry *outboxEntry) bool { return entry.SealedRound > previousRounds[entry]+toleranceRounds })
 	for _, report := range c.reports.open {
 		report.CreatedMs = correction.Apply(report.CreatedMs)
 		c.db.SaveRecord(report)

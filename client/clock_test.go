@@ -2,9 +2,11 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/networktime"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -15,6 +17,8 @@ type simulatedDevice struct {
 	sampleRound uint64
 	// sleepRound is 0, or the round in which the monotonic clock has stopped.
 	sleepRound uint64
+	// bootID is 0 on a device without a boot clock.
+	bootID uint64
 }
 
 // buildTimeSources starts a process of m, which learns the entry's time with its first round.
@@ -25,6 +29,9 @@ func (s *simulation) buildTimeSources(m *member) timeSources {
 		getLocalTime: func() time.Time { return getTrueTime().Add(m.device.wallError) },
 		getMonotonicTime: func() time.Duration {
 			return time.Duration(cmp.Or(m.device.sleepRound, s.round))*s.network.RoundInterval - m.device.sleepDuration
+		},
+		getBootTime: func() networktime.BootReading {
+			return networktime.BootReading{ID: m.device.bootID, UptimeMs: getTrueTime().UnixMilli()}
 		},
 		getEntryTime: func() (time.Time, bool) { return getTrueTime(), !m.isOffline && s.round >= m.device.sampleRound },
 	}
@@ -269,14 +276,60 @@ func TestRestoredProfileWithASlowClockKeepsItsOrder(t *testing.T) {
 	}, false))
 }
 
-// The lead is in the profile log. Waiting for that would delay the first text of every run by a read.
-func TestTextBeforeTheReplayFollowsThoseOfAFastClock(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
+func TestBlockUnderAClockThatIsCorrectedOfflineIsDatedByTheBootClock(t *testing.T) {
+	for _, wallError := range []time.Duration{-2 * time.Hour, 72 * time.Hour} {
+		s, alice, bob, id := newContactPair(t)
+		alice.isOffline, alice.device.bootID = true, 1
+		texts := s.exchangeTexts(id, "before ", 1, bob)
+		for _, isBlocked := range []bool{true, false} {
+			s.runRounds(8)
+			s.setClockError(alice, map[bool]time.Duration{true: wallError}[isBlocked])
+			s.restartMember(alice)
+			alice.setMemberBlocked(bob, isBlocked)
+			s.runRounds(8)
+			if sent := s.exchangeTexts(id, fmt.Sprint("blocked: ", isBlocked), 1, bob); !isBlocked {
+				texts = append(texts, sent...)
+			}
+		}
+		s.restartMember(alice)
+		alice.isOffline = false
+		s.runUntilIdle()
+		s.expectTexts(alice, id, texts...)
+	}
+}
+
+func TestWhatARestoredProfileQueuesFollowsWhatAFastClockDated(t *testing.T) {
+	s, alice, bob, chatID := newContactPair(t)
+	groupID := s.createGroup(bob, alice)
 	backup := bob.takeBackup()
+	for index, name := range []string{"First", "Second"} {
+		if bob.isOffline = true; index == 0 {
+			s.setClockError(bob, 2*time.Hour)
+		} else {
+			bob = s.restoreItems(backup)
+		}
+		bob.sendText(chatID, name)
+		bob.sendText(groupID, name)
+		testutil.PanicOnError(bob.SetDisplayName(name))
+		testutil.PanicOnError(bob.RenameGroup(groupID, name))
+		bob.isOffline = false
+		s.runUntilIdle()
+	}
+	for _, id := range []string{chatID, groupID} {
+		s.expectTexts(alice, id, "First", "Second")
+		expectEqual(t, "DisplayName", alice.findConversation(id).DisplayName, "Second")
+	}
+}
+
+// Only the profile log shows that files are outdated. Waiting for it would delay the first text of every run by a read.
+func TestTextBeforeTheReplayFollowsThoseOfAFastClock(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	id, files := s.createGroup(alice, bob), bob.takeBackup()
+	s.restartMember(bob)
 	s.setClockError(bob, 5*time.Hour)
 	texts := s.exchangeTexts(id, "fast ", 1, bob)
 	bob.isOffline = true
-	texts = append(texts, s.exchangeTexts(id, "restored ", 1, s.restoreItems(backup))...)
-	const issue = "a text that a restored profile writes before its replay precedes those that were written under a fast clock"
+	texts = append(texts, s.exchangeTexts(id, "copied ", 1, s.openFileCopy(files))...)
+	const issue = "a text that copied files send before they read the log precedes those that were written under a fast clock"
 	testutil.ExpectFailure(t, issue, alice.compareTexts(id, texts...))
 }

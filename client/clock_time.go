@@ -8,7 +8,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-// This file is the only one in which the client reads a clock. See "Time" in docs/sending.md.
+// Only this file and readBootClock read a clock. See "Time" in docs/sending.md.
 
 var (
 	timeKey         = tableDocuments.buildKey([]byte("time"))
@@ -21,6 +21,7 @@ type timeSources struct {
 	getMonotonicTime func() time.Duration
 	// getEntryTime returns false unless it accounts for every sleep.
 	getEntryTime func() (time.Time, bool)
+	getBootTime  func() networktime.BootReading
 }
 
 // timeRecord is stored by each transaction that writes, so it covers every estimate in the store.
@@ -35,7 +36,7 @@ type timeRecord struct {
 // loadTime follows loadProgress.
 func (c *roundClock) loadTime(network *directory.Network, s *session.Session) {
 	if c.network = network; c.getLocalTime == nil {
-		c.timeSources = timeSources{time.Now, func() time.Duration { return time.Since(monotonicOrigin) }, s.Now}
+		c.timeSources = timeSources{time.Now, func() time.Duration { return time.Since(monotonicOrigin) }, s.Now, readBootClock}
 	}
 	if !c.db.LoadValue(timeKey, &c.timeRecord) {
 		c.Estimator = networktime.New(network.OpenTime(c.getCurrentRound()).UnixMilli())
@@ -53,7 +54,9 @@ func (c *roundClock) getEarlierOffsetMs() int64 {
 }
 
 func (c *roundClock) readClocks() {
-	c.Estimator.Advance(networktime.Reading{WallMs: c.getLocalTime().UnixMilli(), MonotonicMs: c.getMonotonicTime().Milliseconds()})
+	if c.Estimator.Advance(networktime.Reading{WallMs: c.getLocalTime().UnixMilli(), MonotonicMs: c.getMonotonicTime().Milliseconds()}) {
+		c.Estimator.SetBoot(c.getBootTime())
+	}
 }
 
 // forgetDevice follows the import of a backup.
@@ -107,8 +110,10 @@ func (c *roundClock) isSequenceDated() bool {
 	return c.Estimator.IsReliable() && c.SequenceLead <= c.getOpenRound()
 }
 
-// raiseSequenceLead takes the SequenceLead of this profile or of another copy.
-func (c *roundClock) raiseSequenceLead(lead uint64) {
+// raiseSequenceLead takes the SequenceLead of this profile or of another copy, and reports whether it applies from now on.
+func (c *roundClock) raiseSequenceLead(lead uint64) (isRaised bool) {
+	isRaised = lead > max(c.SequenceLead, c.getOpenRound())
 	c.SequenceLead = max(c.SequenceLead, lead)
 	c.saveProgress()
+	return isRaised
 }

@@ -48,7 +48,7 @@ type modelMessage struct {
 	isAtAuthor bool
 	// deleters holds the members who have deleted the chat since the message was sent. A restore repeats that.
 	deleters []*member
-	// mayPrecedeLead means that a restored profile sent the message before it settled, and so perhaps before it had read
+	// mayPrecedeLead means that copied files sent the message before they settled, and so perhaps before they had read
 	// that the lost profile's clock was stepped forward. See TestTextBeforeTheReplayFollowsThoseOfAFastClock.
 	mayPrecedeLead bool
 	// authorRestore is the author's last restore since the message was sent, or nil.
@@ -103,7 +103,7 @@ type modelOracle struct {
 	// hasRestored holds the members whose profile has returned to a copy, and hasRemoved those who have tried to remove another.
 	hasRestored, hasRemoved map[*member]bool
 	// mayBeAhead holds the members whose clock has been stepped forward.
-	// mayLackLead holds those of them who have since restored a profile, and have not settled.
+	// mayLackLead holds those of them who have since returned to copied files, and have not settled.
 	mayBeAhead, mayLackLead map[*member]bool
 	// hasRolledBack follows any loss by the servers, hasRestricted a change of the announcement-only flag, and hasSkippedDay an absence of all members.
 	hasRolledBack, hasRestricted, hasSkippedDay bool
@@ -270,7 +270,7 @@ func (o *modelOracle) listOwnMessages(m *member) []*modelMessage {
 func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMessages []*modelMessage) {
 	restore := o.newRestore(m, firstDetectableRun)
 	o.runNumbers[m]++
-	o.hasRestored[m], o.mayLackLead[m] = true, o.mayBeAhead[m]
+	o.hasRestored[m], o.mayLackLead[m] = true, o.mayBeAhead[m] && !restore.isBackup
 	maps.Copy(o.isChanging, o.hasChanged) // The restored profile has yet to read those changes.
 	for _, other := range o.network.members {
 		pair := modelPair{m, other}

@@ -82,6 +82,8 @@ type outboxEntry struct {
 	QuotesResealedText bool `cbor:",omitzero"`
 	// MinSequence is set if the envelope is dated too early. See markMisdatedEntries.
 	MinSequence uint64 `cbor:",omitzero"`
+	// IsOrdered is the result of isOrderedPayload.
+	IsOrdered bool `cbor:",omitzero"`
 	// SealedRound is the estimate of the round in which the envelope was sealed. Earlier releases omit it.
 	SealedRound uint64 `cbor:",omitzero"`
 	// OfferedLinkID is set on an offer.
@@ -194,6 +196,7 @@ func (o *outbox) enqueueEnvelope(conversation *conversationRecord, destination r
 		entry.Name, entry.HasContactState = o.profile.Name, payload.GetContactState() != nil
 	}
 	entry.SealedRound, entry.isFromThisProcess = o.clock.getOpenRound(), true
+	entry.IsOrdered = isOrderedPayload(payload) && payload.Sequence != 0 || destination.Kind == routeRequest
 	return entry
 }
 

@@ -110,6 +110,9 @@ func (g *sendGate) mustWait(conversation *conversationRecord, entry *outboxEntry
 	if g.log.mustHoldEntry(conversation, entry) || g.outbox.awaitsSnapshot(conversation, entry) || g.outbox.quotesOutdatedText(entry) {
 		return true
 	}
+	if g.profile.Replay != nil && entry.IsOrdered && !entry.isAttempted() { // The log may raise the SequenceLead.
+		return true
+	}
 	switch entry.Route.Kind {
 	case routeAnnouncement:
 		return !g.groupOrder.isVersionRecent(conversation, round)

@@ -47,27 +47,32 @@ func (e *outboxEntry) hasReplacedName(name string) bool {
 	return e.Name != "" && e.Name != name && (e.Introduction != nil || !e.MessageID.isZero() || e.isNameForContact())
 }
 
-// markMisdatedEntries follows the correction of each SealedRound. A text or a request whose sequence number is too low
-// could count as written during a block, or precede those of a lost profile. The texts after it keep their order.
-func (o *outbox) markMisdatedEntries(previousRounds map[*outboxEntry]uint64) {
-	minSequences, toleranceRounds := map[identifier]uint64{}, uint64(clockToleranceRounds)
-	if o.profile.Replay != nil { // A block allows for that error, and the lost profile's sequence numbers do not.
-		toleranceRounds = 0
-	}
+// markMisdatedEntries takes the entries whose sequence numbers are too low. Such a payload could count as written
+// during a block, or precede those of a lost profile. The texts after it keep their order.
+func (o *outbox) markMisdatedEntries(isEarly func(*outboxEntry) bool) {
+	minSequences := map[identifier]uint64{}
 	for _, entry := range o.entries {
-		isEarly := entry.SealedRound > previousRounds[entry]+toleranceRounds
 		message, previous := o.findEntryMessage(entry), minSequences[entry.ConversationID]
 		switch {
-		case entry.isAttempted():
-		case message != nil && (isEarly || message.Sequence <= previous):
+		case entry.isAttempted() || !entry.IsOrdered:
+		case message != nil && (isEarly(entry) || message.Sequence <= previous):
 			entry.MinSequence = max(o.clock.computeMinSequence(entry.SealedRound), message.Sequence, previous+1)
 			conversation := o.conversations.byID[entry.ConversationID]
 			minSequences[conversation.ID], conversation.Sequence = entry.MinSequence, max(conversation.Sequence, entry.MinSequence)
 			o.db.SaveRecord(conversation)
-		case isEarly && entry.Introduction != nil && entry.Route.Kind != routeContact:
+		case message == nil && isEarly(entry) && (entry.Introduction != nil || o.profile.Replay != nil):
 			entry.MinSequence = o.clock.computeMinSequence(entry.SealedRound)
 		}
+		o.db.SaveRecord(entry)
 	}
+}
+
+// isOrderedPayload reports whether the sequence number of payload decides its effect.
+func isOrderedPayload(payload *hushpb.Payload) bool {
+	_, isTimer := payload.GetControl().(*hushpb.Payload_TimerSeconds)
+	content, _ := franking.ParseContent(payload.GetContent())
+	isGroupName := content.Kind == franking.KindGroupName && payload.GetControl() == nil
+	return isTimer || isGroupName || content.Kind == franking.KindText || findPayloadName(payload) != ""
 }
 
 // quotesOutdatedText reports whether entry replies to a text whose ID may yet change.
@@ -89,16 +94,24 @@ func (g *sendGate) resealEntry(conversation *conversationRecord, entry *outboxEn
 	}
 	g.outbox.removeEntries(entry)
 	switch {
-	case entry.Route.Kind != routeContact:
+	case entry.Introduction != nil && entry.Route.Kind == routeContact:
+		g.sender.contacts.sendAcceptance(conversation)
+	case entry.Introduction != nil:
 		entryCount := len(g.outbox.entries)
 		if g.recovery.repeatIntroduction(conversation, entry); len(g.outbox.entries) > entryCount {
 			g.outbox.entries[len(g.outbox.entries)-1].Introduction = entry.Introduction
 		}
-	case entry.Introduction != nil:
-		g.sender.contacts.sendAcceptance(conversation)
-	case entry.HasContactState:
+	case entry.Route.Kind == routeAnnouncement:
+		g.sender.announcer.announceRename(conversation)
+	case entry.Route.Kind == routePost: // It renames the group.
+		postID, intents := deriveIdentifier(newSentEnvelope(entry).joinFragments()), conversation.Group.Intents
+		if index := slices.IndexFunc(intents, func(i intent) bool { return i.PostID == postID }); index >= 0 {
+			intents[index].PostID = identifier{}
+			g.sender.intents.reconcileGroup(conversation)
+		}
+	case entry.HasContactState || entry.MinSequence != 0:
 		g.sender.contacts.sendContactState(conversation, true)
-	} // The rename has queued the new name.
+	} // Otherwise the rename has queued the new name.
 }
 
 // resealText keeps the order of the texts. The ID, which is the envelope's hash, changes.

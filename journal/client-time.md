@@ -12,7 +12,7 @@ One command under a fast clock made contacts ignore a restored profile. A phone 
 | --- | --- |
 | A correction in each feature | Rejected. Blocks had 73 lines of it and a clamp, and still had the first fault |
 | Act only once connected | Rejected. A member must be able to block, revoke and write offline |
-| `CLOCK_BOOTTIME` | Rejected. A browser has none, and it does not span a restart |
+| `CLOCK_BOOTTIME` in place of the monotonic clock | Rejected. A browser has none, and it stops while a virtual machine is paused. Linux uses it as the first candidate of a correction |
 | Store a stamp (span, offset) in place of each time, and resolve it when read | Not built. It changes every stored format, and the expiry index is sorted by time |
 | Store plain estimates, and correct them all in the transaction that gets a sample | Chosen. Estimates ascend, so a value identifies its span, and no format changes |
 
@@ -43,6 +43,9 @@ A sequence number is sealed into the envelope, whose hash is the message's ID.
 
 - The lead seemed to be enough. A clock that is set back by less than the time offline passes every check, and dated a text inside a block that had ended. Its recipient discarded it. That needed the resealing.
 - The tolerance for resealing began at 2 s. A model schedule then showed a restored profile that numbered 1.5 s too low, so there is none during a replay.
+- The wall clock's two candidates seemed enough. A model that wrote none of the code blocked under a clock that was 2 h slow, corrected it, and unblocked, all offline in separate runs. Both actions landed on the second, and a text from between them was shown.
+  No wall clock can date that block. The boot clock can, so Linux now uses it. Other systems and the browser keep that error.
 - A sample that arrives after a sleep may have waited in the socket. The session now needs a sample that was requested after the wake, unless the entry's time has jumped too.
 
-A text that a restored copy writes before it has read the lead can still precede the lost profile's. Waiting for the log would delay the first text of every run, so that stays an expected failure.
+A restored profile holds its texts and names until its replay ends, and reseals them if the log has a lead. Copied files know of no replay when they first send.
+Waiting for the log would delay the first text of every run, so that case stays an expected failure.

@@ -26,6 +26,15 @@ type Span struct {
 	StartMs, DurationMs int64
 	// WallMs is the wall clock at the start, or 0 if that was another device's.
 	WallMs int64
+	// Boot is the boot clock at the start, or zero.
+	Boot BootReading `cbor:",omitzero"`
+}
+
+// BootReading is a reading of a clock that no step changes, and that runs through sleeps and restarts of the process.
+// Only some systems have one. ID differs for each boot, and is not 0.
+type BootReading struct {
+	ID       uint64
+	UptimeMs int64
 }
 
 func (s Span) getEndMs() int64 { return s.StartMs + s.DurationMs }
@@ -51,19 +60,20 @@ func New(minMs int64) Clock { return Clock{Spans: []Span{{StartMs: minMs}}} }
 func (c *Clock) ForgetDevice() {
 	c.OffsetMs, c.HasOffset, c.isRunning = 0, false, false
 	for index := range c.Spans {
-		c.Spans[index].WallMs = 0
+		c.Spans[index].WallMs, c.Spans[index].Boot = 0, BootReading{}
 	}
 }
 
 func (c *Clock) getLastSpan() *Span { return &c.Spans[len(c.Spans)-1] }
 
 // Advance moves the clock to reading. It never moves the estimate back: only a Correction does.
-func (c *Clock) Advance(reading Reading) {
+// If a span starts, the result is true, and the caller may call SetBoot.
+func (c *Clock) Advance(reading Reading) (isNewSpan bool) {
 	last := c.getLastSpan()
 	if c.isRunning {
 		last.DurationMs = max(last.DurationMs, reading.MonotonicMs-c.startMonotonicMs)
 		if isClose(reading.WallMs, last.WallMs+last.DurationMs) {
-			return
+			return false
 		}
 	}
 	startMs := max(reading.WallMs+c.OffsetMs, last.getEndMs()+1)
@@ -76,7 +86,11 @@ func (c *Clock) Advance(reading Reading) {
 	}
 	c.Spans = append(c.Spans, Span{StartMs: startMs, WallMs: reading.WallMs})
 	c.startMonotonicMs, c.isRunning = reading.MonotonicMs, true
+	return true
 }
+
+// SetBoot takes the boot clock at the start of the last span.
+func (c *Clock) SetBoot(boot BootReading) { c.getLastSpan().Boot = boot }
 
 // EstimateMs returns the estimate of the network's time at the last reading.
 func (c *Clock) EstimateMs() int64 { return c.getLastSpan().getEndMs() }
@@ -108,7 +122,8 @@ func (c *Clock) Confirm(networkMs int64) *Correction {
 	last := *c.getLastSpan()
 	correction, wallMs := c.redateSpans(networkMs), last.WallMs+last.DurationMs
 	c.OffsetMs, c.HasOffset = networkMs-wallMs, true
-	c.Spans = append(c.Spans[:0], Span{StartMs: networkMs, WallMs: wallMs})
+	last.Boot.UptimeMs += last.DurationMs
+	c.Spans = append(c.Spans[:0], Span{StartMs: networkMs, WallMs: wallMs, Boot: last.Boot})
 	c.startMonotonicMs += last.DurationMs
 	return correction
 }
@@ -131,6 +146,9 @@ func (c *Clock) redateSpans(nowMs int64) *Correction {
 	correction, hasMoved := &Correction{spans: slices.Clone(c.Spans), shiftsMs: make([]int64, len(c.Spans))}, false
 	last := *c.getLastSpan()
 	newOffsetMs, minEndMs, maxEndMs := nowMs-last.WallMs-last.DurationMs, c.GetMinMs(), nowMs
+	// The boot clock is wrong if it disagrees with the first span. It stops while a virtual machine is paused.
+	bootOffsetMs, first := nowMs-last.Boot.UptimeMs-last.DurationMs, c.Spans[0]
+	hasBootClock := last.Boot.ID != 0 && (first.Boot.ID != last.Boot.ID || isClose(first.Boot.UptimeMs+bootOffsetMs, first.StartMs))
 	for index := len(c.Spans) - 1; index > 0; index-- {
 		span := &c.Spans[index]
 		minStartMs, maxStartMs := minEndMs-span.DurationMs, maxEndMs-span.DurationMs
@@ -139,6 +157,8 @@ func (c *Clock) redateSpans(nowMs int64) *Correction {
 		candidates, startMs := []int64{span.WallMs + newOffsetMs, span.WallMs + c.OffsetMs}, maxStartMs
 		if span.WallMs == 0 {
 			candidates = []int64{span.StartMs}
+		} else if hasBootClock && span.Boot.ID == last.Boot.ID {
+			candidates = slices.Insert(candidates, 0, span.Boot.UptimeMs+bootOffsetMs)
 		}
 		for _, candidateMs := range candidates {
 			if minStartMs-ToleranceMs <= candidateMs && candidateMs <= maxStartMs+ToleranceMs {

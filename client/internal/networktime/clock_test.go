@@ -16,6 +16,8 @@ type device struct {
 	clock                            Clock
 	trueMs, wallErrorMs, monotonicMs int64
 	estimates, trueTimes             []int64
+	// bootID is 0 without a boot clock.
+	bootID uint64
 }
 
 func newDevice(wallErrorMs int64) *device {
@@ -36,7 +38,11 @@ func (d *device) restart(durationMs int64) {
 	d.clock = Clock{OffsetMs: d.clock.OffsetMs, HasOffset: d.clock.HasOffset, Spans: d.clock.Spans}
 }
 
-func (d *device) advance() { d.clock.Advance(Reading{d.trueMs + d.wallErrorMs, d.monotonicMs}) }
+func (d *device) advance() {
+	if d.clock.Advance(Reading{d.trueMs + d.wallErrorMs, d.monotonicMs}) {
+		d.clock.SetBoot(BootReading{d.bootID, d.trueMs - 1_600_000_000_000})
+	}
+}
 
 func (d *device) applyCorrection(correction *Correction) {
 	for index := 0; correction != nil && index < len(d.estimates); index++ {
@@ -65,8 +71,9 @@ func (d *device) expectErrorsWithin(t *testing.T, maxErrorMs int64) {
 }
 
 // takeStep takes a random step that leaves the wall clock's error unchanged.
+// Its duration equals no change of that error, because a sleep and an equal step back are undetectable.
 func (d *device) takeStep(random *rand.Rand) {
-	[]func(int64){d.run, d.sleep, d.restart}[random.IntN(3)](2*ToleranceMs + random.Int64N(3*hourMs))
+	[]func(int64){d.run, d.sleep, d.restart}[random.IntN(3)](minuteMs + random.Int64N(3*hourMs))
 	d.storeEstimate()
 }
 
@@ -124,6 +131,23 @@ func TestAnyClockKeepsOrderAndBounds(t *testing.T) {
 			case slices.ContainsFunc(d.estimates[len(confirmed):], isOutOfBounds):
 				t.Fatalf("seed %d: an estimate is not between the two samples", seed)
 			}
+		}
+	}
+}
+
+func TestBootClockDatesEveryEstimateDespiteAnySteps(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		d := newDevice(0)
+		d.bootID = 1
+		d.restart(hourMs)
+		for range 3 {
+			for range 20 {
+				d.wallErrorMs = []int64{0, 20_000, -20_000, 5 * hourMs, -5 * hourMs, -10_000 * hourMs}[random.IntN(6)]
+				d.takeStep(random)
+			}
+			d.connect()
+			d.expectErrorsWithin(t, ToleranceMs)
 		}
 	}
 }
