@@ -24,8 +24,6 @@ type authorRecord struct {
 	WithheldKey [32]byte   `cbor:",omitzero"`
 	// WasRemoved is set from the author's removal by an admin until it is added again.
 	WasRemoved bool `cbor:",omitzero"`
-	// RemovedKey is the author key that last left the roster. The author erases it on reading that change.
-	RemovedKey [32]byte `cbor:",omitzero"`
 	// Request is the author's newest request to this admin, until a change adds its key. Only replayRequest sets its RequestRound.
 	Request *intent `cbor:",omitempty"`
 	// ApprovedKey is the author key of the request that this admin last accepted, which ApprovedRound stored.
@@ -96,9 +94,6 @@ func (t *authorTable) requireProofs(conversation *conversationRecord, previous, 
 				author.addProvenKey(replaced.AuthorKey)
 			}
 			author.NeedsProof, author.WasRemoved = true, false
-			if author.RemovedKey == member.AuthorKey { // A snapshot of another branch has the key.
-				author.RemovedKey = [32]byte{}
-			}
 		})
 	}
 }
@@ -112,7 +107,7 @@ func (t *authorTable) markAuthenticated(conversation *conversationRecord, member
 // authenticateAuthor reports whether author's keys belong together, by an earlier proof or by proof, which is for state.
 func (t *authorTable) authenticateAuthor(conversation *conversationRecord, state *group.State, author group.Member, proof []byte) bool {
 	record := t.loadAuthor(conversation.ID, author.MemberKey)
-	// In an unguarded group, canGuard needs the proof of a trusted author too.
+	// An unguarded group is from the first release, and its trusted authors prove their keys too.
 	if slices.Contains(record.ProvenKeys, author.AuthorKey) || !record.NeedsProof && state.IsGuarded() {
 		return true
 	}

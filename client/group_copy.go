@@ -4,7 +4,7 @@ import "hushmarket.example/hush/franking"
 
 // Each copy of a post has its own round, tag and evidence. A member shows the first that it reads. If a change has overtaken
 // a backlog, that may be the copy for a new member. The original then replaces it, as a reading in order would have it.
-// A post that preceded this member's welcome by over maxAnnouncementDelay is replaced by its renewal (group_missed_posts.go).
+// A post that preceded this member's welcome by over maxAnnouncementDelay is replaced by its renewal (group_renewal.go).
 
 // prefersCopy reports whether the head of round replaces that of message, if it is valid.
 func (t *messageTable) prefersCopy(message *messageRecord, round uint64) bool {
