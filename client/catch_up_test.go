@@ -119,3 +119,27 @@ func TestDataUsageIsKept(t *testing.T) {
 		expectEqual(t, "needsLiveReads", m.connection.needsLiveReads(), usage == DataNormal)
 	}
 }
+
+// With low data, each slot beyond the catch-up takes 1.5 s.
+func TestCatchUpReadsEachGroupsPostsBeforeItsChanges(t *testing.T) {
+	const groupCount = 10
+	s := newSimulation(t)
+	admin, reader := s.addMember("Admin"), s.addMember("Reader")
+	var groupIDs []string
+	for range groupCount {
+		groupIDs = append(groupIDs, s.createGroup(admin, reader))
+	}
+	testutil.PanicOnError(reader.SetDataUsage(DataLow))
+	reader.isOffline = true
+	for _, id := range groupIDs {
+		admin.sendText(id, "post")
+	}
+	s.runUntilIdle()
+	s.reconnectMember(reader)
+	reader.slotCount = 1
+	s.runRound()
+	s.expectWithin("the posts", groupCount*s.network.RoundInterval, func() bool {
+		return !slices.ContainsFunc(groupIDs, func(id string) bool { return len(reader.listTexts(id)) == 0 })
+	})
+	s.expectWithin("the changes", groupCount*s.network.RoundInterval, func() bool { return !reader.GetStatus().IsCatchingUp })
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/schedule"
@@ -64,6 +65,15 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *reader, isCatch
 	}
 }
 
+// maxChangeProbeDelay is how long after coming online the probes of a group's changes yield to all other reads.
+const maxChangeProbeDelay = time.Minute
+
+// isChangeProbeDeferred is for a catch-up with low data, whose few slots should go to the posts. Those have a notice of each change.
+func (s *readScheduler) isChangeProbeDeferred(r *reader) bool {
+	return r.kind == channelChange && s.profile.DataUsage == DataLow && !s.connection.isBackground &&
+		s.clock.FilledRound < s.connection.status.SyncRound+s.network.CountRounds(maxChangeProbeDelay)
+}
+
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
 // among the probes of a catch-up. It returns the deferred flows separately.
 func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []schedule.Flow) {
@@ -86,7 +96,9 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 			continue
 		}
 		s.prioritizeReads(&reads, r, isCatchingUp)
-		if conversation := s.conversations.byID[r.ownerID]; conversation != nil && conversation.IsPinned {
+		if reads.IsBulk && isCatchingUp && s.isChangeProbeDeferred(r) {
+			deferred = append(deferred, reads)
+		} else if conversation := s.conversations.byID[r.ownerID]; conversation != nil && conversation.IsPinned {
 			flows = append(flows, reads)
 		} else {
 			unpinned = append(unpinned, reads)
