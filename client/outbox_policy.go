@@ -49,6 +49,9 @@ func (g *sendGate) decideSlot(entry *outboxEntry, round uint64) sendpolicy.Verdi
 	if entry.OriginalRound != 0 && !entry.ResentID.isZero() && !g.db.HasKey(buildSentEnvelopeKey(entry.ConversationID, entry.ResentID)) {
 		facts.IsWithdrawn = true
 	}
+	if entry.IsOrdered && !entry.isFromThisProcess && g.account.Find(entry.buildDeletionKey()) != nil {
+		facts.IsWithdrawn = true
+	}
 	verdict := sendpolicy.Decide(facts)
 	g.applyVerdict(entry, verdict)
 	return verdict
@@ -110,7 +113,8 @@ func (g *sendGate) mustWait(conversation *conversationRecord, entry *outboxEntry
 	if g.log.mustHoldEntry(conversation, entry) || g.outbox.awaitsSnapshot(conversation, entry) || g.outbox.quotesOutdatedText(entry) {
 		return true
 	}
-	if g.profile.Replay != nil && entry.IsOrdered && !entry.isAttempted() { // The log may raise the SequenceLead.
+	// The log may raise the SequenceLead, or show that another copy has resealed an envelope with a name.
+	if entry.IsOrdered && !entry.isAttempted() && (g.profile.Replay != nil || entry.Name != "" && !entry.isFromThisProcess && g.log.mayLackSettings()) {
 		return true
 	}
 	switch entry.Route.Kind {

@@ -167,3 +167,43 @@ func TestDeletedTextIsNotRetransmitted(t *testing.T) {
 		s.expectTexts(bob, text.ConversationID)
 	}
 }
+
+func TestOlderCopyOfAProfileDoesNotSendAResealedEnvelope(t *testing.T) {
+	for _, cause := range []string{"rename", "slow clock"} {
+		for _, isBackup := range []bool{true, false} {
+			s, alice, bob, chatID := newContactPair(t)
+			groupID, owner := s.createGroup(alice, bob), s.addMember("Owner")
+			s.suspendMember(bob, func() { s.skipTime(time.Minute) })
+			if cause == "slow clock" {
+				s.setClockError(bob, -2*time.Hour)
+			}
+			s.restartMember(bob)
+			testutil.PanicOnError(bob.SetDisplayName("Real Name"))
+			testutil.RequireValue(bob.AddContact(owner.createContactLink().Code, "", ""))
+			bob.sendText(groupID, "text")
+			bob.sendText(chatID, "text")
+			items := bob.takeBackup()
+			if s.restartMember(bob); cause == "rename" {
+				testutil.PanicOnError(bob.SetDisplayName("Alias"))
+			}
+			bob.isOffline = false
+			s.runUntilIdle()
+			if bob.isOffline = true; isBackup {
+				bob = s.restoreItems(items)
+				s.runUntilIdle()
+				testutil.PanicOnError(bob.ConfirmRestore())
+			} else {
+				bob = s.openFileCopy(items)
+			}
+			s.runUntilIdle()
+			for _, id := range []string{groupID, chatID} {
+				s.expectTexts(alice, id, "text")
+				s.expectTexts(bob, id, "text")
+			}
+			if cause == "rename" {
+				s.expectUnknownName(alice, "Real Name")
+				s.expectUnknownName(owner, "Real Name")
+			}
+		}
+	}
+}

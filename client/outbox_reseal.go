@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
@@ -83,11 +84,18 @@ func (o *outbox) quotesOutdatedText(entry *outboxEntry) bool {
 	})
 }
 
+// buildDeletionKey returns the key of the register which tells an older copy of the profile that e has been replaced.
+func (e *outboxEntry) buildDeletionKey() account.Key {
+	envelopeID := deriveIdentifier(newSentEnvelope(e).joinFragments())
+	return account.NewKey(account.KindTextDeletion, account.BuildTextSubject(e.ConversationID, envelopeID))
+}
+
 func (g *sendGate) resealEntry(conversation *conversationRecord, entry *outboxEntry) {
 	if entry.IsResend {
 		g.resender.sealRetransmission(conversation, entry)
 		return
 	}
+	g.account.recordFact(entry.buildDeletionKey(), true)
 	if !entry.MessageID.isZero() {
 		g.sender.resealText(conversation, entry)
 		return

@@ -26,4 +26,7 @@ Resealing is safe only if nobody has the first envelope. After an outage its att
 
 The first version broke replies: during an outage, a reply was resealed before the post that it quoted, and kept that post's former ID. A reply now waits for its post, and is resealed after it.
 
+It also broke restores, as a model that wrote none of the code found. A backup kept the former envelope, so its retry delivered the text twice, with the replaced name.
+Refusing to reseal whatever is in a backup would leak that name. Each reseal now logs the former ID as a deleted text, which the replay already applies.
+
 One test renamed a member twice before any round, and expected the contact to receive both names. It now delivers the first name before the second rename.

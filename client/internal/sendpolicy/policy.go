@@ -36,7 +36,8 @@ type Facts struct {
 	Progress Progress
 	// IsAbandoned means that an earlier Cancel or Fail, or the member's cancellation, awaits a query's answer.
 	IsAbandoned bool
-	// IsWithdrawn means that the member has revoked the offered link, or deleted the text of a retransmission.
+	// IsWithdrawn means that the member has revoked the offered link or deleted the text of a retransmission,
+	// or that another copy of the profile has resealed the envelope.
 	IsWithdrawn bool
 	// IsOutdated means that the envelope holds a display name that the member has since replaced, or a wrong date.
 	IsOutdated bool
