@@ -96,7 +96,8 @@ func (a *accountApplier) applyForeignRegisters(firstRound uint64) {
 		if link := a.links.byID[id]; link != nil && !wasLinkRead {
 			a.links.probeLink(link, firstRound)
 		}
-		if conversation := a.conversations.byID[id]; record.Key.Kind == account.KindContact && conversation != nil && conversation.Contact != nil {
+		conversation := a.conversations.byID[id]
+		if record.Key.Kind == account.KindContact && conversation != nil && conversation.Contact != nil {
 			a.probeContact(conversation, firstRound)
 		}
 	}

@@ -130,5 +130,6 @@ func (a *accountApplier) probeContact(conversation *conversationRecord, firstRou
 		}
 	}
 	a.readers.updateReaders(conversation)
-	a.readers.probeChannel(a.readers.findReader(conversation.ID, contact.ReceivingKey), min(firstRound, a.clock.IndexRound), a.clock.IndexRound)
+	r := a.readers.findReader(conversation.ID, contact.ReceivingKey)
+	a.readers.probeChannel(r, min(firstRound, a.clock.IndexRound), a.clock.IndexRound)
 }

@@ -109,7 +109,8 @@ func (a *accountApplier) importRetainedTexts(conversation *conversationRecord, s
 	}
 	// Its timestamp is the time from which it expires.
 	timestamp := max(snapshot, a.account.getRoundTimestamp(retained.LastRound))
-	a.importRegisters([]account.Register{account.NewRegister(conversation.ID.buildRegisterKey(account.KindRetainedTexts), retained, timestamp)})
+	key := conversation.ID.buildRegisterKey(account.KindRetainedTexts)
+	a.importRegisters([]account.Register{account.NewRegister(key, retained, timestamp)})
 }
 
 // importRegisters adds those of registers whose keys the stored settings did not have.
