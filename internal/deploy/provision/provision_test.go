@@ -170,6 +170,9 @@ func TestTopologyFileCoversEveryField(t *testing.T) {
 		if operator == directory.Mailbox {
 			topology.AcceptedLossRound, topology.DiskReserveMib = 9, 9
 		}
+		if operator == directory.Moderation {
+			topology.ReadClass = &hushpb.ClassParameters{RecordsPerReply: 2}
+		}
 		proto.Merge(merged, testutil.RequireValue(parseTopology(testutil.RequireValue(encodeTopology(topology)))))
 	}
 	merged.Version, merged.RemovedShards = 1, []uint32{9} // Signing assigns them.

@@ -25,8 +25,16 @@ type topologyFile struct {
 	ActiveMemberCount uint64       `toml:"active_member_count,omitempty" comment:"Daily active members. The lowest of the five hops' values sets the number of buckets."`
 	AcceptedLossRound uint64       `toml:"accepted_loss_round,omitempty" comment:"A group that lost rounds up to this one resumes without them."`
 	DiskReserveMiB    uint32       `toml:"disk_reserve_mib,omitempty" comment:"A shard refuses messages while a replica has less free disk space."`
+	ReadClass         *classEntry  `toml:"read_class,omitempty" comment:"Parameters of the read class, for the directories issued from now on."`
 	Shards            []shardEntry `toml:"shard,omitempty"`
 	Nodes             []nodeEntry  `toml:"node"`
+}
+
+type classEntry struct {
+	RecordsPerReply uint32 `toml:"records_per_reply,omitempty"`
+	MaxRoundSlots   uint32 `toml:"max_round_slots,omitempty"`
+	SlotsPerMinute  uint32 `toml:"slots_per_minute,omitempty"`
+	BurstSlots      uint32 `toml:"burst_slots,omitempty"`
 }
 
 type shardEntry struct {
@@ -49,6 +57,9 @@ func encodeTopology(t *hushpb.Topology) ([]byte, error) {
 		PartitionCount: t.PartitionCount, RoundCapacity: t.RoundCapacity,
 		ActiveMemberCount: t.ActiveMemberCount, AcceptedLossRound: t.AcceptedLossRound, DiskReserveMiB: t.DiskReserveMib,
 	}
+	if class := t.ReadClass; class != nil {
+		file.ReadClass = &classEntry{class.RecordsPerReply, class.MaxRoundSlots, class.SlotsPerMinute, class.BurstSlots}
+	}
 	for _, shard := range t.Shards {
 		file.Shards = append(file.Shards, shardEntry{shard.Number, shard.Replicas, shard.Draining})
 	}
@@ -68,6 +79,12 @@ func parseTopology(data []byte) (*hushpb.Topology, error) {
 		Operator: operator, Control: file.Control, Workers: file.Workers, ShareWorkers: file.ShareWorkers, Fronts: file.Fronts,
 		PartitionCount: file.PartitionCount, RoundCapacity: file.RoundCapacity,
 		ActiveMemberCount: file.ActiveMemberCount, AcceptedLossRound: file.AcceptedLossRound, DiskReserveMib: file.DiskReserveMiB,
+	}
+	if class := file.ReadClass; class != nil {
+		t.ReadClass = &hushpb.ClassParameters{
+			RecordsPerReply: class.RecordsPerReply, MaxRoundSlots: class.MaxRoundSlots,
+			SlotsPerMinute: class.SlotsPerMinute, BurstSlots: class.BurstSlots,
+		}
 	}
 	for _, shard := range file.Shards {
 		t.Shards = append(t.Shards, &hushpb.Shard{Number: shard.Number, Replicas: shard.Replicas, Draining: shard.Draining})
@@ -98,6 +115,7 @@ func validateApplicableKeys(t *hushpb.Topology) error {
 		{"round_capacity", t.RoundCapacity > 0, t.Operator == directory.Entry},
 		{"active_member_count", t.ActiveMemberCount > 0, t.Operator <= directory.Exit},
 		{"disk_reserve_mib", t.DiskReserveMib > 0, t.Operator == directory.Mailbox},
+		{"read_class", t.ReadClass != nil, t.Operator == directory.Moderation},
 		{"accepted_loss_round", t.AcceptedLossRound > 0, t.Operator == directory.Mailbox},
 	} {
 		if key.isSet && !key.isApplicable {

@@ -45,3 +45,14 @@ func TestReadClassParametersAreBounded(t *testing.T) {
 		t.Errorf("read class = %+v, expected pages of 8 records that fit in one frame", class)
 	}
 }
+
+// Moderation would otherwise issue directories that no node accepts.
+func TestTopologyWithAnInvalidReadClassIsRefused(t *testing.T) {
+	network, topology := newTestNetwork(t, 0), newTestTopology(1, 1)
+	for recordCount, isValid := range map[uint32]bool{8: true, 9: false} {
+		topology.ReadClass = &hushpb.ClassParameters{RecordsPerReply: recordCount}
+		if _, err := network.ParseTopology(network.Sign(getIdentityKey(topology.Operator), topology)); (err == nil) != isValid {
+			t.Errorf("records_per_reply %d: error is %v", recordCount, err)
+		}
+	}
+}

@@ -52,7 +52,8 @@ func (n *Network) ParseTopology(signed *hushpb.Signed) (*Topology, error) {
 	}
 	slices.Sort(topology.sites)
 	topology.sites = slices.Compact(topology.sites)
-	if err := topology.validate(); err != nil {
+	_, classError := n.ParseReadClass(document.ReadClass)
+	if err := errors.Join(topology.validate(), classError); err != nil {
 		return nil, fmt.Errorf("topology of %s: %w", FormatOperator(document.Operator), err)
 	}
 	return topology, nil

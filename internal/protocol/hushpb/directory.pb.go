@@ -351,6 +351,8 @@ type Topology struct {
 	// The numbers of the shards that earlier versions listed and this one does not, ascending. Signing
 	// maintains it, and nodes ignore it. The first two releases recorded no removal.
 	RemovedShards []uint32 `protobuf:"varint,23,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
+	// Moderation only: Directory.read_class of the directories that it issues from now on.
+	ReadClass     *ClassParameters `protobuf:"bytes,24,opt,name=read_class,json=readClass,proto3" json:"read_class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *Topology) GetFronts() []string {
 func (x *Topology) GetRemovedShards() []uint32 {
 	if x != nil {
 		return x.RemovedShards
+	}
+	return nil
+}
+
+func (x *Topology) GetReadClass() *ClassParameters {
+	if x != nil {
+		return x.ReadClass
 	}
 	return nil
 }
@@ -1019,7 +1028,7 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x10commitment_batch\x18\x06 \x01(\rR\x0fcommitmentBatch\x12!\n" +
 	"\fepoch_rounds\x18\a \x01(\x04R\vepochRounds\x12(\n" +
 	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\x12)\n" +
-	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\x92\x04\n" +
+	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\xcb\x04\n" +
 	"\bTopology\x12-\n" +
 	"\boperator\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\boperator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1035,7 +1044,9 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x10disk_reserve_mib\x18\x14 \x01(\rR\x0ediskReserveMib\x12#\n" +
 	"\rshare_workers\x18\x15 \x03(\tR\fshareWorkers\x12\x16\n" +
 	"\x06fronts\x18\x16 \x03(\tR\x06fronts\x12%\n" +
-	"\x0eremoved_shards\x18\x17 \x03(\rR\rremovedShards\"\x94\x01\n" +
+	"\x0eremoved_shards\x18\x17 \x03(\rR\rremovedShards\x127\n" +
+	"\n" +
+	"read_class\x18\x18 \x01(\v2\x18.hush.v1.ClassParametersR\treadClass\"\x94\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1123,20 +1134,21 @@ var file_hush_v1_directory_proto_depIdxs = []int32{
 	0,  // 1: hush.v1.Topology.operator:type_name -> hush.v1.Operator
 	5,  // 2: hush.v1.Topology.nodes:type_name -> hush.v1.Node
 	6,  // 3: hush.v1.Topology.shards:type_name -> hush.v1.Shard
-	1,  // 4: hush.v1.Directory.hop_keys:type_name -> hush.v1.Signed
-	12, // 5: hush.v1.Directory.read_class:type_name -> hush.v1.ClassParameters
-	1,  // 6: hush.v1.PublicState.topologies:type_name -> hush.v1.Signed
-	1,  // 7: hush.v1.PublicState.directories:type_name -> hush.v1.Signed
-	9,  // 8: hush.v1.SyncRequest.proposed:type_name -> hush.v1.PublicState
-	9,  // 9: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
-	1,  // 10: hush.v1.SyncResponse.conflicting_topologies:type_name -> hush.v1.Signed
-	10, // 11: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
-	11, // 12: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 4: hush.v1.Topology.read_class:type_name -> hush.v1.ClassParameters
+	1,  // 5: hush.v1.Directory.hop_keys:type_name -> hush.v1.Signed
+	12, // 6: hush.v1.Directory.read_class:type_name -> hush.v1.ClassParameters
+	1,  // 7: hush.v1.PublicState.topologies:type_name -> hush.v1.Signed
+	1,  // 8: hush.v1.PublicState.directories:type_name -> hush.v1.Signed
+	9,  // 9: hush.v1.SyncRequest.proposed:type_name -> hush.v1.PublicState
+	9,  // 10: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
+	1,  // 11: hush.v1.SyncResponse.conflicting_topologies:type_name -> hush.v1.Signed
+	10, // 12: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
+	11, // 13: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_directory_proto_init() }

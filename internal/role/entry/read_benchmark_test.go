@@ -21,18 +21,21 @@ var benchmarkMemberCount = flag.Int("members", 1000, "members of BenchmarkWrites
 // full page. It times both answers from the round's close, and a missing one counts as an hour. All 21 nodes share the
 // process's cores, so a read at one hop also competes with the writes at the others. Use -benchtime Nx.
 func BenchmarkWritesBesideReads(b *testing.B) {
+	// The first rounds open connections, and raise the read capacity from its initial value.
+	const warmUpRoundCount = 6
 	cluster := startCluster(b, 1, directory.DefaultRoundInterval)
 	read, writer := onion.Operation{Kind: onion.OperationReadNewest, Address: generateAddress()}, newMember(b, cluster, 1).connectNode("hop1-1")
 	for number := range byte(3) {
 		writer.appendRecord(read.Address, number)
 	}
+	links := make([]*testLink, *benchmarkMemberCount)
+	for index := range links {
+		links[index] = newMember(b, cluster, 1).connectNode(firstShard[index%len(firstShard)])
+	}
 	for _, readCount := range []int{0, 1, 4} {
 		b.Run(fmt.Sprint("reads=", readCount), func(b *testing.B) {
-			links := make([]*testLink, *benchmarkMemberCount)
-			for index := range links {
-				links[index] = newMember(b, cluster, 1).connectNode(firstShard[index%len(firstShard)])
-			}
-			frames, firstRound := buildFutureFrames(links, b.N, slices.Repeat([]onion.Operation{read}, readCount))
+			roundCount := warmUpRoundCount + b.N
+			frames, firstRound := buildFutureFrames(links, roundCount, slices.Repeat([]onion.Operation{read}, readCount))
 			var running sync.WaitGroup
 			writeTimes, readTimes := make([]time.Duration, len(links)*b.N), make([]time.Duration, len(links)*b.N)
 			for index, link := range links {
@@ -44,7 +47,10 @@ func BenchmarkWritesBesideReads(b *testing.B) {
 					}
 				})
 				running.Go(func() {
-					link.timeAnswers(firstRound, readCount, writeTimes[index*b.N:][:b.N], readTimes[index*b.N:][:b.N])
+					allWriteTimes, allReadTimes := make([]time.Duration, roundCount), make([]time.Duration, roundCount)
+					link.timeAnswers(firstRound, readCount, allWriteTimes, allReadTimes)
+					copy(writeTimes[index*b.N:], allWriteTimes[warmUpRoundCount:])
+					copy(readTimes[index*b.N:], allReadTimes[warmUpRoundCount:])
 				})
 			}
 			running.Wait()

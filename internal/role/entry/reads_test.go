@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -287,5 +288,23 @@ func checkEqualCap(t *testing.T, cluster *nodetest.Cluster) {
 			pageCounts = append(pageCounts, len(pages))
 		}
 		return slices.Equal(pageCounts, []int{1, 10, 10})
+	})
+}
+
+func TestModerationSetsThePageSizeOfLaterEpochs(t *testing.T) {
+	t.Parallel()
+	parameters := directory.NewDefaultParameters()
+	parameters.RoundIntervalMs, parameters.OnionKeyRounds, parameters.EpochRounds = 250, 8, 8
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true, Parameters: parameters})
+	cluster.WaitReady()
+	cluster.ChangeTopology(directory.Moderation, func(topology *hushpb.Topology) {
+		topology.ReadClass = &hushpb.ClassParameters{RecordsPerReply: 2}
+	})
+	link, address := newMember(t, cluster, 1).connectNode("hop1-1"), generateAddress()
+	for number := range byte(3) {
+		link.appendRecord(address, number)
+	}
+	nodetest.WaitUntil(t, "a page has the newest 2 records", func() bool {
+		return bytes.Equal(listRecordNumbers(t, link.readPages(onion.Operation{Kind: onion.OperationReadNewest, Address: address})[0]), []byte{1, 2})
 	})
 }

@@ -120,6 +120,7 @@ func (s *directoryService) buildPublishCommand(epoch uint64) (*hushpb.Moderation
 		Epoch:         epoch,
 		ModerationKey: keys.Sealing[keyIndex].Public[:],
 		PriorityKey:   s.issuer.EncodeKey(),
+		ReadClass:     s.env.Topology().ReadClass,
 	}
 	if command.Template.SealedChainKeys, err = keys.SealChainKey(epoch, keyIndex, s.findLostDirectory(cache, epoch)); err != nil {
 		return nil, err
