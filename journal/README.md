@@ -53,6 +53,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [report-priority](report-priority.md) | An anonymous budget for the queue, reopening dismissed cases, and verdicts after a rollback |
 | [joins](joins.md) | Certifying 3 million members with exact use limits |
 | [moderation-rollback](moderation-rollback.md) | Correct verdicts after a rollback or the loss of every disk |
+| [suspension-deltas](suspension-deltas.md) | Publishing sanctions as deltas |
 
 ## Replication
 
@@ -87,6 +88,15 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [session-timing](session-timing.md) | When a client submits, and when it fails over |
 | [web-pages](web-pages.md) | Two live pages without a framework |
 | [console-safety](console-safety.md) | Keeping the console on the right member and the right text |
+| [history-projection](history-projection.md) | Computing the history from stored updates |
+| [group-resolution](group-resolution.md) | Resolving a group's versions |
+| [account-registers](account-registers.md) | Registers as the source of truth |
+| [client-time](client-time.md) | One source of time in the client |
+| [send-predicate](send-predicate.md) | One predicate for what may be sent |
+| [retransmission](retransmission.md) | One rule for retransmission |
+| [phone-schedule](phone-schedule.md) | The slot schedule of phones |
+| [web-transport](web-transport.md) | The browser's transport and store |
+| [client-suspected-faults](client-suspected-faults.md) | Suspected faults of the client |
 
 ## Performance
 
@@ -108,6 +118,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [superseded-figures](superseded-figures.md) | Fault, failover, overload and throughput runs from before live reads, with their methods |
 | [slot-schedule](slot-schedule.md) | Why slot queueing sets the p99, the parameters that trade it for bytes, and the verdict's tail |
 | [catch-up](catch-up.md) | The credit of a returning member, the daily slot budget, Data saver, and a full mailbox disk |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since the second release cost on the main path |
 
 ## Operations and testing
 

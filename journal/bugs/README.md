@@ -84,6 +84,8 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [A timer from before a block was taken for the current one](timer-from-before-a-block.md)
 - [Texts that were sent without a timer disappear](timer-without-agreement.md)
 - [A text for a revoked link raises a warning without any loss of data](warning-after-revoked-link.md)
+- [A new member read a post that the admin's history showed before the addition](post-before-addition.md)
+- [A group got a name that its admin had replaced](replaced-group-name-is-sent.md)
 
 ## Group joins, departures and removals
 
@@ -109,6 +111,7 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [A requester whom two admins accepted lost the posts between the approvals](second-approval.md)
 - [During a flood, a member kept a post under another tag](second-tag-in-a-flood.md)
 - [A member who adopted a snapshot lacked the posts of the versions before it](snapshot-skips-posts.md)
+- [A new member read a post from before its acceptance](post-overtaken-by-addition.md)
 
 ## Forked, lost and expired group changes
 
@@ -173,6 +176,8 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [A catch-up never ended on a slow uplink](slow-uplink.md)
 - [Withheld replies revealed a recipient's bucket](unlimited-retries.md)
 - [A client did not notice an outage](unnoticed-stall.md)
+- [With Data saver, a reply took two minutes, and leaving lost it silently](data-saver-reply-unsent.md)
+- [Nothing was sent over a slow link](slow-link.md)
 
 ## The reporting window, and the reporter's state
 
@@ -248,6 +253,9 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [The announcements switch briefly showed its old value](switch-shows-old-value.md)
 - [A stored text returned to the text box](unconfirmed-send.md)
 - [A chat other than the clicked one got the focus](wrong-chat-opened.md)
+- [The chat list showed a held text as sent](held-text-in-chat-list.md)
+- [Padding hid a threat from the moderator](padding-hides-threat.md)
+- [A tab kept showing chats after the program had stopped, and a deletion did not show its message](stopped-program-leaves-chats.md)
 
 ## Command input, output and local files
 
@@ -267,6 +275,10 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [A report's JSON lacked the exact bytes of invalid UTF-8](report-json-alters-text.md)
 - [The command could not raise the category of a deleted message's report](report-of-deleted-message.md)
 - [Killed commands left secrets in temporary files](temporary-secret-files.md)
+- [Folding missed case pairs, and removed marks that are no accents](folding.md)
+- [A join retried with another passphrase deleted the admitted key](join-retry-passphrase.md)
+- [The profile depended on its file system](journal-file-and-file-systems.md)
+- [Proxy variables were ignored](proxy-ignored.md)
 
 ## Operator commands and topology edits
 
@@ -340,6 +352,7 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [After the loss of every server, no status showed the lost opening keys](total-loss-hides-lost-keys.md)
 - [`hush mod status` counted unreadable reports as answered](unreadable-reports-count-as-answered.md)
 - [A backup did not derive the keys from after the loss of every server](unsealed-ratchet-after-total-loss.md)
+- [A killed replica needed `node resume` if another voter was replaced meanwhile](crashed-voter-after-replacement.md)
 
 ## Partial failures, overload and resource limits of servers
 
@@ -375,6 +388,10 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [The entry could open any number of roster streams](unbounded-roster-streams.md)
 - [Three stalls had no isolated cause (no fault found)](unexplained-stalls.md)
 - [An unreadable file restarted a node's roles without end](unreadable-file.md)
+- [A shard that had started empty kept the least block cache](cache-sized-at-open.md)
+- [An idle mailbox node's memory seemed to grow without end (no leak found)](idle-mailbox-memory.md)
+- [`TestScripts/sites` sometimes had a gap of 3 to 11 s (reproduced only by a lack of CPU)](site-outage-gap.md)
+- [After a reconnect storm, the entry refused messages for minutes](storm-refuses-messages.md)
 
 ## Moderation's rules and server clocks
 
@@ -396,6 +413,8 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [A proof verified with the answer to another report](spliced-proof.md)
 - [A mailbox shard that was not started stopped "Reports answered until"](unstarted-shard-stops-intake-time.md)
 - [A member who was away for 31 days never saw a warning](warning-expires-unseen.md)
+- [A refused suspension still revoked the invite](refused-suspension-revokes-invite.md)
+- [A suspension after a warning never reached the reporter, and kept an earlier reason](suspension-after-resolution.md)
 
 ## Tests and checkers
 
