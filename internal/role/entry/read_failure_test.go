@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -203,4 +204,23 @@ func TestLostLaneFailsItsRoundWithoutATimeout(t *testing.T) {
 		return false
 	})
 	survivor.readPages(onion.Operation{})
+}
+
+func TestReadsResumeAfterTheEntrysClockWasAhead(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
+	cluster.WaitReady()
+	link, clock := newMember(t, cluster, 1).connectNode("hop1-1"), cluster.GetNode("hop1-1").Clock
+	link.readPages(onion.Operation{})
+	clock.SetWallOffset(time.Hour)
+	nodetest.WaitUntil(t, "the entry's time is ahead", func() bool { return time.Until(clock.Now()) > time.Minute })
+	link.updateClockOffset()
+	reads := link.buildReads(link.getCurrentRound()+2, onion.Operation{})
+	link.sendReads(reads)
+	if outcome, _ := link.takePages(reads.Round, reads); outcome != hushpb.LaneReplies_OUTCOME_ROUND_CLOSED {
+		t.Fatalf("a round in the future has outcome %v, expected ROUND_CLOSED", outcome)
+	}
+	clock.SetWallOffset(0)
+	nodetest.WaitUntil(t, "the entry's time is right", func() bool { return time.Until(clock.Now()) < time.Minute })
+	link.readPages(onion.Operation{})
 }

@@ -89,8 +89,8 @@ type Lane[R any] struct {
 	mutex sync.Mutex
 	// rounds holds each round from its first submission until its answers.
 	rounds map[uint64]*round[R]
-	// closedRound is the newest round that has stopped admitting. No earlier one starts.
-	closedRound  uint64
+	// sealedRound is the newest sealed round. No earlier one starts. A plan is near a committed round, so a wrong clock cannot raise it.
+	sealedRound  uint64
 	bufferedSize int
 	budgets      budgetTable
 	// lastSample and lastSubmissionCount describe the last finished round and the last sealed one.
@@ -144,7 +144,7 @@ func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, recipie
 	switch {
 	case slotCount == 0 || slotCount > class.MaxRoundSlots || len(request.Onions)%onionSize != 0 || open != nil && open.members[member]:
 		return hushpb.LaneReplies_OUTCOME_INVALID, false
-	case open == nil && request.Round <= l.closedRound, open != nil && open.members == nil:
+	case open == nil && request.Round <= l.sealedRound, open != nil && open.members == nil:
 		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED, false
 	case keptCount <= 0:
 		return hushpb.LaneReplies_OUTCOME_OVER_BUDGET, false

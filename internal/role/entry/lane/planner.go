@@ -117,7 +117,7 @@ func (p *Planner) addJoin(nodeName string, added join) (*joinedRound, error) {
 	case added.Round+1 < currentRound || added.Round > currentRound+1:
 		return nil, status.Errorf(codes.FailedPrecondition, "round %d cannot be joined during round %d", added.Round, currentRound)
 	}
-	maps.DeleteFunc(class.rounds, func(number uint64, _ *joinedRound) bool { return number+1 < currentRound })
+	maps.DeleteFunc(class.rounds, func(number uint64, _ *joinedRound) bool { return number+1 < currentRound || number > currentRound+1 })
 	round := class.rounds[added.Round]
 	if round == nil {
 		now := p.env.Clock.Now()

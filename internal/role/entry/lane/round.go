@@ -130,7 +130,7 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 	defer close(r.closed)
 	submissions, closeTime := r.submissions, l.Env.Network.CloseTime(r.number)
 	r.members, r.submissions, r.plan, r.sealTime = nil, nil, plan, time.Now()
-	l.closedRound, l.lastSubmissionCount = max(l.closedRound, r.number), len(submissions)
+	l.sealedRound, l.lastSubmissionCount = max(l.sealedRound, plan.GetRound()), len(submissions)
 
 	slotCounts, outcomes, offeredCount := make([]int, len(submissions)), make([]outcome, len(submissions)), 0
 	for index, next := range submissions {
