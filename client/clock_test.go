@@ -307,11 +307,16 @@ func TestWhatARestoredProfileQueuesFollowsWhatAFastClockDated(t *testing.T) {
 			s.setClockError(bob, 2*time.Hour)
 		} else {
 			bob = s.restoreItems(backup)
+			bob.isOffline = true
+			s.skipTime(time.Second)
+			s.restartMember(bob)
 		}
 		bob.sendText(chatID, name)
 		bob.sendText(groupID, name)
 		testutil.PanicOnError(bob.SetDisplayName(name))
 		testutil.PanicOnError(bob.RenameGroup(groupID, name))
+		s.skipTime(time.Second)
+		s.restartMember(bob)
 		bob.isOffline = false
 		s.runUntilIdle()
 	}

@@ -84,7 +84,8 @@ type outboxEntry struct {
 	MinSequence uint64 `cbor:",omitzero"`
 	// IsOrdered is the result of isOrderedPayload.
 	IsOrdered bool `cbor:",omitzero"`
-	// SealedRound is the estimate of the round in which the envelope was sealed. Earlier releases omit it.
+	// SealedRound is the estimate of the round in which the envelope was sealed. It is 0 if that
+	// preceded a restored backup, or if an earlier release sealed it.
 	SealedRound uint64 `cbor:",omitzero"`
 	// OfferedLinkID is set on an offer.
 	OfferedLinkID identifier `cbor:",omitzero"`

@@ -95,7 +95,7 @@ func (g *sendGate) collectFacts(entry *outboxEntry) sendpolicy.Facts {
 		facts.IsWithdrawn = link == nil || g.profile.isBlocked(link.Offer.MemberKey)
 	}
 	if entry.isOutdated(g.profile.Name) {
-		facts.IsOutdated, facts.Progress = true, entry.getProgress(max(g.profile.OtherCopyRound, g.profile.RestoredRound))
+		facts.IsOutdated, facts.Progress = true, entry.getProgress(g.profile.OtherCopyRound)
 		facts.MayLackSettings = g.log.mayLackSettings() || entry.hasReplacedName(g.profile.Name) && g.profile.isNameHeld()
 	}
 	return facts

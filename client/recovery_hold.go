@@ -61,7 +61,7 @@ func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 			continue
 		}
 		p.outbox.removeEntries(entry)
-		entry.IsAnnouncement = false
+		entry.IsAnnouncement, entry.SealedRound = false, 0
 		if message := p.messages.findMessage(entry.MessageID); message != nil {
 			message.State = MessageHeld
 			p.messages.putMessage(message)
