@@ -15,6 +15,9 @@ import (
 // thus recovers it if the profile was online within directory.MessageLifetime less this interval.
 const checkpointInterval = 10 * 24 * time.Hour
 
+// checkpointRetryInterval is short enough for a phone's run to log a checkpoint that had to wait for the group's changes.
+const checkpointRetryInterval = 2 * time.Second
+
 func (t *accountTable) findMembership(id identifier) (account.Membership, bool) {
 	return account.Decode[account.Membership](t.Find(id.buildRegisterKey(account.KindMembership)))
 }
@@ -139,14 +142,19 @@ func (a *accountApplier) awaitGroup(groupID identifier, round uint64) bool {
 func (a *accountApplier) hasReadGroups(round uint64) bool { return a.clock.BroadcastRound >= round }
 
 // recordCheckpoints logs the keys of each group whose start or last checkpoint is older than checkpointInterval.
-func (a *accountApplier) recordCheckpoints() {
+// It reports whether such a group's version is not yet known, as in the first rounds after an absence.
+func (a *accountApplier) recordCheckpoints() (isIncomplete bool) {
 	round := a.clock.BroadcastRound
 	dueTimestamp := account.NewTimestamp(a.network.OpenTime(round).Add(-checkpointInterval))
 	for _, record := range a.account.ListKind(account.KindMembership) {
 		membership, _ := account.Decode[account.Membership](record)
 		id, conversation := identifier(account.ParseID(record.Key)), a.conversations.byID[membership.GroupID]
-		if record.Timestamp >= dueTimestamp || !isCurrentMembership(conversation, id) || !a.canExportCheckpoint(conversation) ||
+		if record.Timestamp >= dueTimestamp || !isCurrentMembership(conversation, id) || conversation.State != ConversationActive ||
 			a.account.isUnapplied(id.buildRegisterKey(account.KindMembershipEnd)) {
+			continue
+		}
+		if !a.canExportCheckpoint(conversation) {
+			isIncomplete = true
 			continue
 		}
 		a.account.putRegister(record.Key, membership)
@@ -154,6 +162,7 @@ func (a *accountApplier) recordCheckpoints() {
 			a.account.putRegister(key, part)
 		}
 	}
+	return isIncomplete
 }
 
 // findStart returns the oldest start or checkpoint of the membership that this copy has yet to use, and its round in the log.

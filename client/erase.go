@@ -15,11 +15,11 @@ type conversationEraser struct {
 	outbox        *outbox
 }
 
-// deleteContent deletes the conversation's messages, names and requests.
+// deleteContent deletes the conversation's messages, names, notices and requests.
 func (e *conversationEraser) deleteContent(conversation *conversationRecord) {
 	id := conversation.ID
 	e.resends.deleteResend(id)
-	e.resends.notices.removeNotice(NoticeTextsReturned, id)
+	e.resends.notices.removeChatNotices(id)
 	for _, list := range []table{tableHistory, tableNames} {
 		for _, message := range database.ListValues[messageRecord](&e.db, list.buildKey(id[:])) {
 			e.messages.deleteMessage(message)

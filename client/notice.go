@@ -67,6 +67,14 @@ func (t *noticeTable) removeNotice(kind NoticeKind, conversationID identifier) {
 	}
 }
 
+func (t *noticeTable) removeChatNotices(conversationID identifier) {
+	for _, notice := range database.ListValues[Notice](&t.db, tableNotices.buildKey()) {
+		if notice.ConversationID == conversationID.String() {
+			t.removeNotice(notice.Kind, conversationID)
+		}
+	}
+}
+
 func deriveNoticeID(kind NoticeKind, conversationID identifier) identifier {
 	return deriveIdentifier(append(conversationID[:], kind...))
 }

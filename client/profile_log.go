@@ -126,7 +126,9 @@ func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedu
 func (l *profileLog) appendRefreshFlow(flows []schedule.Flow, round uint64) []schedule.Flow {
 	if round >= l.checkpointRound && !l.mayBeOutdated() && l.applier.hasReadGroups(l.firstRound) {
 		l.checkpointRound = round + l.network.CountRounds(logActivityInterval)
-		l.applier.recordCheckpoints()
+		if l.applier.recordCheckpoints() {
+			l.checkpointRound = round + l.network.CountRoundsCeil(checkpointRetryInterval)
+		}
 	}
 	lacksOnlyCheckpoints := l.account.HasUnlogged(true) && !l.account.HasUnlogged(false)
 	if len(l.refreshes) == 0 && (round >= l.refreshRound || lacksOnlyCheckpoints) && l.profile.Replay == nil {

@@ -47,6 +47,7 @@ Each entry is listed under its main cause, as a model judged it. After the third
 - [A second restore lost a report that was made just after the first](second-restore-loses-report.md)
 - [A wrong clock put a restored profile’s messages before its earlier ones](sequence-wrong-clock.md)
 - [Short runs never refreshed the last settings of a large profile](short-runs-refresh.md)
+- [Short runs logged no checkpoint, so a restore lost a group](short-runs-log-no-checkpoint.md)
 - [Copied files missed a text that was sent right after a restore of the servers](text-before-repeated-log-entry.md)
 - [A restore lost texts that arrived during the replay, and a former contact’s](texts-during-replay.md)
 
