@@ -10,10 +10,17 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+const (
+	settleTimeout      = 15 * time.Second
+	settlePollInterval = 100 * time.Millisecond
 )
 
 // adminClient ignores the proxy variables, and keeps no connection to any of a network's many nodes.
@@ -27,6 +34,24 @@ func FetchStatus(ctx context.Context, adminAddress string) (*Status, error) {
 	}
 	status := new(Status)
 	return status, json.Unmarshal(body, status)
+}
+
+// fetchSettledStatus is FetchStatus for a publication that edits topology. A starting mailbox replica can hold addresses on a shard that
+// topology lacks, because a restore has undone the draining, or because it is only behind. So it gets settleTimeout to find out which.
+func fetchSettledStatus(ctx context.Context, adminAddress string, topology *directory.Topology) (*Status, error) {
+	isUnlisted := func(shard uint32) bool {
+		return topology.Operator == directory.Mailbox && topology.FindShard(shard) == nil
+	}
+	for deadline := time.Now().Add(settleTimeout); ; {
+		status, err := FetchStatus(ctx, adminAddress)
+		if err != nil || status.Ready || len(status.UnlistedShards) > 0 || !slices.ContainsFunc(status.OccupiedShards, isUnlisted) ||
+			time.Now().After(deadline) {
+			return status, err
+		}
+		if err := notify.Sleep(ctx, settlePollInterval); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // exchangeTopologies leaves both store and the node at adminAddress with the newer version of each topology.
@@ -112,7 +137,7 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if needsMajority {
 		majorityOperators = []directory.Operator{operator}
 	}
-	status, err := FetchStatus(ctx, adminAddress)
+	status, err := fetchSettledStatus(ctx, adminAddress, store.Topology(operator))
 	if err != nil {
 		return err
 	}
