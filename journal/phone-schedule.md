@@ -22,7 +22,7 @@ And at 10 backlog messages a second, the writers' own queues reached 46 s, so th
 | Question | Choice | Reason |
 | --- | --- | --- |
 | May a write slot read? | Only in the background and in a boost | Elsewhere its reply shrinks from 1,055 to 583 bytes. A page with each background slot computes to 7 MB more a day, over Data saver's 15 |
-| Two waves of two thirds and a third? | Waves of at most 40 | 341 onions are 99 kB, which take three round trips from an idle connection's window, and so would miss their round. 40 fit the initial window. 1,200 messages take 7 to 10 s |
+| Two waves of two thirds and a third? | Waves of at most 40 | 341 onions are 99 kB, which take three round trips from an idle connection's window, and so would miss their round. 40 fit the initial window. 1,200 messages take 7 to 10 s, and once took 50 s on a saturated machine |
 | When does the next wave leave? | 100 ms after the previous one's pages arrive | A fixed timer wastes the wave whenever the read pass is slow, which is in an overload. The entry knows when it sent the pages, and their content changes nothing |
 | A draft is planned a round ahead. Does a wave wait for that? | No: it is prepared in advance, and dropped if its input is late | On paper this saves 0.5 s for each wave. Deciding at the fill would let the entry locate that instant, which depends on the client's work |
 | A refused or failed wave | Its slots are sent again, in halved waves, 600 ms later | Forfeiting them would leave a backlog to 2 records a second after any overload. The write allowance does not suspend reads |
@@ -38,7 +38,9 @@ The scheduler also discards a page that is older than any result that a task has
 - **The month.** Opens and foreground time take about 430 MB, and the absences' indexes 250 MB more. Digests must replace those.
 - **Open to current.** Probes take 10 of the smallest catch-up's 12 pages with five groups, so on `low` the channels of changes now yield to all other reads for a minute. A backlog beyond the catch-up is read at 2 records a second, and sets the p99.
   300 posts after a minute's absence took 148 s, against 75 s with the old burst. No schedule can know that, and a boost is the remedy.
+  The run of 50 s was not analyzed. A client that is too slow to fill a wave sends cover, and does not get those slots again, because that would depend on its work.
 - **Send to read on `low`.** The sender and the reader each wait 0.75 s for a slot on average, and the two passes and the links take about 0.7 s. So the median's bound is about 2.2 s. One text in twenty has further fragments, at 1.5 s each.
   The busiest phones receive more than a page in 1.5 s from different mailboxes, and set the p99.
+- **Server CPU for an open.** The runs do not separate it from the idle cost and the foreground members, so the target of a tenth is not shown. The slots of an open fall from about 830 write-class onions to a mean of about 27 pages (computed).
 - **`normal`.** Two pages a second add 24.6 MB an hour, and short replies save 3.4. That gives 76.7 MB against a target of 75, without IP headers. The broadcast hints, which are sent twice, are the next saving.
 - **Refusals.** With 0.5% loss, about 0.6% of the submissions miss their round, because a lost last packet is retransmitted after the close. On `low` that costs 1.5 s.
