@@ -186,7 +186,7 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 		if err != nil {
 			return nil, err
 		}
-		*bound = append(buildEventKey(conversation.ID, projection.GetLastPosition(boundary.Position, boundary.Sequence)), 0)
+		*bound = append(buildEventKey(conversation.ID, projection.GetLastPosition(boundary.Position, boundary.getPosition().Sequence)), 0)
 	}
 	var records []*historyEventRecord
 	for stored := range database.ScanValues[historyEventRecord](&h.db, span) {

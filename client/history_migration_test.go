@@ -146,3 +146,25 @@ func BenchmarkHistoryMigration(b *testing.B) {
 		b.StartTimer()
 	}
 }
+
+// Concurrent posts are out of sequence within their round, and each such pair needs a lower round.
+func TestMigrationKeepsTheOrderOnANetworkWithFewRounds(t *testing.T) {
+	s, m, contact, id := newContactPair(t)
+	firstRound := s.round
+	expected := s.storeLegacyHistory(m, contact, id, 3000)
+	s.round = firstRound
+	testutil.PanicOnError(m.db.Run(func() error {
+		for _, row := range database.ListValues[messageRecord](&m.db, tableLegacyHistory.buildKey()) {
+			row.Round, row.TimeMs = 20, s.network.CloseTime(20).UnixMilli()
+			m.db.PutValue(tableLegacyHistory.buildKey(row.buildKey()[1:]), row)
+		}
+		return nil
+	}))
+	s.restartMember(m)
+	expectEqual(t, "the history is unchanged", slices.Equal(m.describeHistory(id), expected), true)
+	messages := testutil.RequireValue(m.ListMessages(id, Page{}))
+	events := testutil.RequireValue(m.ListHistoryEvents(id, Page{AfterID: messages[49].ID, BeforeID: messages[50].ID}))
+	expectEqual(t, "event count between two texts", len(events), 1)
+	testutil.PanicOnError(m.DeleteMessage(messages[0].ID))
+	expectEqual(t, "text count after a deletion", len(m.listTexts(id)), 2999)
+}

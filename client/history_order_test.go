@@ -141,3 +141,13 @@ func TestConversationCountsItsHeldTexts(t *testing.T) {
 	testutil.RequireValue(restored.RetryMessage(held.ID))
 	expectEqual(t, "HeldCount after a retry", restored.findConversation(id).HeldCount, 0)
 }
+
+func TestNoteOfAResealedRequestPrecedesItsAuthorsTexts(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "note")).ID
+	requester.sendText(id, "text")
+	testutil.PanicOnError(requester.SetDisplayName("Alias"))
+	s.acceptRequests(owner)
+	s.expectHistory(owner, id, "Alias requested note", "Alias: text")
+}

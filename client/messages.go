@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -21,6 +22,8 @@ type messageRecord struct {
 	// Position is the Round of the projection.Position. The log changes it, so a writer first calls refreshPosition.
 	Position, Sequence uint64
 	Author             [32]byte
+	// OrderSequence replaces Sequence in the position of a migrated text for which no lower round remained.
+	OrderSequence uint64 `cbor:",omitzero"`
 	// AuthorName is set only on a text that an earlier release stored.
 	AuthorName string `cbor:",omitzero"`
 	Content    franking.Content
@@ -64,7 +67,7 @@ type messageRecord struct {
 }
 
 func (m *messageRecord) getPosition() projection.Position {
-	return projection.Position{Round: m.Position, Sequence: m.Sequence, ID: m.ID}
+	return projection.Position{Round: m.Position, Sequence: cmp.Or(m.OrderSequence, m.Sequence), ID: m.ID}
 }
 
 func (m *messageRecord) buildKey() []byte {

@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/history"
 	"hushmarket.example/hush/client/internal/projection"
+	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/client/internal/update"
 )
 
@@ -80,8 +81,21 @@ func (t *timeline) insertRequestNote(conversation *conversationRecord, request *
 		if next := t.openLog(conversation.ID).FindNext(request.buildLogKey()); next != nil {
 			round = min(round, next.OrderRound)
 		}
+		if t.isEmpty(conversation) { // A request that was sealed again follows its author's texts in both round and sequence.
+			round = 0
+		}
 		t.putEvent(conversation, conversation.takePosition(round, request.Sequence+1), request.Round, event)
 	}
+}
+
+// isEmpty reports whether the history has no text and no event.
+func (t *timeline) isEmpty(conversation *conversationRecord) bool {
+	for _, list := range []table{tableHistory, tableHistoryEvents} {
+		for range t.db.Scan(store.SelectPrefix(list.buildKey(conversation.ID[:]))) {
+			return false
+		}
+	}
+	return true
 }
 
 // insertTimerEvent follows change, if that began or ended an agreement with the other member's timer.

@@ -41,6 +41,7 @@ A text's content is now stored three times: in its update, its row and its evide
 - "The current name is the one with the highest sequence number" lost a rule: of two equal names, the one with the later round must be the one to report. `TestRepeatedNameKeepsTheNewerEvidence` caught it.
 - Asking again for a text without a proof looked like code for old clients on the wire. It also recovers the first release's texts that still wait in a mailbox, so it stays.
 - A row cached the round that selects its name, and a second transmission did not lower it. Only the property test of the client's own listings showed that.
+- The migration lowered a round for each pair of posts that was out of sequence, and ran out of rounds on a young network: 9,579 of 10,011 posts moved. In round 0, descending numbers now replace the sequence numbers.
 - Decoding a record into a map and encoding it again with the store's options turns its keys into byte strings, which no struct accepts.
 
 ## What still depends on arrival

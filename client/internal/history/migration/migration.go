@@ -119,19 +119,25 @@ func (b *batch) migrateText(text *message) {
 		}
 	}
 	changes := b.log.Merge(u, nil)
+	position := changes[0].GetPosition()
+	if position.Round == 0 { // The network is too young for a lower round, so descending numbers keep the order.
+		if position.Sequence = math.MaxUint64 - 1; b.Successor.Round == 0 {
+			position.Sequence = b.Successor.Sequence - 1
+		}
+	}
 	if u.StoredRound != update.PendingRound {
-		b.Successor = projection.Position{Round: changes[0].OrderRound, Sequence: u.Sequence}
+		b.Successor = position
 	}
 	name := ""
 	if a := b.loadAuthor(text.Author); text.Author != b.ownKey && !text.IsProvisional { // The earlier names that it needs may be gone.
 		name = cmp.Or(text.AuthorName, a.FirstName, a.Name)
 	}
-	b.moveRow(tableOldTexts, tableTexts, text, changes[0].OrderRound, fields{"AuthorName": name})
+	b.moveRow(tableOldTexts, tableTexts, text, position, fields{"AuthorName": name})
 	for _, change := range changes[1:] { // An earlier release has stored some texts out of their author's order.
 		moved := new(message)
 		previous := projection.Position{Round: change.PreviousRound, Sequence: change.Sequence, ID: change.Reference.ID}
 		b.db.LoadValue(b.buildKey(tableTexts, history.EncodePosition(previous)...), moved)
-		b.moveRow(tableTexts, tableTexts, moved, change.OrderRound, fields{})
+		b.moveRow(tableTexts, tableTexts, moved, change.GetPosition(), fields{})
 	}
 }
 
@@ -153,7 +159,7 @@ func (b *batch) migrateNames(maxCount int) int {
 		}
 		u.IsSilent = true
 		b.log.Merge(u, nil)
-		b.moveRow(tableOldNames, tableNames, name, name.Round, fields{})
+		b.moveRow(tableOldNames, tableNames, name, projection.Position{Round: name.Round, Sequence: name.Sequence, ID: name.ID}, fields{})
 	}
 	return len(names)
 }

@@ -118,11 +118,12 @@ func (b *batch) moveRecord(oldKey, newKey []byte, changes fields) {
 	}
 }
 
-// moveRow is moveRecord for a message, which gets the position of round, and for its indexes.
-func (b *batch) moveRow(oldTable, newTable byte, row *message, round uint64, changes fields) {
-	position := projection.Position{Round: row.Position, Sequence: row.Sequence, ID: row.ID}
-	oldKey := b.buildKey(oldTable, history.EncodePosition(position)...)
-	position.Round, changes["Position"] = round, round
+// moveRow is moveRecord for a message, which gets position, and for its indexes.
+func (b *batch) moveRow(oldTable, newTable byte, row *message, position projection.Position, changes fields) {
+	oldKey := b.buildKey(oldTable, history.EncodePosition(projection.Position{Round: row.Position, Sequence: row.Sequence, ID: row.ID})...)
+	if changes["Position"] = position.Round; position.Sequence != row.Sequence {
+		changes["OrderSequence"] = position.Sequence
+	}
 	newKey := b.buildKey(newTable, history.EncodePosition(position)...)
 	b.moveRecord(oldKey, newKey, changes)
 	if b.db.Put(append([]byte{tableMessageKeys}, row.ID[:]...), newKey); row.IsUnread {
