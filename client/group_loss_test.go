@@ -136,7 +136,7 @@ func TestChangeFollowsARepetitionOfItsLostNotice(t *testing.T) {
 		s.runRounds(20)
 		s.alterSlot = nil
 		expected := MessageHeld // The change follows an interruption.
-		if poster.getState(post) == MessageQueued && poster.getGroup(id).IsChangeExpected {
+		if variant == "second outage" {
 			expected = MessageFailed // The poster has read the second notice before its first write.
 		}
 		s.runUntilIdle()
