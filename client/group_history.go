@@ -15,7 +15,7 @@ const (
 	tableGroupHistory table = 37 // conversation, 0 -> groupRoot; conversation, 1, fork key, ID of the copy -> group.Change
 	tableLosses       table = 38 // -> group.Losses
 
-	// maxDiscardedCount bounds the versions that admins, and former ones, can add beside the chain without a trailer of a lost round.
+	// maxDiscardedCount bounds the versions that each admin, or former one, can add beside the chain without a trailer of a lost round.
 	maxDiscardedCount = 32
 	// maxCopyCount bounds the stored copies of one version's changes. Beyond it, only a trailer of an earlier lost round counts.
 	maxCopyCount = 64

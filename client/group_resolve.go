@@ -75,8 +75,12 @@ func (c *groupChanges) addChange(conversation *conversationRecord, parent *group
 		return
 	}
 	isFirstChange := g.state != nil && parent.Key == g.state.Key && g.Removal == nil
-	if !isFirstChange && !isCertified && len(c.resolveGroup(conversation).Discarded) >= maxDiscardedCount {
-		return
+	if !isFirstChange && !isCertified {
+		resolution := c.resolveGroup(conversation)
+		version := resolution.FindVersion(parent.Key)
+		if version == nil || resolution.CountDiscarded(version, child.Author) >= maxDiscardedCount {
+			return
+		}
 	}
 	c.storeChange(conversation, copied)
 	repetition := c.newRepetition(conversation, copied.ForkKey, record)

@@ -19,20 +19,24 @@ func (p Reproposal) IsEmpty() bool {
 
 // FindReproposal considers each discarded change whose author is an admin of the tip, or was one of the chain when a mailbox
 // stored the change. Of those, the newest decides for each member. An effect ends once the chain has had it, or has overruled it.
+// A change without a proven round may be the replay of one that lost a race. Only its removals count, and from its fork point.
 func (r *Resolution) FindReproposal() (pending Reproposal) {
 	tip, isDecided, isRestrictionDecided := r.GetTip(), map[[32]byte]bool{}, false
 	if tip.RemovesSelf {
 		return pending
 	}
 	discarded := slices.Clone(r.Discarded)
-	slices.SortStableFunc(discarded, func(a, b *Version) int { return cmp.Compare(a.Round, b.Round) })
+	slices.SortStableFunc(discarded, func(a, b *Version) int { return cmp.Compare(a.provenRound, b.provenRound) })
 	for _, version := range slices.Backward(discarded) {
 		wasAdmin := version.hasSurvivingCopy && r.ListVersionsSince(version.StoredRound)[0].FindRole(version.Author) == RoleAdmin
 		if !wasAdmin && tip.FindRole(version.Author) != RoleAdmin {
 			continue
 		}
-		later := r.ListVersionsSince(version.Round)
+		later, isProven := r.ListVersionsSince(version.provenRound), version.provenRound != 0
 		removed, updated := version.listTargets()
+		if !isProven {
+			later, updated = r.Chain[slices.Index(r.Chain, version.FindForkPoint()):], nil
+		}
 		for _, member := range removed {
 			isKept := !slices.ContainsFunc(later, func(other *Version) bool { return other.FindRole(member) == RoleNone })
 			if isKept && !isDecided[member.MemberKey] {
@@ -48,7 +52,7 @@ func (r *Resolution) FindReproposal() (pending Reproposal) {
 			isDecided[member.MemberKey] = true
 		}
 		isToggled := version.IsAnnouncementOnly != version.Parent.IsAnnouncementOnly
-		if !isRestrictionDecided && (isToggled || len(version.Change.Roster)+len(version.Change.RemovedMemberKeys) == 0) {
+		if isProven && !isRestrictionDecided && (isToggled || len(version.Change.Roster)+len(version.Change.RemovedMemberKeys) == 0) {
 			isRestrictionDecided = true
 			pending.TogglesRestriction = !slices.ContainsFunc(later, func(other *Version) bool {
 				return other.IsAnnouncementOnly == version.IsAnnouncementOnly
@@ -75,7 +79,7 @@ func (v *Version) listTargets() (removed, updated []Member) {
 // lacksEntry reports whether the chain has yet to get member, an entry that the change of discarded has added or updated.
 func (r *Resolution) lacksEntry(discarded *Version, member Member) bool {
 	if discarded.Parent.FindRole(member) != RoleNone {
-		return !slices.ContainsFunc(r.ListVersionsSince(discarded.Round), func(other *Version) bool {
+		return !slices.ContainsFunc(r.ListVersionsSince(discarded.provenRound), func(other *Version) bool {
 			role := other.FindRole(member)
 			return role == RoleNone || (role == RoleAdmin) == member.IsAdmin
 		})

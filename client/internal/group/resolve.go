@@ -61,6 +61,9 @@ type Version struct {
 	id [sha256.Size]byte
 	// trailerRound is the least lost round that has a trailer, or 0. No claim makes Round precede it.
 	trailerRound uint64
+	// provenRound is the least round of a trailer that is lost or is an original's, or 0. Without one, any member may have
+	// replayed the change, with any Round.
+	provenRound uint64
 	// hasSurvivingCopy and hasSurvivingOriginal mean that the StoredRound of such a copy is not lost.
 	hasSurvivingCopy, hasSurvivingOriginal bool
 	// children is in order of precedence.
@@ -142,6 +145,9 @@ func (v *Version) addCopy(copied Change, losses Losses) {
 	if copied.TrailerRound != 0 && losses.ContainsRound(copied.TrailerRound) {
 		v.CertifiedRound, v.trailerRound = min(v.CertifiedRound, copied.TrailerRound), min(cmp.Or(v.trailerRound, noRound), copied.TrailerRound)
 	}
+	if copied.TrailerRound != 0 && (!copied.IsRetransmitted || losses.ContainsRound(copied.TrailerRound)) {
+		v.provenRound = min(cmp.Or(v.provenRound, noRound), copied.TrailerRound)
+	}
 	if losses.ContainsRound(copied.StoredRound) {
 		if !v.hasSurvivingCopy {
 			v.StoredRound = min(v.StoredRound, copied.StoredRound)
@@ -192,6 +198,26 @@ func (v *Version) FindForkPoint() *Version {
 		v = v.Parent
 	}
 	return v
+}
+
+// CountDiscarded returns the number of discarded versions that are attributed to the same admin as a child of parent by author.
+func (r *Resolution) CountDiscarded(parent *Version, author Member) (count int) {
+	adminKey := parent.findResponsibleKey(author)
+	for _, version := range r.Discarded {
+		if version.Parent.findResponsibleKey(version.Author) == adminKey {
+			count++
+		}
+	}
+	return count
+}
+
+// findResponsibleKey returns the member key of author, who has made a change of v, if it is an admin of the fork point.
+// Otherwise the discarded branch has promoted author, and the result is that for the author of v.
+func (v *Version) findResponsibleKey(author Member) [32]byte {
+	for forkPoint := v.FindForkPoint(); v != forkPoint && forkPoint.FindRole(author) != RoleAdmin; {
+		v, author = v.Parent, v.Author
+	}
+	return author.MemberKey
 }
 
 // FindChild returns the version that the change in envelope derives from v, or nil.
