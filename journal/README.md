@@ -22,6 +22,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | Entry | Subject |
 | --- | --- |
 | [round-dataflow](round-dataflow.md) | Carrying a round as a graph of pure tasks that consumers fetch |
+| [read-class](read-class.md) | Unfranked reads as a second class of the same pipeline |
 | [sites](sites.md) | Running across three sites, and losing and regaining one |
 | [worker-roster](worker-roster.md) | Giving a failed or slow worker's task to a spare, without a cascade |
 | [late-rounds](late-rounds.md) | Opening a round after its close time instead of skipping it |

@@ -142,6 +142,8 @@ func (p *phone) checkSecondTab() {
 
 // checkFullQuota queues texts until the space that the browser has reserved for the open files is used up.
 func (p *phone) checkFullQuota(conversationID string) {
+	runCall[string](p, "call('sendMessage', {conversation_id: %q, text: 'x'.repeat(8000)})", conversationID)
+	p.waitUntil("!dispatchEvent(new Event('beforeunload', {cancelable: true}))") // Closing the app would leave that text unsent.
 	origin := evaluateScript[string](p.tab, "location.origin")
 	callCommand(p.tab, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: origin, QuotaSize: new(1.0)})
 	confirmedIDs := runCall[[]string](p, `{

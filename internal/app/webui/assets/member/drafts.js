@@ -165,6 +165,6 @@ async function sendUntilAnswered({ conversationId: conversation_id, text, replyT
 addEventListener('beforeunload', (event) => {
   void saveDraftsNow();
   const isSaveOverdue = unsavedIds.size > 0 && (state.disconnection || performance.now() - saveProgressTime > saveTimeoutMs);
-  const stopsSending = isClientInPage && Boolean(state.status?.unsent_text_count);
+  const stopsSending = isClientInPage && !state.disconnection && Boolean(state.status?.unsent_text_count);
   if (isSaveOverdue || stopsSending || state.pendingSends.some(({ isDelayed }) => isDelayed)) event.preventDefault();
 });
