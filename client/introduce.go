@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"time"
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/ratchet"
@@ -17,6 +18,7 @@ func init() {
 		return introduceGroup(name, admin.(*Client), others.([]*Client))
 	}
 	harness.Kill = func(c any) error { return c.(*Client).releaseProfile(nil) }
+	harness.SetAbsence = func(c any, absence time.Duration) { c.(*Client).session.SetAbsence(absence) }
 	harness.SetShared = func(options any, shared *session.Shared) { options.(*Options).shared = shared }
 }
 

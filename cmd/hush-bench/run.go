@@ -124,7 +124,7 @@ func (o *runOptions) loadWorkload(workloadPath string) (*workload.Workload, erro
 	case o.slice.Count < 0 || o.slice.Count > load.Members.Count/2:
 		return nil, fmt.Errorf("--slices is %d, expected 1 to %d", o.slice.Count, load.Members.Count/2)
 	case o.slice.Count == 0:
-		onlineCount := int(float64(load.Members.Count)*load.Members.OnlineShare) + load.Flood.Members
+		onlineCount := int(float64(load.Members.Count)*load.Members.OnlineShare) + load.Flood.Members + load.Phones.Count
 		o.slice.Count = 1 + onlineCount/defaultSliceSize
 	}
 	return load, nil

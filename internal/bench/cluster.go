@@ -73,7 +73,7 @@ func describeNetwork(load *workload.Workload) provision.TestNetwork {
 			FrontCount:        load.Cluster.Fronts,
 			DedicatedControl:  load.Cluster.DedicatedControl,
 			RoundCapacity:     load.Cluster.RoundCapacity,
-			ActiveMemberCount: uint64(load.Members.Count),
+			ActiveMemberCount: uint64(load.Members.Count + load.Phones.Count),
 		},
 	}
 }

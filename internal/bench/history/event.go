@@ -94,6 +94,12 @@ const (
 	TypeReference Type = "reference"
 	// TypeTraffic is the Size in bytes that Member sent and received during the phases.
 	TypeTraffic Type = "traffic"
+	// TypeOpen is the scheduled start of an open of Member, a phone: its workload.AbsenceKind in Kind, and its length in Latency.
+	TypeOpen Type = "open"
+	// TypeOpenTraffic is the Size in IP bytes, both ways, of one of Member's finished opens, whose length is in Latency.
+	TypeOpenTraffic Type = "open_traffic"
+	// TypeAbsenceTraffic is the Size of the indexes that the slice's members downloaded for absences of Latency in all.
+	TypeAbsenceTraffic Type = "absence_traffic"
 	// TypeError is an unexpected error from a client or a fault: Member, Detail.
 	TypeError Type = "error"
 	// TypeEnd is the last event of a run that was not interrupted.

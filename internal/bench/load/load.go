@@ -112,6 +112,7 @@ func (g *Generator) FormatProgress() string {
 func (g *Generator) Generate(ctx context.Context, start time.Time) error {
 	var group errgroup.Group
 	group.Go(func() error { return g.generateMessages(ctx, start) })
+	group.Go(func() error { return g.generateOpens(ctx, start) })
 	group.Go(func() error { return g.generateActions(ctx, start) })
 	group.Go(func() error { return g.generateFlood(ctx, start) })
 	group.Go(func() error { return g.boostMembers(ctx, start) })
@@ -158,7 +159,7 @@ func (g *Generator) measureTraffic(ctx context.Context, start time.Time) error {
 		return err
 	}
 	for index, member := range g.members {
-		if member.presence != workload.PresenceOffline {
+		if member.presence != workload.PresenceOffline && member.presence != workload.PresencePhone {
 			member.recordEvent(history.Event{Type: history.TypeTraffic, Size: member.countBytes() - initialSizes[index]})
 		}
 	}
@@ -169,6 +170,8 @@ func (g *Generator) measureTraffic(ctx context.Context, start time.Time) error {
 // they have theirs. It returns early when ctx ends.
 func (g *Generator) Drain(ctx context.Context) {
 	defer time.AfterFunc(unboostedDrainTime, g.boostBackloggedMembers).Stop()
+	defer g.recordPhoneTraffic()
+	g.openWaitingPhones()
 	if g.Plan.Workload.KeepHistories {
 		g.drainUntilIdle(ctx)
 		return
@@ -206,8 +209,9 @@ func (g *Generator) Drain(ctx context.Context) {
 }
 
 func (g *Generator) boostBackloggedMembers() {
-	for _, member := range g.members {
-		if member.presence != workload.PresenceOffline && member.outstandingCount.Load() > 1 {
+	for index, member := range g.members {
+		// A boost would shorten an open that is still being timed.
+		if member.presence != workload.PresenceOffline && !g.isLastOpenTimed(index) && member.outstandingCount.Load() > 1 {
 			member.boostClient(time.Duration(g.Plan.Workload.DrainTimeout))
 		}
 	}

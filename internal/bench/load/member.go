@@ -22,6 +22,8 @@ type member struct {
 	fingerprint string
 	// mayLoseHistory means that the member deletes a chat or restores its profile, and so files no report.
 	mayLoseHistory bool
+	// isAppOpen is true while a phone runs its client. Its opens and the drain use it, one after the other.
+	isAppOpen bool
 	// actionMutex is held by the action that involves the member.
 	actionMutex sync.Mutex
 	// clientMutex is held exclusively during a restart, which replaces client and adds to earlierByteCount.
@@ -52,7 +54,7 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 		Attempt: func(attempt client.Attempt) { m.recordAttempt(history.TypeAttempt, attempt) },
 		Stored:  func(attempt client.Attempt) { m.recordAttempt(history.TypeStored, attempt) },
 	}}
-	harness.SetShared(&m.options, g.Shared)
+	harness.SetShared(&m.options, g.selectShared(index))
 	if m.number <= g.Plan.Workload.RandomFaults.RestartingMembers && m.presence == workload.PresenceForeground {
 		m.recordedTypes = make(chan history.Type)
 	}
@@ -65,7 +67,7 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 	if m.client, err = client.Join(ctx, m.options, g.InviteCode, fmt.Sprintf("member %d", m.number)); err != nil {
 		return err
 	}
-	if g.Plan.Workload.Members.IsLowData {
+	if g.Plan.Workload.Members.IsLowData || m.presence == workload.PresencePhone {
 		if err := m.client.SetDataUsage(client.DataLow); err != nil {
 			return err
 		}

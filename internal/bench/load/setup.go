@@ -21,6 +21,9 @@ const stepTimeout = time.Minute
 // SetUp joins the members, makes their contacts and groups, and connects those who are online. All
 // start on the background schedule, so that the network is nearly idle until RampUp.
 func (g *Generator) SetUp(ctx context.Context) error {
+	if err := g.preparePhones(); err != nil {
+		return err
+	}
 	sliceConcurrency := min(connectConcurrency/g.Plan.Slice.Count+1, maxSliceConcurrency)
 	g.members = make([]*member, len(g.Plan.Members))
 	g.flooders = make([]*flooder, g.Plan.Slice.CountShare(g.Plan.Workload.Flood.Members))
@@ -115,7 +118,7 @@ func (g *Generator) introduceGroup(_ context.Context, index int) error {
 
 func (g *Generator) connectMember(ctx context.Context, index int) error {
 	member := g.members[index]
-	if member.presence == workload.PresenceOffline {
+	if member.presence == workload.PresenceOffline || member.presence == workload.PresencePhone {
 		return nil
 	}
 	member.client.SetBackground(true)

@@ -33,6 +33,7 @@ func (l Latency) MarshalJSON() ([]byte, error) {
 type Percentiles struct {
 	Count int     `json:"count"`
 	P50   Latency `json:"p50_ms"`
+	P95   Latency `json:"p95_ms"`
 	P99   Latency `json:"p99_ms"`
 	Max   Latency `json:"max_ms"`
 }
@@ -56,5 +57,5 @@ func computePercentiles(samples []sample, from, to time.Duration) Percentiles {
 	}
 	slices.Sort(latencies)
 	selectRank := func(percent int) Latency { return latencies[(len(latencies)*percent+99)/100-1] }
-	return Percentiles{Count: len(latencies), P50: selectRank(50), P99: selectRank(99), Max: selectRank(100)}
+	return Percentiles{Count: len(latencies), P50: selectRank(50), P95: selectRank(95), P99: selectRank(99), Max: selectRank(100)}
 }

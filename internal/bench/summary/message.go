@@ -16,7 +16,7 @@ const (
 )
 
 type message struct {
-	sender int
+	sender, group int
 	// readAt parallels recipients.
 	recipients                       []int
 	readAt                           []time.Duration
@@ -32,6 +32,7 @@ func (s *sliceState) addSend(event history.Event) {
 	}
 	s.messages[event.Message] = &message{
 		sender:        event.Member,
+		group:         event.Group,
 		recipients:    event.Recipients,
 		readAt:        slices.Repeat([]time.Duration{never}, len(event.Recipients)),
 		fragmentCount: 1,
@@ -63,7 +64,8 @@ func (s *sliceState) addMessageEvent(event history.Event) {
 
 // sampleStages divides the latency of a read.
 func (s *sliceState) sampleStages(message *message, read history.Event) {
-	if s.getMember(read.Member).presence == workload.PresenceOffline {
+	reader := s.getMember(read.Member)
+	if reader.presence == workload.PresenceOffline || reader.presence == workload.PresencePhone && !reader.isOpen(message.sentAt) {
 		return
 	}
 	if s.onlineReadCount++; read.IsLive {
@@ -101,13 +103,19 @@ func (s *sliceState) sampleMessage(message *message) {
 	s.addSample(SendToAttempt, message.sentAt, message.attemptedAt)
 	s.addSample(SendToDelivered, message.sentAt, message.deliveredAt)
 	for index, readAt := range message.readAt {
-		switch recipient := s.getMember(message.recipients[index]); {
+		recipient := s.getMember(message.recipients[index])
+		recipient.addWaitingMessage(message, readAt)
+		switch {
+		case recipient.presence == workload.PresencePhone && !recipient.isOpen(message.sentAt):
 		case recipient.presence == workload.PresenceOffline && readAt == never:
 			s.addSample(ConnectToRead, s.duration, never)
 		case recipient.presence == workload.PresenceOffline:
 			s.addSample(ConnectToRead, recipient.connectedAt, readAt)
 		default:
 			s.addSample(SendToRead, message.sentAt, readAt)
+			if sender.presence == workload.PresencePhone && recipient.presence == workload.PresencePhone {
+				s.addSample(PhoneSendToRead, message.sentAt, readAt)
+			}
 			if message.fragmentCount == 1 {
 				s.addSample(SendToReadOneFragment, message.sentAt, readAt)
 				if sender.isIsolated(message.sentAt) && recipient.isIsolated(message.sentAt) {

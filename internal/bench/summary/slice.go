@@ -34,6 +34,7 @@ type member struct {
 	connectedAt time.Duration
 	// sendTimes has the time of each message from or to the member. FinishFile sorts it.
 	sendTimes []time.Duration
+	opens     []*open
 }
 
 // StartFile implements history.Visitor.
@@ -101,6 +102,12 @@ func (s *sliceState) AddEvent(event history.Event) {
 		s.addUsage(event)
 	case history.TypeReference:
 		s.references = append(s.references, sample{event.Time, Latency(event.CPU)})
+	case history.TypeOpen:
+		s.addOpen(event)
+	case history.TypeOpenTraffic:
+		s.openTraffic = append(s.openTraffic, event)
+	case history.TypeAbsenceTraffic:
+		s.absenceSize, s.absenceDuration = s.absenceSize+event.Size, s.absenceDuration+event.Latency
 	case history.TypeTraffic:
 		s.trafficBytes[string(s.getMember(event.Member).presence)] += event.Size
 	}
@@ -135,6 +142,11 @@ func (s *sliceState) FinishFile() {
 	}
 	for _, message := range s.messages {
 		s.sampleMessage(message)
+	}
+	for _, member := range s.members {
+		for _, open := range member.opens {
+			s.sampleOpen(open)
+		}
 	}
 	s.LongestGapSeconds = max(s.LongestGapSeconds, s.findLongestGap().Seconds())
 	for _, report := range s.reports {

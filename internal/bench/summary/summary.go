@@ -21,6 +21,16 @@ const (
 	SendToReadOneFragment = "send_to_read_one_fragment"
 	// SendToReadIsolated has the one-fragment messages whose sender and recipient have no other within 4 s.
 	SendToReadIsolated = "send_to_read_isolated"
+	// PhoneSendToRead has the deliveries of SendToRead from one phone to another.
+	PhoneSendToRead = "phone_send_to_read"
+	// OpenToCurrent runs from the start of a phone's open until it has shown every message that was sent before. It has each
+	// open with such a message unread, and is infinite if the open ends first.
+	OpenToCurrent = "open_to_current"
+	// NightToCurrent and LongAbsenceToCurrent have the samples of OpenToCurrent after those absences. LongAbsenceToNewest
+	// ends when the last waiting message of each conversation is shown.
+	NightToCurrent       = "night_to_current"
+	LongAbsenceToCurrent = "long_absence_to_current"
+	LongAbsenceToNewest  = "long_absence_to_newest"
 	// ConnectToRead starts when an offline recipient connects.
 	ConnectToRead = "connect_to_read"
 	// SendToAttempt ends when the first fragment gets a slot.
@@ -56,7 +66,9 @@ const (
 )
 
 var latencyNames = []string{
-	SendToRead, SendToReadOneFragment, SendToReadIsolated, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict,
+	SendToRead, SendToReadOneFragment, SendToReadIsolated, PhoneSendToRead,
+	OpenToCurrent, NightToCurrent, LongAbsenceToNewest, LongAbsenceToCurrent,
+	ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict,
 	StageSlotWait, LiveWriteToOffer, LiveOfferToAnswer, LiveAnswerToDisplay, StageWriteToIndex, StageIndexToRead, StageReadToDisplay,
 	WriteToClose, CloseToDecision, CloseToOffer, CloseToIndex,
 }
@@ -100,6 +112,7 @@ type Summary struct {
 	MessagesPerSecond float64                `json:"messages_per_second"`
 	OnionsPerSecond   float64                `json:"onions_per_second"`
 	VerdictsPerSecond float64                `json:"verdicts_per_second"`
+	OpensPerSecond    float64                `json:"opens_per_second,omitempty"`
 	Latencies         map[string]Percentiles `json:"latencies"`
 	// FaultCounts is keyed by kind. Faults describes each, unless there are more than maxListedFaultCount.
 	FaultCounts map[string]int `json:"fault_counts"`
@@ -114,6 +127,8 @@ type Summary struct {
 	GeneratorMicrosecondsPerOnion float64 `json:"generator_microseconds_per_onion,omitempty"`
 	// ClientBytesPerSecond is the mean of bytes sent plus bytes received, keyed by presence.
 	ClientBytesPerSecond map[string]float64 `json:"client_bytes_per_second"`
+	// PhoneData is nil without emulated links, and if too few opens ended.
+	*PhoneData
 
 	*check.Result
 }

@@ -75,8 +75,8 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 	summary, err := SummarizeFiles([]string{first, writeHistory(t, 1, 2, backlog...)})
 	testutil.RequireNoError(t, err)
 	for name, expected := range map[string]string{
-		SendToRead:    `{"count":24,"p50_ms":7000.0,"p99_ms":"inf","max_ms":"inf"}`,
-		ConnectToRead: `{"count":1,"p50_ms":4000.0,"p99_ms":4000.0,"max_ms":4000.0}`,
+		SendToRead:    `{"count":24,"p50_ms":7000.0,"p95_ms":7000.0,"p99_ms":"inf","max_ms":"inf"}`,
+		ConnectToRead: `{"count":1,"p50_ms":4000.0,"p95_ms":4000.0,"p99_ms":4000.0,"max_ms":4000.0}`,
 	} {
 		if encoded, _ := json.Marshal(summary.Latencies[name]); string(encoded) != expected {
 			t.Errorf("%s is %s, expected %s", name, encoded, expected)

@@ -34,11 +34,18 @@ func (s *Summary) WriteText(output io.Writer) error {
 		rate := s.ClientBytesPerSecond[presence]
 		printRow("%s client\t%.0f bytes/s, %.2f MB/hour, %.1f MB/day", presence, rate, rate*3600/1e6, rate*86400/1e6)
 	}
+	if s.OpensPerSecond > 0 {
+		printRow("phones\t%.1f opens/s", s.OpensPerSecond)
+	}
+	if data := s.PhoneData; data != nil {
+		printRow("monthly_mb\t%.0f: %.0f kB an open and %.1f MB an hour in %d opens, and %.0f MB extrapolated for absences",
+			data.MonthlyMegabytes, data.KilobytesPerOpen, data.MegabytesPerHour, data.OpenCount, data.AbsenceMegabytes)
+	}
 
-	printRow("\nLATENCY\tCOUNT\tP50 MS\tP99 MS\tMAX MS")
+	printRow("\nLATENCY\tCOUNT\tP50 MS\tP95 MS\tP99 MS\tMAX MS")
 	for _, name := range latencyNames {
 		if latency := s.Latencies[name]; latency.Count > 0 {
-			printRow("%s\t%d\t%v\t%v\t%v", name, latency.Count, latency.P50, latency.P99, latency.Max)
+			printRow("%s\t%d\t%v\t%v\t%v\t%v", name, latency.Count, latency.P50, latency.P95, latency.P99, latency.Max)
 		}
 	}
 	if len(s.Faults) > 0 {

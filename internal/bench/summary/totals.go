@@ -35,6 +35,9 @@ type totals struct {
 	decisions       map[uint64]history.Event
 	faults          []history.Event
 	trafficBytes    map[string]uint64
+	openTraffic     []history.Event
+	absenceSize     uint64
+	absenceDuration time.Duration
 }
 
 func newTotals() *totals {
@@ -120,6 +123,7 @@ func (t *totals) finishSummary() *Summary {
 		t.Faults = append(t.Faults, Fault{AtSeconds: fault.Time.Seconds(), Kind: fault.Kind, Nodes: fault.Nodes, Latencies: latencies})
 	}
 	t.countRounds()
+	t.PhoneData = t.computePhoneData()
 	for presence, size := range t.trafficBytes {
 		t.ClientBytesPerSecond[presence] = float64(size) / float64(t.Members[presence]) / t.DurationSeconds
 	}
@@ -145,7 +149,7 @@ func (t *totals) finishSummary() *Summary {
 // loads the network as its first phase does, so only the skew beyond it lengthens the measured period.
 func (t *totals) discountStartSkew() {
 	excessSeconds := max(t.StartSkewSeconds-time.Duration(t.workload.Warmup).Seconds(), 0)
-	for _, rate := range []*float64{&t.MessagesPerSecond, &t.OnionsPerSecond, &t.VerdictsPerSecond} {
+	for _, rate := range []*float64{&t.MessagesPerSecond, &t.OnionsPerSecond, &t.VerdictsPerSecond, &t.OpensPerSecond} {
 		*rate *= t.DurationSeconds / (t.DurationSeconds + excessSeconds)
 	}
 }

@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -22,6 +23,9 @@ type links struct {
 	mutex      sync.Mutex
 	random     *rand.Rand
 	isSiteDown map[string]bool
+	isDropped  map[netip.Addr]bool
+	// memberBytes holds the size of the packets from and to each address of a member.
+	memberBytes map[netip.Addr]uint64
 	// idleTimes holds the time at which each bottleneck has transmitted its queue.
 	idleTimes map[bottleneck]time.Time
 	// lastArrivals is keyed by sender and receiver. Jitter does not reorder their packets.
@@ -31,6 +35,7 @@ type links struct {
 func newLinks(config Config) *links {
 	return &links{
 		Config: config, random: rand.New(rand.NewPCG(0, 0)), isSiteDown: map[string]bool{},
+		isDropped: map[netip.Addr]bool{}, memberBytes: map[netip.Addr]uint64{},
 		idleTimes: map[bottleneck]time.Time{}, lastArrivals: map[[2]netip.Addr]time.Time{},
 	}
 }
@@ -41,11 +46,31 @@ func (l *links) setSiteDown(site string, isDown bool) {
 	l.isSiteDown[site] = isDown
 }
 
+func (l *links) dropAddress(address netip.Addr) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isDropped[address] = true
+}
+
+func (l *links) copyMemberBytes() map[netip.Addr]uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return maps.Clone(l.memberBytes)
+}
+
 // scheduleArrival returns when a packet of size bytes that is sent at now arrives, or false if it is dropped.
 func (l *links) scheduleArrival(now time.Time, sender, receiver netip.Addr, size int) (time.Time, bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	senderSite, receiverSite := getSite(sender), getSite(receiver)
+	if senderSite == memberSite {
+		l.memberBytes[sender] += uint64(size)
+	} else if receiverSite == memberSite {
+		l.memberBytes[receiver] += uint64(size)
+	}
+	if l.isDropped[sender] || l.isDropped[receiver] {
+		return now, false
+	}
 	roundTrip, siteRate := l.LocalRoundTrip, 0.0
 	if senderSite != receiverSite {
 		if l.isSiteDown[FormatSite(senderSite)] || l.isSiteDown[FormatSite(receiverSite)] || l.random.Float64() < l.LossShare {

@@ -75,7 +75,7 @@ func startEmulator(config Config) error {
 	for setting, value := range map[string]string{"wan/route_localnet": "1", "wan/accept_local": "1", "wan/rp_filter": "0", "all/rp_filter": "0"} {
 		problems = append(problems, os.WriteFile("/proc/sys/net/ipv4/conf/"+setting, []byte(value), 0))
 	}
-	control, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Name: controlAddress})
+	control, err := net.Listen("unix", controlAddress)
 	if err := errors.Join(append(problems, err, addRoutes(config, device))...); err != nil {
 		return err
 	}

@@ -24,6 +24,14 @@ const (
 
 var memberAddress = netip.AddrFrom4([4]byte{127, firstSiteOctet + memberSite, 0, 1})
 
+// MaxPhoneAddressCount bounds the argument of GetPhoneAddress.
+const MaxPhoneAddressCount = 250 * 250
+
+// GetPhoneAddress returns a source address at the members' location, which no other member uses.
+func GetPhoneAddress(number int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, firstSiteOctet + memberSite, byte(1 + number/250), byte(1 + number%250)})
+}
+
 // Config describes the links. A zero bandwidth is unlimited.
 type Config struct {
 	SiteCount int

@@ -31,6 +31,7 @@ const (
 	PresenceForeground Presence = "foreground"
 	PresenceBackground Presence = "background"
 	PresenceOffline    Presence = "offline"
+	PresencePhone      Presence = "phone"
 	PresenceFlooding   Presence = "flooding"
 )
 
@@ -54,7 +55,7 @@ const NoGroup = -1
 type Plan struct {
 	Workload *Workload
 	Slice    Slice
-	// Members lists the foreground members first, then those in the background, then those offline.
+	// Members lists the foreground members first, then those in the background, those offline, and the phones.
 	Members []Presence
 	// Contacts lists once each pair of members with a direct message between them.
 	Contacts [][2]int
@@ -63,6 +64,8 @@ type Plan struct {
 	// Sends and Actions are ascending by time.
 	Sends   []Send
 	Actions []Action
+	// Opens holds each phone's opens, ascending by time.
+	Opens map[int][]Open
 }
 
 // ListRecipients returns the members who must read send.
@@ -89,6 +92,7 @@ type planner struct {
 	// recipients holds each sender's online and offline contacts.
 	recipients [][2][]int
 	isContact  map[[2]int]bool
+	openCount  int
 }
 
 // BuildPlan expands one slice of the workload.
@@ -133,6 +137,9 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 		}
 		p.addSimultaneousPosts(max(start, 0), phase.SimultaneousPosts)
 		start = end
+	}
+	if err := p.addPhones(); err != nil {
+		return nil, err
 	}
 	slices.SortFunc(p.Sends, func(a, b Send) int { return cmp.Compare(a.At, b.At) })
 	return p.Plan, p.addActions()

@@ -59,6 +59,7 @@ type Workload struct {
 	// Meetings are further groups with their own share, such as a few that are far busier than the rest.
 	Meetings Groups  `toml:"meetings"`
 	Inbox    Inbox   `toml:"inbox"`
+	Phones   Phones  `toml:"phones"`
 	Phases   []Phase `toml:"phase"`
 	Sizes    []Size  `toml:"size"`
 	Reports  Reports `toml:"reports"`
@@ -93,7 +94,7 @@ type Cluster struct {
 
 // Members describes the population.
 type Members struct {
-	// Count excludes the members who flood.
+	// Count excludes the phones, and the members who flood.
 	Count int `toml:"count"`
 	// OnlineShare is the share that is connected during the phases.
 	OnlineShare float64 `toml:"online_share"`
@@ -215,6 +216,7 @@ func Parse(text string, overrides ...string) (*Workload, error) {
 		DrainTimeout: Duration(2 * time.Minute),
 		Network:      Network{MTU: 1500},
 		Members:      Members{OnlineShare: 1, Contacts: 2, MaxSendRate: 1},
+		Phones:       newDefaultPhones(),
 		Actions:      Actions{Duration: Duration(10 * time.Second)},
 		RandomFaults: RandomFaults{Nodes: "*", MaxDuration: Duration(5 * time.Second)},
 	}
@@ -244,7 +246,7 @@ func (w *Workload) SumDurations() (total time.Duration) {
 }
 
 func (w *Workload) sumDeliveryShares() float64 {
-	return w.Groups.DeliveryShare + w.Meetings.DeliveryShare + w.Inbox.DeliveryShare
+	return w.Groups.DeliveryShare + w.Meetings.DeliveryShare + w.Inbox.DeliveryShare + w.Phones.DeliveryShare
 }
 
 func (w *Workload) validate() error {
@@ -291,6 +293,8 @@ func (w *Workload) validate() error {
 	requireRange("inbox.senders", float64(w.Inbox.Senders), 0, maxCount)
 	requireRange("inbox.delivery_share", w.Inbox.DeliveryShare, 0, 1)
 	require(w.Inbox.DeliveryShare == 0 || w.Inbox.Senders > 0, "inbox.delivery_share requires inbox.senders")
+	w.Phones.validate(requireRange)
+	require(w.Phones.DeliveryShare == 0 || w.Phones.Count > 0, "phones.delivery_share requires phones.count")
 	requireRange("the sum of each delivery_share", w.sumDeliveryShares(), 0, 1)
 	requireRange("reports.share", w.Reports.Share, 0, 1)
 

@@ -2,7 +2,11 @@
 // package imports this one and sets the functions, so its types appear here as any.
 package harness
 
-import "hushmarket.example/hush/internal/client/session"
+import (
+	"time"
+
+	"hushmarket.example/hush/internal/client/session"
+)
 
 var (
 	// Introduce makes two *client.Client of this process contacts without the network, and returns the conversation's ID.
@@ -11,6 +15,8 @@ var (
 	IntroduceGroup func(name string, admin, others any) (conversationID string, err error)
 	// Kill stops a *client.Client as the end of its process would. The profile stays as the last transaction left it.
 	Kill func(c any) error
+	// SetAbsence makes the next catch-up of a *client.Client as large as that after absence.
+	SetAbsence func(c any, absence time.Duration)
 	// SetShared makes the clients that are opened with a *client.Options share verified documents, and
 	// build their onions in batches. All must be of one network.
 	SetShared func(options any, shared *session.Shared)

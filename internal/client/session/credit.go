@@ -32,7 +32,8 @@ type catchUpCredit struct {
 func (s *schedule) startCatchUp(nextIndexRound, decidedRound uint64) {
 	// An interrupted download of the indexes earns nothing twice within a session.
 	firstRound := max(nextIndexRound, s.credit.syncRound+1)
-	offlineRounds := decidedRound + 1 - min(firstRound, decidedRound+1)
+	offlineRounds := max(decidedRound+1-min(firstRound, decidedRound+1), s.minOfflineRounds)
+	s.minOfflineRounds = 0
 	// By default, a member can read all that one boosted contact has sent.
 	earnedCount := offlineRounds * uint64(s.SlotLimit)
 	if s.isBackground {

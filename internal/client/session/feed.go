@@ -78,6 +78,10 @@ func (f *roundFeed) handleIndex(signed *hushpb.Signed) error {
 		if verified.bucket != directory.BucketOf(f.member.bucketValue, verified.bucketBits) {
 			return fmt.Errorf("the entry sent another bucket's index for round %d", index.LastRound)
 		}
+		if len(index.Rounds) > maxPromptIndexRounds {
+			f.member.shared.absenceIndexSize.Add(uint64(len(signed.Payload) + len(signed.Signature)))
+			f.member.shared.absenceRoundCount.Add(uint64(len(index.Rounds)))
+		}
 		ageRounds := max(f.lastDecidedRound, index.LastRound) - index.FirstRound
 		if index.FirstRound > *nextRound && ageRounds < f.member.network.CountRounds(minIndexRetention) {
 			return fmt.Errorf("the entry withheld the index of rounds %d to %d", *nextRound, index.FirstRound-1)

@@ -15,6 +15,8 @@ type schedule struct {
 	catchUpRoundsLeft int
 	boostEnd          instant
 	credit            catchUpCredit
+	// minOfflineRounds is the argument of Session.SetAbsence, until the next catch-up.
+	minOfflineRounds uint64
 	// budget mirrors the entry's. It counts refused slots too, so it is never the more generous one.
 	budget directory.SlotBudget
 	// chargedRound is the round of the last call of takeSlots.

@@ -195,6 +195,13 @@ func (s *Session) Boost(duration time.Duration) time.Duration {
 	return min(duration, time.Duration(budgetCount/extraCount)*s.member.network.RoundInterval)
 }
 
+// SetAbsence makes the next catch-up at least as large as that after absence. A load generator's runs are too short for real ones.
+func (s *Session) SetAbsence(absence time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.schedule.minOfflineRounds = s.member.network.CountRounds(absence)
+}
+
 // Traffic returns the totals since New.
 func (s *Session) Traffic() Traffic {
 	return Traffic{SentBytes: s.member.traffic.sentBytes.Load(), ReceivedBytes: s.member.traffic.receivedBytes.Load()}

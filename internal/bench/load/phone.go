@@ -1,0 +1,160 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/wan"
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/client/session"
+)
+
+// drainConnectInterval spaces the connections of the phones that the drain opens.
+const drainConnectInterval = 2 * time.Millisecond
+
+// sourceAddressKey is the context key of a phone's *atomic.Pointer[netip.Addr].
+type sourceAddressKey struct{}
+
+// dialFromSource implements session.Shared.Dial, with the source address that ctx names, if any.
+func dialFromSource(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	if source, isPhone := ctx.Value(sourceAddressKey{}).(*atomic.Pointer[netip.Addr]); isPhone {
+		dialer.LocalAddr = &net.TCPAddr{IP: source.Load().AsSlice()}
+	}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// preparePhones precedes every connection of the members.
+func (g *Generator) preparePhones() error {
+	phones := g.Plan.Workload.Phones
+	if phones.Count > 0 && wan.IsActive() {
+		g.Shared.Dial = dialFromSource
+	} else if phones.Count > 0 && phones.FreezeShare+phones.AddressChangeShare > 0 {
+		return errors.New("phones.freeze_share and phones.address_change_share require network.sites, and the run's own cluster")
+	}
+	return nil
+}
+
+// selectShared gives a phone that changes its address a session.Shared of its own. In a common one, the other members'
+// traffic would show that the replica is alive, and so delay the detection of the dead connection.
+func (g *Generator) selectShared(member int) *session.Shared {
+	if !slices.ContainsFunc(g.Plan.Opens[member], func(open workload.Open) bool { return open.AddressChangeAt > 0 }) {
+		return g.Shared
+	}
+	shared := session.NewShared()
+	shared.Dial = dialFromSource
+	return shared
+}
+
+// generateOpens returns by the end of the phases. A phone that is then open stays open during the drain.
+func (g *Generator) generateOpens(ctx context.Context, start time.Time) error {
+	var phones sync.WaitGroup
+	for member, opens := range g.Plan.Opens {
+		phones.Go(func() {
+			for _, open := range opens {
+				if g.members[member].runOpen(ctx, start, open) != nil {
+					return
+				}
+			}
+		})
+	}
+	phones.Wait()
+	return ctx.Err()
+}
+
+func (m *member) runOpen(ctx context.Context, start time.Time, open workload.Open) error {
+	openedAt, remainingTime := start.Add(open.At), m.generator.Plan.Workload.SumDurations()-open.At
+	if err := notify.Sleep(ctx, time.Until(openedAt)); err != nil {
+		return err
+	}
+	m.recordEventAt(openedAt, history.Event{Type: history.TypeOpen, Kind: string(open.AbsenceKind), Latency: open.Duration})
+	harness.SetAbsence(m.client, open.Absence)
+	var source atomic.Pointer[netip.Addr]
+	source.Store(new(wan.GetPhoneAddress(open.AddressNumber)))
+	closeApp := m.openApp(&source)
+	if 0 < open.AddressChangeAt && open.AddressChangeAt < remainingTime {
+		if err := notify.Sleep(ctx, time.Until(openedAt.Add(open.AddressChangeAt))); err != nil {
+			return err
+		}
+		m.recordError("change the address", wan.DropAddress(*source.Swap(new(wan.GetPhoneAddress(open.AddressNumber + 1)))))
+	}
+	if open.Duration >= remainingTime {
+		return nil
+	}
+	if err := notify.Sleep(ctx, time.Until(openedAt.Add(open.Duration))); err != nil {
+		return err
+	}
+	if open.EndsFrozen {
+		m.recordError("freeze", wan.DropAddress(*source.Load()))
+	}
+	closeApp()
+	return nil
+}
+
+// openApp runs the client, from source unless that is nil. closeApp returns once the client has stopped.
+func (m *member) openApp(source *atomic.Pointer[netip.Addr]) (closeApp func()) {
+	stopped := make(chan struct{})
+	m.isAppOpen = true
+	disconnect := m.startConnection(func(ctx context.Context) error {
+		defer close(stopped)
+		if source != nil {
+			ctx = context.WithValue(ctx, sourceAddressKey{}, source)
+		}
+		return m.client.Run(ctx)
+	})
+	return func() {
+		disconnect()
+		<-stopped
+		m.isAppOpen = false
+	}
+}
+
+// openWaitingPhones opens each closed phone that awaits an answer, or has a history to list. These opens are not timed.
+func (g *Generator) openWaitingPhones() {
+	for _, m := range g.members {
+		if m.presence == workload.PresencePhone && !m.isAppOpen && (m.outstandingCount.Load() > 0 || g.Plan.Workload.KeepHistories) {
+			m.openApp(nil)
+			time.Sleep(drainConnectInterval)
+		}
+	}
+}
+
+// isLastOpenTimed reports whether the member has an open that has not reached its planned end when the drain boosts.
+func (g *Generator) isLastOpenTimed(member int) bool {
+	return slices.ContainsFunc(g.Plan.Opens[member], func(open workload.Open) bool {
+		return open.At+open.Duration > g.Plan.Workload.SumDurations()+unboostedDrainTime
+	})
+}
+
+// recordPhoneTraffic records the bytes of each open that ended during the phases. It follows the drain, so that it includes
+// what the entry has since sent to a frozen phone.
+func (g *Generator) recordPhoneTraffic() {
+	if len(g.Plan.Opens) == 0 || !wan.IsActive() {
+		return
+	}
+	byteCounts, err := wan.CountMemberBytes()
+	if err != nil {
+		g.History.RecordEvent(history.Event{Type: history.TypeError, Detail: "count the phones' bytes: " + err.Error()})
+		return
+	}
+	for member, opens := range g.Plan.Opens {
+		for _, open := range opens {
+			if open.At+open.Duration < g.Plan.Workload.SumDurations() {
+				size := byteCounts[wan.GetPhoneAddress(open.AddressNumber)] + byteCounts[wan.GetPhoneAddress(open.AddressNumber+1)]
+				g.members[member].recordEvent(history.Event{Type: history.TypeOpenTraffic, Size: size, Latency: open.Duration})
+			}
+		}
+	}
+	if size, roundCount := g.Shared.CountAbsenceIndexes(); roundCount > 0 {
+		g.History.RecordEvent(history.Event{Type: history.TypeAbsenceTraffic, Size: size, Latency: time.Duration(roundCount) * g.Network.RoundInterval})
+	}
+}
