@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -73,7 +74,7 @@ func describeNetwork(load *workload.Workload) provision.TestNetwork {
 			FrontCount:        load.Cluster.Fronts,
 			DedicatedControl:  load.Cluster.DedicatedControl,
 			RoundCapacity:     load.Cluster.RoundCapacity,
-			ActiveMemberCount: uint64(load.Members.Count + load.Phones.Count),
+			ActiveMemberCount: cmp.Or(load.Cluster.ActiveMembers, uint64(load.Members.Count+load.Phones.Count)),
 		},
 	}
 }

@@ -18,7 +18,7 @@ const (
 	// minOpenDuration is the shortest open, and how long both members stay after a message between open phones.
 	minOpenDuration = 10 * time.Second
 	// A backlog is written at up to maxBacklogRate messages per second, and ends backlogLead before its open.
-	maxBacklogRate = 10
+	maxBacklogRate = 6
 	backlogLead    = 5 * time.Second
 	// These are the standard deviations of the logarithms of an open's length and of an absence.
 	openSigma, absenceSigma = 1.2, 1.0

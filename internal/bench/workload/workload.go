@@ -72,7 +72,7 @@ type Workload struct {
 
 // Cluster describes the cluster that a run starts for itself. A zero value means the default: one shard of each kind, one
 // partition, and the production network parameters. Every Raft group has 3 replicas. ExtraWorkers only mix. Fronts, at
-// hop 1, and ShareWorkers, at each of hops 2 to 4, only serve live reads.
+// hop 1, and ShareWorkers, at each of hops 2 to 4, only serve live reads. ActiveMembers selects the number of buckets.
 type Cluster struct {
 	EntryShards      int      `toml:"entry_shards"`
 	MailboxShards    int      `toml:"mailbox_shards"`
@@ -81,6 +81,7 @@ type Cluster struct {
 	ShareWorkers     int      `toml:"share_workers"`
 	Fronts           int      `toml:"fronts"`
 	DedicatedControl bool     `toml:"dedicated_control"`
+	ActiveMembers    uint64   `toml:"active_members"`
 	RoundCapacity    uint32   `toml:"round_capacity"`
 	RoundInterval    Duration `toml:"round_interval"`
 	MaxRoundSize     uint32   `toml:"max_round_size"`
