@@ -24,7 +24,9 @@ func (g *Generator) connectFlooder(ctx context.Context, index int) error {
 	if err != nil {
 		return err
 	}
-	number := g.Plan.Workload.Members.Count + g.Plan.Slice.ComputeNumber(index)
+	// A slice's phones follow its other members, so the last number can exceed their total by up to the slice count.
+	lastMemberNumber := g.Plan.Workload.Members.Count + g.Plan.Workload.Phones.Count + g.Plan.Slice.Count
+	number := lastMemberNumber + g.Plan.Slice.ComputeNumber(index)
 	f := &flooder{participant: participant{generator: g, number: number, presence: workload.PresenceFlooding}, slotsByRound: map[uint64][]floodSlot{}}
 	f.recordEvent(history.Event{Type: history.TypeMember, Presence: f.presence, Fingerprint: franking.FormatFingerprint(publicKey)})
 	f.session, err = session.New(session.Config{Shared: g.Shared, Membership: membership, MemberKey: memberKey, Handler: f, IsBackground: true, TimesDecisions: index == 0})
