@@ -276,3 +276,25 @@ func TestAlteredRetransmissionCannotLetARivalWin(t *testing.T) {
 	s.runOnly(dishonest)
 	s.expectTexts(dishonest, id)
 }
+
+// Both backups precede the membership, whose start has expired from the profile logs. Each checkpoint precedes the removal.
+func TestRestoreFromACheckpointFollowsARemoval(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, poster, removed := s.members[0], s.addMember("Poster"), s.addMember("Removed")
+	posterBackup, removedBackup := poster.takeBackup(), removed.takeBackup()
+	s.joinGroup(id, admin, poster, removed)
+	for range 3 {
+		s.skipDaysWithExpiry(11)
+	}
+	testutil.PanicOnError(removeAuthor(id, admin, removed))
+	admin.sendText(id, "after the removal")
+	s.runOnly(admin)
+	admin.isOffline = true
+	poster, removed = s.restoreItems(posterBackup), s.restoreItems(removedBackup)
+	s.runUntil(func() bool { return findModelConversation(poster, id).State == ConversationActive })
+	poster.sendText(id, "after the restore")
+	s.runOnly(admin, poster, removed)
+	s.expectTexts(admin, id, "after the removal", "after the restore")
+	s.expectTexts(removed, id)
+	expectEqual(t, "state", removed.findConversation(id).State, ConversationRemoved)
+}

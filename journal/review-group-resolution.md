@@ -27,6 +27,7 @@ Judging every unproven effect from the fork point was not enough: a cancelled ad
 - A lost removal that its target retransmits first, without the trailer and with a later round.
 - A departure that is replayed after a return, on the fork channels of both memberships.
 - A return with the same author key, and then a restore from a backup of the first membership. Neither gives a key of the absence.
+- Restores from checkpoints that precede a removal. The removed member reads no later post, not even one by the other restored member.
 
-Restores from the profile log's checkpoints, subgroups and the network's real aborts were not tested.
+Subgroups and the network's real aborts were not tested.
 In particular, it is not established whether a sender can obtain a trailer of a round that aborts, which would make the first open fault cheap.
