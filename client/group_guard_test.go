@@ -45,3 +45,33 @@ func (w *groupWelcomer) listRequesters(conversation *conversationRecord) (reques
 	}
 	return requesters
 }
+
+func TestRequesterOnRelease1ExchangesPostsAfterItsUpgrade(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, requester := s.members[0], s.addMember("Requester")
+	link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id}))
+	requester.profile.MemberSeed[0] ^= 1 // The request's MAC is invalid, as if it were absent.
+	testutil.RequireValue(requester.JoinGroup(link.Code, "", ""))
+	requester.profile.MemberSeed[0] ^= 1
+	s.runOnly(requester)
+
+	admin.storeAsRelease1(id)
+	admin.profile.FirstProofRound = s.round + 1
+	s.runOnly(admin)
+	expectEqual(t, "IsGuarded before the acceptance", admin.getGroup(id).state.IsGuarded(), true)
+	testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+	s.runOnly(admin)
+	isUnauthenticated := func() bool { return testutil.RequireValue(admin.ListGroupMembers(id))[1].IsUnauthenticated }
+	expectEqual(t, "IsUnauthenticated before the requester's upgrade", isUnauthenticated(), true)
+	admin.sendText(id, "from the admin")
+	s.runOnly(admin)
+
+	requester.profile.FirstProofRound = s.round + 1
+	s.runOnly(admin, requester)
+	requester.sendText(id, "from the requester")
+	s.runOnly(admin, requester)
+	expectEqual(t, "IsUnauthenticated after the requester's upgrade", isUnauthenticated(), false)
+	for _, m := range s.members {
+		s.expectTexts(m, id, "from the admin", "from the requester")
+	}
+}

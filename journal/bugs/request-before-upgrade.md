@@ -8,4 +8,6 @@ A model that wrote none of the code found this on real processes, testing the op
 
 **Cost.** Members who are already separated are not repaired.
 
-**Test.** `TestRequestOfRelease1KeepsTheGroupUnguarded` in `client`, which fails without the fix.
+**Since then.** The entry refuses the first release, so every requester reads its welcome with a client that keeps the guard. An admin now guards each stored group, and accepts such a request.
+
+**Test.** `TestRequesterOnRelease1ExchangesPostsAfterItsUpgrade` in `client`.
