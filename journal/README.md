@@ -144,6 +144,7 @@ Language models that wrote none of the code made these. None is an audit.
 | --- | --- |
 | [review-cryptography](review-cryptography.md) | The cryptographic code, against the formats and the invariants |
 | [review-forgery](review-forgery.md) | Forged identities and ignored reports, as each dishonest role |
+| [review-group-resolution](review-group-resolution.md) | A model's attempts to make a removed member read, or an admin rewrite the past |
 | [review-libraries](review-libraries.md) | What the code assumes about its libraries |
 | [review-pairs-and-subgroups](review-pairs-and-subgroups.md) | Paired names, subgroups and posts ahead of a backlog, and what new seeds of the model found |
 | [review-design](review-design.md) | Structure, duplicated logic, names and documentation |
