@@ -135,6 +135,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [round-simulation](round-simulation.md) | Seeded simulation of a round across operators |
 | [fault-testing](fault-testing.md) | Checking the promises in real processes, under load and faults |
 | [test-networks](test-networks.md) | What a test network costs on 2 cores and under the race detector |
+| [ported-checks](ported-checks.md) | Checks whose process-level schedules no longer apply |
 
 ## Reviews
 

@@ -87,7 +87,7 @@ func TestListDifferences(t *testing.T) {
 // gRPC alone would add 12 MB to the module.
 func TestModuleLinksNoServerPackages(t *testing.T) {
 	command := exec.Command("go", "list", "-deps", "hushmarket.example/hush/cmd/hush-worker")
-	command.Env = append(command.Environ(), "GOOS=js", "GOARCH=wasm")
+	command.Env = append(command.Environ(), "GOOS=js", "GOARCH=wasm", "GOFLAGS=") // The race detector does not support that target.
 	packages := strings.Fields(string(testutil.RequireValue(command.Output())))
 	for name, expected := range map[string]bool{
 		"hushmarket.example/hush/client": true, "google.golang.org/grpc": false, "net/http": false,
