@@ -56,7 +56,9 @@ func TestPriorityBudget(t *testing.T) {
 }
 
 func TestProfileWithoutAValidCredentialObtainsOne(t *testing.T) {
-	skipIfShort(t, "starts a network")
+	if !testutil.IsRaceEnabled() {
+		skipIfShort(t, "starts a network")
+	}
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	cluster.WaitReady()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
