@@ -1,6 +1,7 @@
 # Bugs by class
 
 Each entry is listed under its main cause, as a model judged it. After the third bug of one class, change the design instead of adding a fourth patch.
+An entry names the tests of its time. Those of a replaced mechanism were deleted with it.
 
 ## Profile restores, copied files, log replay and resend requests
 
