@@ -82,3 +82,23 @@ Only a planned round now raises that bound (`TestReadsResumeAfterTheEntrysClockW
 
 An upload class needs an `onion.Class` with its sizes and operation, its `ClassParameters`, a lane and a frame field at the entry, and a `Results` handler. The engines, the mix stages, the bindings and the planner
 already loop over the classes. Its plan would have an `as_of` only to name the shards.
+
+## What it costs members on `normal`
+
+Commits 53978871 and e19e4515 ran alternately, three times each, on a 32-core AMD EPYC VM that ran nothing else. Its host was contended in the release's third run and in the new commit's second.
+
+```sh
+hush-bench run workloads/baseline.toml --set 'warmup="20s"' --set 'phase=[{duration="30s",rate=300}]' \
+  --set members.count=4000 --set members.online_share=1.0 --set members.offline_recipient_share=0.0
+```
+
+| Measure | 53978871 | e19e4515 |
+| --- | --- | --- |
+| Server cores | 8.3, 8.1, 9.1 | 10.9, 11.8, 11.1 |
+| MB an hour, without IP headers | 60, 61, 61 | 82, 78, 82 |
+| Send to read p50, ms | 636, 600, 687 | 660, 931, 653 |
+| Send to read p99, ms | 2,516, 2,513, 2,537 | 2,513, 3,053, 2,487 |
+| Verdict p50, ms | 2,694, 2,716, 2,726 | 3,110, 3,706, 3,111 |
+
+No run had a violation. The commits differ in more than the read class, but the added cores are at the five hops. A member on `normal` now sends two pages a second in addition to its live reads,
+so the class saves nothing there until the live rows shrink.
