@@ -20,7 +20,12 @@ import (
 func (c *conversation) sendText(sender, recipient *client.Client, conversationID, text string) string {
 	sent, err := sender.Send(conversationID, text)
 	testutil.RequireNoError(c.t, err)
-	nodetest.WaitUntil(c.t, "the message arrives", func() bool { _, err := recipient.ExportReport(sent.ID); return err == nil })
+	nodetest.WaitUntil(c.t, "the message arrives", func() bool {
+		// A text that was dated before the sender learned of a step of the network's clock is sealed again, with another ID.
+		sent = testutil.RequireValue(sender.GetMessage(sent.ID))
+		_, err := recipient.ExportReport(sent.ID)
+		return err == nil
+	})
 	return sent.ID
 }
 
