@@ -72,6 +72,7 @@ func buildReads(t testing.TB, network *directory.Network, keys *directory.Direct
 func TestReadRoundIsBoundAndRepeatable(t *testing.T) {
 	const readCount = 2*dataflow.ChunkSize + 1
 	chain := startChain(t, newLongTimeoutParameters(), directory.Entry)
+	time.Sleep(time.Until(chain.Network.OpenTime(4))) // The plan with an earlier as_of is valid only if that is above 1.
 	writePlan := chain.planRound(2)
 	plan, keys := planReadRound(writePlan), chain.GetNodeStore("hop1-1").FindDirectory(writePlan.DirectorySerial)
 	elements, replyKeys := buildReads(t, chain.Network, keys, plan.Round, readCount+1)
