@@ -52,8 +52,7 @@ func (a *accountApplier) applyRegister(record *account.Record) (isApplied bool) 
 	case account.KindContact:
 		a.applyContact(record)
 	case account.KindTimer:
-		a.insertTimerEvent(id, record)
-		a.applyContactOptions(id)
+		a.applyTimerChange(id, record)
 	case account.KindVerification:
 		a.applyContactOptions(id)
 	case account.KindMembership, account.KindMembershipStart, account.KindCheckpoint:

@@ -41,3 +41,19 @@ func TestDeletedGroupLeavesNoNotice(t *testing.T) {
 	expectEqual(t, "notices after the deletion", bob.formatNotices(), "")
 	expectEqual(t, "notices after a restore", s.replaceProfile(bob, backup).formatNotices(), "restored")
 }
+
+func TestExpiredBackupShowsADepartureAsLeft(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	id := s.createGroup(alice, bob)
+	backup := bob.takeBackup()
+	testutil.PanicOnError(bob.LeaveGroup(id))
+	s.runUntilIdle()
+	for range 3 {
+		s.visitBriefly(bob, 12)
+	}
+	bob.isOffline = true
+	bob = s.replaceProfile(bob, backup)
+	expectEqual(t, "state", bob.findConversation(id).State, ConversationLeft)
+	expectEqual(t, "a removal is announced", bob.hasNoticeKind(NoticeRemoved), false)
+	expectEqual(t, "the history has a removal", strings.Contains(strings.Join(bob.describeHistory(id), ","), "removed"), false)
+}

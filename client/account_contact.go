@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"hushmarket.example/hush/client/internal/account"
 )
 
@@ -80,21 +78,14 @@ func (a *accountApplier) applyContactOptions(id identifier) {
 	a.conversations.saveConversation(conversation)
 }
 
-// insertTimerEvent marks in the history where record, a change of this member's timer, began or ended an agreement.
-// applyContactOptions must follow.
-func (a *accountApplier) insertTimerEvent(id identifier, record *account.Record) {
-	conversation, changes := a.conversations.byID[id], a.account.ListTimerChanges(id)
-	change, _ := account.Decode[account.TimerChange](record)
-	index := slices.Index(changes, change)
-	if conversation == nil || conversation.Contact == nil || index < 0 || change.Sequence == 0 ||
-		a.account.isLater(id.buildRegisterKey(account.KindChatDeletion), record.Timestamp) {
-		return
+// applyTimerChange takes record, a change of this member's timer.
+func (a *accountApplier) applyTimerChange(id identifier, record *account.Record) {
+	a.applyContactOptions(id)
+	change, ok := account.Decode[account.TimerChange](record)
+	if conversation := a.conversations.byID[id]; ok && conversation != nil && conversation.Contact != nil &&
+		!a.account.isLater(id.buildRegisterKey(account.KindChatDeletion), record.Timestamp) {
+		a.contacts.projectTimerEvents(conversation, a.profile.MemberKey, change.Sequence)
 	}
-	a.contacts.applyOwnTimers(conversation, changes[:index])
-	previousSeconds := conversation.Contact.OwnTimerSeconds
-	a.contacts.applyOwnTimers(conversation, changes[:index+1])
-	timer := buildTimerUpdate(a.profile.MemberKey, change.Seconds, a.account.getRound(record.Timestamp), change.Sequence)
-	a.messages.timeline.insertTimerEvent(conversation, timer, previousSeconds, conversation.Contact.PeerTimerSeconds)
 }
 
 // applyOwnTimers takes all known changes of this member's timer, oldest first.

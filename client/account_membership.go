@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/account"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/store"
 )
 
@@ -93,7 +94,11 @@ func (a *accountApplier) recordGroup(groupID identifier) {
 		} else if record.IsForeign && !hasEnded { // This copy lacks its keys, and a newer backup may have them.
 			continue
 		}
-		a.account.recordFact(endKey, account.MembershipEnd{IsChatDeleted: isChatDeleted})
+		end, hasEnded := a.account.findMembershipEnd(id)
+		if end.IsChatDeleted = isChatDeleted; !hasEnded {
+			end.IsDeparture = conversation != nil && conversation.State == ConversationLeft
+		}
+		a.account.recordFact(endKey, end)
 		if isChatDeleted && !isCurrentMembership(conversation, id) {
 			a.account.evictMembership(id)
 		}
@@ -249,6 +254,9 @@ func (a *accountApplier) applyMembershipEnd(id identifier, record *account.Recor
 	if needsEnd && (hasNextStart || !a.startDeparture(conversation)) {
 		a.closeMembership(conversation, ConversationLeft)
 	}
+	if end.IsDeparture && conversation != nil && conversation.State == ConversationRemoved && getMembershipID(conversation) == id {
+		a.replaceRemovalWithDeparture(conversation)
+	}
 	if end.IsChatDeleted && conversation != nil && conversation.Group != nil && (isCurrent || !hasMembership(conversation)) {
 		if !conversation.isHidden() {
 			a.eraseChat(conversation)
@@ -259,6 +267,17 @@ func (a *accountApplier) applyMembershipEnd(id identifier, record *account.Recor
 		a.account.evictMembership(id)
 	}
 	return true
+}
+
+// replaceRemovalWithDeparture takes a group whose removal of this member only confirmed another copy's departure.
+func (a *accountApplier) replaceRemovalWithDeparture(conversation *conversationRecord) {
+	for _, event := range database.ListValues[historyEventRecord](&a.db, tableHistoryEvents.buildKey(conversation.ID[:])) {
+		if event.Kind == HistoryRemoved && event.Subject.MemberKey == a.profile.MemberKey && event.Position == conversation.Group.VersionRound {
+			a.db.Delete(buildEventKey(conversation.ID, event.getPosition()))
+		}
+	}
+	a.notices.removeNotice(NoticeRemoved, conversation.ID)
+	a.closeMembership(conversation, ConversationLeft)
 }
 
 // mayHaveEndedMembership reports whether the log may hold the end of the current membership of conversation.

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"os"
 	"sync"
 
@@ -11,20 +9,13 @@ import (
 	"hushmarket.example/hush/client/internal/networktime"
 )
 
-// getBootID returns 0 if the system does not reveal it.
-var getBootID = sync.OnceValue(func() uint64 {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil {
-		return 0
-	}
-	digest := sha256.Sum256(id)
-	return binary.BigEndian.Uint64(digest[:])
-})
+var getBootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
 
 func readBootClock() networktime.BootReading {
 	var uptime unix.Timespec
-	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) != nil {
+	id, err := getBootID()
+	if err != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) != nil {
 		return networktime.BootReading{}
 	}
-	return networktime.BootReading{ID: getBootID(), UptimeMs: uptime.Nano() / 1e6}
+	return networktime.NewBootReading(id, uptime.Nano()/1e6)
 }

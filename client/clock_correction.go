@@ -37,7 +37,7 @@ func (c *Client) redateRecords(correction *networktime.Correction) {
 		c.db.SaveRecord(entry)
 	}
 	toleranceRounds := uint64(clockToleranceRounds)
-	if c.profile.Replay != nil { // A block allows for that error, and the lost profile's sequence numbers do not.
+	if c.profile.isKnownOutdated() { // A block allows for that error, and the lost profile's sequence numbers do not.
 		toleranceRounds = 0
 	}
 	c.outbox.markMisdatedEntries(func(entry *outboxEntry) bool { return entry.SealedRound > previousRounds[entry]+toleranceRounds })

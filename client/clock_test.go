@@ -326,15 +326,26 @@ func TestWhatARestoredProfileQueuesFollowsWhatAFastClockDated(t *testing.T) {
 	}
 }
 
-// Only the profile log shows that files are outdated. Waiting for it would delay the first text of every run by a read.
-func TestTextBeforeTheReplayFollowsThoseOfAFastClock(t *testing.T) {
+// checkTextOrderAfterAFastClock opens older files of a profile, which get fileID. The original files have "original".
+func checkTextOrderAfterAFastClock(t *testing.T, fileID string) error {
 	s, alice, bob, _ := newContactPair(t)
+	testutil.PanicOnError(bob.db.Run(func() error { return bob.recovery.openFiles("original", true) }))
 	id, files := s.createGroup(alice, bob), bob.takeBackup()
 	s.restartMember(bob)
 	s.setClockError(bob, 5*time.Hour)
 	texts := s.exchangeTexts(id, "fast ", 1, bob)
 	bob.isOffline = true
-	texts = append(texts, s.exchangeTexts(id, "copied ", 1, s.openFileCopy(files))...)
-	const issue = "a text that copied files send before they read the log precedes those that were written under a fast clock"
-	testutil.ExpectFailure(t, issue, alice.compareTexts(id, texts...))
+	copied := s.openFileCopy(files)
+	testutil.PanicOnError(copied.db.Run(func() error { return copied.recovery.openFiles(fileID, false) }))
+	return alice.compareTexts(id, append(texts, s.exchangeTexts(id, "copied ", 1, copied)...)...)
+}
+
+func TestTextOfCopiedFilesFollowsThoseOfAFastClock(t *testing.T) {
+	testutil.RequireNoError(t, checkTextOrderAfterAFastClock(t, "copy"))
+}
+
+// A snapshot equals the files that it replaces. Only the profile log differs, and waiting for it would delay every run's first text.
+func TestTextOfASnapshotFollowsThoseOfAFastClock(t *testing.T) {
+	const issue = "a text that a snapshot of the file system sends before it reads the log precedes those of a fast clock"
+	testutil.ExpectFailure(t, issue, checkTextOrderAfterAFastClock(t, "original"))
 }

@@ -114,7 +114,8 @@ func (g *sendGate) mustWait(conversation *conversationRecord, entry *outboxEntry
 		return true
 	}
 	// The log may raise the SequenceLead, or show that another copy has resealed an envelope with a name.
-	if entry.IsOrdered && !entry.isAttempted() && (g.profile.Replay != nil || entry.Name != "" && !entry.isFromThisProcess && g.log.mayLackSettings()) {
+	if entry.IsOrdered && !entry.isAttempted() &&
+		(g.profile.isKnownOutdated() || entry.Name != "" && !entry.isFromThisProcess && g.log.mayLackSettings()) {
 		return true
 	}
 	switch entry.Route.Kind {

@@ -22,6 +22,9 @@ type replayRecord struct {
 	HasReadName bool `cbor:",omitzero"`
 }
 
+// isKnownOutdated reports whether a restore or a copy of the files preceded this run, which has yet to read the log.
+func (r *profileRecord) isKnownOutdated() bool { return r.Replay != nil || r.IsCopied }
+
 // profileRecovery repairs a profile that is older than what it has sent and read.
 type profileRecovery struct {
 	*environment

@@ -10,7 +10,6 @@ import (
 	"hushmarket.example/hush/client/internal/history"
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/client/internal/update"
 )
 
 type historyEventRecord struct {
@@ -96,27 +95,6 @@ func (t *timeline) isEmpty(conversation *conversationRecord) bool {
 		}
 	}
 	return true
-}
-
-// insertTimerEvent follows change, if that began or ended an agreement with the other member's timer.
-func (t *timeline) insertTimerEvent(conversation *conversationRecord, change update.Update, previousSeconds, otherSeconds uint32) {
-	event, contact := historyEventRecord{Actor: t.authors.describeMember(conversation, change.Reference.Author)}, conversation.Contact
-	switch {
-	case otherSeconds == 0 || conversation.State == conversationDismissed:
-		return
-	case previousSeconds == otherSeconds:
-		event.Kind = HistoryTimerEnded
-	case contact.OwnTimerSeconds == contact.PeerTimerSeconds:
-		event.Kind, event.TimerSeconds = HistoryTimerAgreed, otherSeconds
-	default:
-		return
-	}
-	round := change.StoredRound
-	text := update.Update{Reference: change.Reference, Kind: update.KindText, Sequence: change.Sequence}
-	if previous := t.openLog(conversation.ID).FindPrevious(text); previous != nil { // The event follows its author's earlier texts.
-		round = max(round, previous.OrderRound)
-	}
-	t.putEvent(conversation, conversation.takePosition(round, change.Sequence), change.StoredRound, event)
 }
 
 // recordWithheld tells the member, once for each author key, that a post of round is not shown.

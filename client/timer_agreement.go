@@ -69,6 +69,7 @@ func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds u
 	log.Merge(previous[0], nil)
 	log.Merge(change, nil)
 	s.projectOwnTimers(conversation, projection.ListTimerIntervals(previous))
+	s.projectTimerEvents(conversation, contact.MemberKey, sequence)
 	if sequence <= contact.TimerSequence {
 		return
 	}
@@ -78,10 +79,8 @@ func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds u
 	})
 	contact.TimerSequence, contact.IsPeerTimerStale = sequence, contact.IsPeerTimerStale && precedesBlock
 	s.conversations.saveConversation(conversation)
-	if previousSeconds := contact.PeerTimerSeconds; seconds != previousSeconds {
-		change.StoredRound = min(round, s.clock.getCurrentRound()+1)
-		contact.PeerTimerSeconds, contact.PeerTimerRound = seconds, change.StoredRound
-		s.timeline.insertTimerEvent(conversation, change, previousSeconds, contact.OwnTimerSeconds)
+	if seconds != contact.PeerTimerSeconds {
+		contact.PeerTimerSeconds, contact.PeerTimerRound = seconds, min(round, s.clock.getCurrentRound()+1)
 	}
 }
 

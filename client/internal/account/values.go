@@ -78,6 +78,8 @@ func DeriveMembershipID(groupID, seedID ID, suffix []byte) ID {
 type MembershipEnd struct {
 	_             struct{} `cbor:",toarray"`
 	IsChatDeleted bool
+	// IsDeparture means that the member left. The group's mailboxes show only an admin's removal once the departure has expired.
+	IsDeparture bool
 }
 
 // Revocation ends a link at the register's time.

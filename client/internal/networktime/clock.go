@@ -6,7 +6,11 @@
 // All values are Unix milliseconds.
 package networktime
 
-import "slices"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	// ToleranceMs is the difference up to which two clocks agree.
@@ -35,6 +39,12 @@ type Span struct {
 type BootReading struct {
 	ID       uint64
 	UptimeMs int64
+}
+
+// NewBootReading takes the system's identifier of the current boot.
+func NewBootReading(bootID []byte, uptimeMs int64) BootReading {
+	digest := sha256.Sum256(bootID)
+	return BootReading{ID: binary.BigEndian.Uint64(digest[:]), UptimeMs: uptimeMs}
 }
 
 func (s Span) getEndMs() int64 { return s.StartMs + s.DurationMs }
