@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
@@ -118,8 +119,11 @@ type Index struct {
 	IdleRoundCount uint64
 	// Losses may include some that were announced before FirstRound. It is shared, and must not be changed.
 	Losses []*hushpb.AcceptedLoss
-	// Rounds is ascending. It omits the rounds that did not commit, which are those without hints.
+	// Rounds is ascending, and omits the rounds that did not commit. With a Digest they have no hints, and a broadcast Index has none.
 	Rounds []RoundHints
+	// Digest, unless it is nil, lists the mailboxes that were written in a span that ends with LastRound, and starts at or before
+	// FirstRound. That span is within one ten-minute period, or one day if IsBroadcast.
+	Digest *digest.Hints
 }
 
 // IsUncommitted reports whether the index shows that round did not commit.
