@@ -21,7 +21,7 @@ func TestGuards(t *testing.T) {
 		expected          int
 	}{
 		{host, "/", "", http.StatusOK},
-		{host, "/shared/dom.js", "", http.StatusOK},
+		{host, "/shared/page.js", "", http.StatusOK},
 		{host, "/shared", "", http.StatusNotFound},
 		{host, "/../webui.go", "", http.StatusNotFound},
 		{host, "/api/call", token, http.StatusNoContent},

@@ -46,7 +46,7 @@ var (
 
 // tab is one page in a browser of its own. A console error or a request to another origin fails the test.
 type tab struct {
-	t                 *testing.T
+	t                 testing.TB
 	ctx               context.Context
 	downloadDirectory string
 	closeBrowser      func()
@@ -56,7 +56,7 @@ type tab struct {
 	requestedPaths sync.Map
 }
 
-func findBrowser(t *testing.T) string {
+func findBrowser(t testing.TB) string {
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		if path, err := exec.LookPath(name); err == nil {
 			return path
@@ -70,7 +70,7 @@ func findBrowser(t *testing.T) string {
 }
 
 // openTab serves a page until the test ends, and opens it.
-func openTab(t *testing.T, served webui.Page, api http.Handler) *tab {
+func openTab(t testing.TB, served webui.Page, api http.Handler) *tab {
 	server := testutil.RequireValue(webui.Listen(0, served, api))
 	b := startBrowser(t, server.URL(), server.Serve)
 	b.runActions(chromedp.EmulateViewport(desktopWidth, desktopHeight), chromedp.Navigate(b.url))
@@ -78,7 +78,7 @@ func openTab(t *testing.T, served webui.Page, api http.Handler) *tab {
 }
 
 // startBrowser returns a blank tab that may open url. It runs serve until the browser closes.
-func startBrowser(t *testing.T, url string, serve func(context.Context) error, extraOptions ...chromedp.ExecAllocatorOption) *tab {
+func startBrowser(t testing.TB, url string, serve func(context.Context) error, extraOptions ...chromedp.ExecAllocatorOption) *tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(t)), chromedp.StartTimeout(stepTimeout),
 		chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("accept-lang", "en-US"),
 		chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),

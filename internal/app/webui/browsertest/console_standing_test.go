@@ -68,3 +68,31 @@ func TestCaseListShowsANewCase(t *testing.T) {
 	pair.reportTexts(client.CategorySpam, "Offer")
 	page.waitForText(".case-row", "Offer")
 }
+
+func TestRefusedDialogShowsCurrentDataAndKeepsTheNote(t *testing.T) {
+	const note = "Repeated after a call"
+	pair := startReportingPair(t)
+	pair.reportTexts(client.CategorySpam, "Offer")
+	page := openTab(t, webui.ModeratorPage, modapi.New(pair.console))
+	page.waitForPane(pair.fingerprint)
+	openDialog := func() { page.waitUntil("(document.querySelector('.case-actions .danger').click(), true)") }
+	refuseDialog := func() {
+		t.Helper()
+		for _, action := range []hushpb.Action{hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE} {
+			testutil.RequireValue(pair.console.TakeAction(t.Context(), &hushpb.TakeActionRequest{Action: action, Member: pair.fingerprint}))
+		}
+		page.clickControls("Suspend")
+		page.waitForText(".form-error", "review the member again")
+		page.waitUntil("hasText('dialog .banner', 'now shows the current state') && hasText('dialog dl', 'Reinstated')")
+	}
+	openDialog()
+	page.fillField("Note", note)
+	refuseDialog()
+	page.submitDialog("Cancel")
+	openDialog()
+	page.waitUntil("findField('Note')?.value === %q", note)
+	refuseDialog()
+	page.submitDialog("Suspend")
+	page.clickControls("Audit log")
+	page.waitForText("tbody", note)
+}

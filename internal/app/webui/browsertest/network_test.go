@@ -28,6 +28,10 @@ func startNetwork(t *testing.T) (*nodetest.Cluster, *modclient.Client) {
 func startNetworkWithRoles(t *testing.T, buildRoles func(*role.Environment) ([]role.Role, error)) (*nodetest.Cluster, *modclient.Client) {
 	findBrowser(t)
 	t.Parallel()
+	return startCluster(t, buildRoles)
+}
+
+func startCluster(t testing.TB, buildRoles func(*role.Environment) ([]role.Role, error)) (*nodetest.Cluster, *modclient.Client) {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: buildRoles, IsUnreplicated: true})
 	cluster.WaitReady()
 	console := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
@@ -36,13 +40,13 @@ func startNetworkWithRoles(t *testing.T, buildRoles func(*role.Environment) ([]r
 }
 
 // joinMember returns an in-memory member that is not yet online.
-func joinMember(t *testing.T, console *modclient.Client, name string) *client.Client {
+func joinMember(t testing.TB, console *modclient.Client, name string) *client.Client {
 	code := testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code
 	return testutil.RequireValue(client.Join(t.Context(), client.Options{}, code, name))
 }
 
 // runMember keeps the result of getMember, unless it is nil, online until the test ends.
-func runMember(t *testing.T, getMember func() *client.Client) {
+func runMember(t testing.TB, getMember func() *client.Client) {
 	var running sync.WaitGroup
 	var member *client.Client
 	running.Go(func() {

@@ -26,27 +26,30 @@ type call struct {
 	page           *pageState
 
 	// ID names the object in the method's name.
-	ID             string               `json:"id"`
-	FirstID        string               `json:"first_id"`
-	ConversationID string               `json:"conversation_id"`
-	Member         string               `json:"member"`
-	Name           string               `json:"name"`
-	Text           string               `json:"text"`
-	Link           string               `json:"link"`
-	ReplyTo        string               `json:"reply_to"`
-	Passphrase     string               `json:"passphrase"`
-	IsEnabled      bool                 `json:"is_enabled"`
-	Seconds        uint32               `json:"seconds"`
-	AnchorIDs      []string             `json:"anchor_ids"`
-	MessageIDs     []string             `json:"message_ids"`
-	Category       client.Category      `json:"category"`
-	DataUsage      client.DataUsage     `json:"data_usage"`
-	Evidence       []byte               `json:"evidence"`
-	Preview        client.ReportPreview `json:"preview"`
-	PageIndex      int                  `json:"page_index"`
-	PreviousText   string               `json:"previous_text"`
-	TabID          string               `json:"tab_id"`
-	SendNumber     uint64               `json:"send_number"`
+	ID              string               `json:"id"`
+	FirstID         string               `json:"first_id"`
+	ConversationID  string               `json:"conversation_id"`
+	Member          string               `json:"member"`
+	Name            string               `json:"name"`
+	Text            string               `json:"text"`
+	Link            string               `json:"link"`
+	ReplyTo         string               `json:"reply_to"`
+	Passphrase      string               `json:"passphrase"`
+	IsEnabled       bool                 `json:"is_enabled"`
+	Seconds         uint32               `json:"seconds"`
+	AnchorIDs       []string             `json:"anchor_ids"`
+	MessageIDs      []string             `json:"message_ids"`
+	Category        client.Category      `json:"category"`
+	DataUsage       client.DataUsage     `json:"data_usage"`
+	Evidence        []byte               `json:"evidence"`
+	Preview         client.ReportPreview `json:"preview"`
+	PageIndex       int                  `json:"page_index"`
+	PreviousText    string               `json:"previous_text"`
+	TabID           string               `json:"tab_id"`
+	SendNumber      uint64               `json:"send_number"`
+	IsPartial       bool                 `json:"is_partial"`
+	Lists           []string             `json:"lists"`
+	ConversationIDs []string             `json:"conversation_ids"`
 	client.LinkOptions
 }
 
@@ -54,7 +57,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"getOverview":    getOverview,
 	"setDisplayName": withProfileSignal(func(c call) (any, error) { return nil, c.SetDisplayName(c.Name) }),
 	"dismissNotice":  func(c call) (any, error) { return nil, c.DismissNotice(c.ID) },
-	"setBlocked":     func(c call) (any, error) { return nil, c.SetBlocked(c.Member, c.IsEnabled) },
+	"setBlocked":     withProfileSignal(func(c call) (any, error) { return nil, c.SetBlocked(c.Member, c.IsEnabled) }),
 	"setDataUsage":   withProfileSignal(func(c call) (any, error) { return nil, c.SetDataUsage(c.DataUsage) }),
 	"boost":          func(c call) (any, error) { c.Boost(boostDuration); return nil, nil },
 	"createBackup":   createBackup,

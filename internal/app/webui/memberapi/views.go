@@ -20,16 +20,18 @@ type conversationView struct {
 	FirstUnreadID string          `json:"first_unread_id,omitempty"`
 }
 
-// overview is all that the page shows outside a conversation.
+// overview is all that the page shows outside a conversation. A partial one omits the lists and conversations that its call does not name.
 type overview struct {
-	Profile       client.Profile     `json:"profile"`
-	Conversations []conversationView `json:"conversations"`
-	Requests      []client.Request   `json:"requests"`
-	RequestCount  int                `json:"request_count"`
-	Notices       []client.Notice    `json:"notices"`
-	Links         []client.Link      `json:"links"`
-	Reports       []client.Report    `json:"reports"`
-	Blocked       []string           `json:"blocked"`
+	Profile client.Profile `json:"profile"`
+	Blocked []string       `json:"blocked"`
+	// ConversationIDs gives the order of all conversations.
+	ConversationIDs []string           `json:"conversation_ids"`
+	Conversations   []conversationView `json:"conversations"`
+	Requests        []client.Request   `json:"requests,omitzero"`
+	RequestCount    *int               `json:"request_count,omitzero"`
+	Notices         []client.Notice    `json:"notices,omitzero"`
+	Links           []client.Link      `json:"links,omitzero"`
+	Reports         []client.Report    `json:"reports,omitzero"`
 }
 
 type messageView struct {
@@ -54,30 +56,42 @@ func loadList[T any](target *[]T, list func() ([]T, error)) error {
 }
 
 func getOverview(c call) (any, error) {
-	view := overview{Profile: c.GetProfile()}
-	err := errors.Join(
-		loadList(&view.Conversations, c.listConversationViews), loadList(&view.Requests, c.ListRequests), loadList(&view.Notices, c.ListNotices),
-		loadList(&view.Links, c.ListLinks), loadList(&view.Reports, c.ListReports), loadList(&view.Blocked, c.ListBlocked))
-	view.RequestCount = len(view.Requests)
-	view.Requests = view.Requests[:min(view.RequestCount, pageSize)]
+	view := overview{Profile: c.GetProfile(), ConversationIDs: []string{}, Conversations: []conversationView{}}
+	conversations, err := c.ListConversations()
+	for _, conversation := range conversations {
+		view.ConversationIDs = append(view.ConversationIDs, conversation.ID)
+		if !c.IsPartial || slices.Contains(c.ConversationIDs, conversation.ID) {
+			view.Conversations = append(view.Conversations, c.buildConversationView(conversation))
+		}
+	}
+	err = errors.Join(err, loadList(&view.Blocked, c.ListBlocked))
+	for name, load := range map[string]func() error{
+		"requests": func() error { return loadList(&view.Requests, c.ListRequests) },
+		"notices":  func() error { return loadList(&view.Notices, c.ListNotices) },
+		"links":    func() error { return loadList(&view.Links, c.ListLinks) },
+		"reports":  func() error { return loadList(&view.Reports, c.ListReports) },
+	} {
+		if !c.IsPartial || slices.Contains(c.Lists, name) {
+			err = errors.Join(err, load())
+		}
+	}
+	if view.Requests != nil {
+		view.RequestCount, view.Requests = new(len(view.Requests)), view.Requests[:min(len(view.Requests), pageSize)]
+	}
 	return view, err
 }
 
-func (c call) listConversationViews() (views []conversationView, err error) {
-	conversations, err := c.ListConversations()
-	for _, conversation := range conversations {
-		view := conversationView{Conversation: conversation, RouteKey: c.page.deriveRouteKey(conversation.ID)}
-		// These fail only for a conversation that was deleted meanwhile, which causes another load.
-		if newest, _ := c.ListMessages(conversation.ID, client.Page{Limit: 1}); len(newest) > 0 {
-			view.LastMessage = &newest[0]
-		}
-		if conversation.UnreadCount > 0 {
-			unread, _ := c.FindFirstUnread(conversation.ID)
-			view.FirstUnreadID = unread.ID
-		}
-		views = append(views, view)
+func (c call) buildConversationView(conversation client.Conversation) conversationView {
+	view := conversationView{Conversation: conversation, RouteKey: c.page.deriveRouteKey(conversation.ID)}
+	// These fail only for a conversation that was deleted meanwhile, which causes another load.
+	if newest, _ := c.ListMessages(conversation.ID, client.Page{Limit: 1}); len(newest) > 0 {
+		view.LastMessage = &newest[0]
 	}
-	return views, err
+	if conversation.UnreadCount > 0 {
+		unread, _ := c.FindFirstUnread(conversation.ID)
+		view.FirstUnreadID = unread.ID
+	}
+	return view
 }
 
 // getHistory returns the messages around the first anchor that still exists. If none does, the first unread message

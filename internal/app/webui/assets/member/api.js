@@ -66,11 +66,13 @@ import { postJSON } from '../shared/rpc.js';
  *   notices: Notice[], links: Link[], reports: Report[], blocked: string[],
  * }} Overview
  */
+/** @typedef {'requests' | 'notices' | 'links' | 'reports'} OverviewList */
+/** @typedef {Partial<Overview> & {conversation_ids: string[], conversations: Conversation[]}} OverviewUpdate */
 /** @typedef {{kind: 'awaiting_resend' | 'lost' | 'late_welcome' | 'restored', start: string, end: string}} Gap */
 /** @typedef {{messages: Message[], events: HistoryEvent[], gaps: Gap[], has_earlier: boolean, has_later: boolean}} History */
 /** @typedef {{messages: Message[], page_index: number, first_index: number, total_count: number}} SearchResults */
 /** @typedef {{safety_number?: string, members?: GroupMember[], changes?: GroupChange[], names: Message[]}} Details */
-/** @typedef {{kind: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
+/** @typedef {{kind: string, conversation_id?: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
 /** @typedef {{events?: ClientEvent[], has_draft_change?: boolean, has_profile_change?: boolean}} EventBatch */
 
 /** @typedef {{id: string}} ById */
@@ -86,7 +88,7 @@ import { postJSON } from '../shared/rpc.js';
  *   unlock: [{passphrase: string}, null],
  *   changePassphrase: [{passphrase: string, new_passphrase: string}, null],
  *   confirmRestore: [{}, null],
- *   getOverview: [{}, Overview],
+ *   getOverview: [{is_partial: boolean, lists: OverviewList[], conversation_ids: string[]}, OverviewUpdate],
  *   setDisplayName: [{name: string}, null],
  *   dismissNotice: [ById, null],
  *   setBlocked: [Toggle & {member: string}, null],
@@ -137,4 +139,4 @@ import { postJSON } from '../shared/rpc.js';
 export const callMethod = /** @type {Caller} */ (postJSON);
 
 /** The attributes of a name's input. 85 UTF-16 code units never exceed client.MaxNameSize. */
-export const nameAttributes = { name: 'name', maxlength: 85, pattern: '.*\\S.*' };
+export const nameAttributes = { name: 'name', maxLength: 85, pattern: '.*\\S.*' };

@@ -1,9 +1,9 @@
 // The state of the connection, the progress of a catch-up, and the client's notices.
 
 import { confirmAction, renderBanner, renderButton } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { formatTime, sharedStrings } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { renderOtherUnsentTexts } from './conversation.js';
 import { getConversationName } from './names.js';
 import { renderRestoreBanner } from './recovery.js';
@@ -13,7 +13,7 @@ import { strings } from './strings/index.js';
 /** @import { Notice, Sanction, Status } from './api.js' */
 
 export function renderBanners() {
-  return html.div({ class: 'banners', role: 'status', 'aria-atomic': 'false' },
+  return h('div', { class: 'banners', role: 'status', 'aria-atomic': 'false' },
     state.disconnection ? renderBanner('danger', sharedStrings[state.disconnection]) : state.status && renderStatusBanner(state.status),
     Boolean(state.disconnection) && renderOtherUnsentTexts(),
     state.overview.notices.map(renderNotice), renderRestoreBanner());
@@ -28,7 +28,7 @@ function renderStatusBanner(status) {
   if (status.is_catching_up) {
     const max = status.completed_read_count + status.pending_read_count;
     const range = max && !status.pending_index_rounds ? { key: 'determinate', max, value: status.completed_read_count } : {};
-    return renderBanner('success', strings.catchingUp, html.progress({ 'aria-label': strings.catchingUp, ...range }));
+    return renderBanner('success', strings.catchingUp, h('progress', { 'aria-label': strings.catchingUp, ...range }));
   }
   return status.is_overloaded && renderBanner('warning', strings.overloadedBanner);
 }
@@ -38,7 +38,7 @@ function renderNotice({ id, kind, time, conversation_id, warning }) {
   const subject = conversation_id ? isolateText(getConversationName(findConversation(conversation_id))) : formatTime(time);
   const explanation = kind === 'warning' ? ` ${formatSanction(warning)}` : '';
   const postAnyway = () => confirmAction(strings.postAnyway, strings.postAnywayHint,
-    () => applyChange('confirmGroupVersion', { conversation_id: conversation_id ?? '' }), html.p({}, subject));
+    () => applyChange('confirmGroupVersion', { conversation_id: conversation_id ?? '' }), h('p', {}, subject));
   return renderBanner('warning', strings.notices[kind](subject) + explanation, [
     kind === 'group_unconfirmed' && renderButton(strings.postAnyway, postAnyway, { class: 'button small' }),
     renderButton(strings.dismiss, () => applyChange('dismissNotice', { id }), { class: 'button small' }),

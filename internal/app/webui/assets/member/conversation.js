@@ -1,21 +1,19 @@
-// The open conversation: its header, its banners and its composer.
+// The open conversation: its header, its banners and its unsent texts.
 
 import { renderBanner, renderButton, renderIconButton } from '../shared/controls.js';
-import { focusElement, getInputValue, html } from '../shared/dom.js';
-import { renderIcon } from '../shared/icons.js';
 import { formatDuration } from '../shared/locale.js';
-import { renderPage, showToast } from '../shared/page.js';
 import { isolateText, renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { renderBlockButton } from './blocking.js';
+import { renderComposer } from './composer.js';
 import { openDetailsDialog } from './details.js';
-import { isDraftUnsaved, submitDraft, updateDraft } from './drafts.js';
-import { renderHistory, renderQuote } from './history.js';
+import { isDraftUnsaved } from './drafts.js';
+import { renderHistory } from './history.js';
 import { renderHeader } from './layout.js';
 import { openNewLinkDialog } from './links.js';
 import { getConversationName, renderConversationAvatar } from './names.js';
-import { isScrolledToNewest, mayHaveUnreadTimer } from './scroll.js';
 import { findConversation, getDraft, state } from './state.js';
-import { applyChange, openConversation, watchNavigation } from './store.js';
+import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation } from './api.js' */
 
@@ -25,12 +23,12 @@ export function renderConversation() {
   return chat && conversation && [
     renderHeader(
       renderConversationAvatar(conversation),
-      html.div({ class: 'grow' },
-        html.h1({ class: 'truncate', tabindex: -1 }, renderText(getConversationName(conversation))),
-        html.small({ class: 'truncate' }, describeConversation(conversation))),
+      h('div', { class: 'grow' },
+        h('h1', { class: 'truncate', tabIndex: -1 }, renderText(getConversationName(conversation))),
+        h('small', { class: 'truncate' }, describeConversation(conversation))),
       conversation.is_admin && renderButton(strings.invite, () => openNewLinkDialog(chat.id), { class: 'button small' }),
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
-    html.div({ role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation)),
+    h('div', { role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation)),
     renderHistory(chat, conversation),
     renderUnsentTexts(listUnsentTexts(chat.id, !conversation.can_send)),
     conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
@@ -75,9 +73,9 @@ function renderUnsharedNameBanner({ id, display_name, is_name_unshared, pending_
 
 /** @param {Conversation} conversation */
 function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) {
-  return html.div({ class: 'composer read-only' }, is_blocked && member
-    ? [html.p({}, strings.contactBlocked), renderBlockButton(member, 'button small')]
-    : html.p({}, state.status?.is_suspended ? strings.suspendedBanner : strings.readOnlyCauses[conversationState]));
+  return h('div', { class: 'composer read-only' }, is_blocked && member
+    ? [h('p', {}, strings.contactBlocked), renderBlockButton(member, 'button small')]
+    : h('p', {}, state.status?.is_suspended ? strings.suspendedBanner : strings.readOnlyCauses[conversationState]));
 }
 
 /** No chat can be opened without the hush process, so this shows the other chats' texts that only this tab has. */
@@ -99,51 +97,6 @@ function listUnsentTexts(id, includesDraft) {
 
 /** @param {{text: string, label: string}[]} rows */
 function renderUnsentTexts(rows) {
-  return rows.length > 0 && html.ol({ class: 'pending-sends stack compact', tabindex: 0, 'aria-label': strings.textUnsent },
-    rows.map(({ text, label }) => html.li({ class: 'pending-send' }, html.p({}, renderText(text)), html.small({}, label))));
-}
-
-/** @param {string} conversationId */
-function renderComposer(conversationId) {
-  const draft = getDraft(conversationId);
-  const cancelReply = () => {
-    updateDraft(conversationId, { replyTo: undefined });
-    focusElement('#composer');
-    renderPage();
-  };
-  /** @param {Event} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    void sendDraft(conversationId);
-  };
-  /** @param {KeyboardEvent} event */
-  const onkeydown = (event) => {
-    if (event.isComposing) return;
-    if (event.key === 'Escape') cancelReply();
-    if (event.key === 'Enter' && !event.shiftKey) onsubmit(event);
-  };
-  const oninput = (/** @type {Event} */ event) => updateDraft(conversationId, { text: getInputValue(event) });
-  return html.form({ class: 'composer', onsubmit },
-    draft.replyTo && html.div({ class: 'row' }, html.div({ class: 'quote grow' }, renderQuote(draft.replyTo)), renderIconButton('close', strings.cancelReply, cancelReply)),
-    html.div({ class: 'composer-row' },
-      html.textarea({
-        id: 'composer', rows: 1, dir: 'auto', autocomplete: 'off', spellcheck: 'false',
-        'aria-label': strings.writeMessage, placeholder: strings.writeMessage, value: draft.text, oninput, onkeydown,
-      }),
-      html.button({ class: 'icon-button primary', 'aria-label': strings.send }, renderIcon('send'))));
-}
-
-/** @param {string} conversationId */
-async function sendDraft(conversationId) {
-  focusElement('#composer');
-  if (!getDraft(conversationId).text.trim()) return;
-  const hasNavigated = watchNavigation();
-  const submission = submitDraft(conversationId);
-  if (state.chat) state.chat.firstUnreadId = undefined;
-  renderPage();
-  await submission;
-  if (hasNavigated() || state.chat?.id !== conversationId || isScrolledToNewest()) return;
-  // Showing the newest message would mark all earlier ones as read, and start their timers.
-  if (findConversation(conversationId)?.unread_count && mayHaveUnreadTimer()) showToast(strings.sentBelowUnread);
-  else await openConversation(conversationId, '');
+  return rows.length > 0 && h('ol', { class: 'pending-sends stack compact', tabIndex: 0, 'aria-label': strings.textUnsent },
+    rows.map(({ text, label }) => h('li', { class: 'pending-send' }, h('p', {}, renderText(text)), h('small', {}, label))));
 }

@@ -1,10 +1,10 @@
 // The settings of one contact or group.
 
-import { confirmAction, renderBadge, renderBanner, renderButton, renderField, renderSelect, renderSwitch } from '../shared/controls.js';
-import { getInputValue, html } from '../shared/dom.js';
+import { confirmAction, getInputValue, renderBadge, renderBanner, renderButton, renderField, renderSelect, renderSwitch } from '../shared/controls.js';
 import { formatDuration } from '../shared/locale.js';
 import { openDialog, renderPage } from '../shared/page.js';
 import { renderFingerprint, renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { renderDirectChatButton } from './direct-chat.js';
@@ -30,14 +30,14 @@ export async function openDetailsDialog(chat) {
   await openDialog(strings.details, (closeDialog) => {
     const conversation = findConversation(conversation_id);
     const { details } = chat;
-    return conversation && details && html.div({ class: 'details' },
-      html.section({ class: 'stack' },
+    return conversation && details && h('div', { class: 'details' },
+      h('section', { class: 'stack' },
         renderNameForm(strings.nickname, { defaultValue: conversation.name }, (name) => applyChange('setLocalName', { conversation_id, name })),
         renderSwitch(strings.pinChat, conversation.is_pinned, (is_enabled) => applyChange('setPinned', { conversation_id, is_enabled }))),
       conversation.is_admin && renderAdminSection(conversation, details.changes ?? []),
       details.members && renderMembers(conversation, details.members),
       details.safety_number && renderContactSections(conversation, details.safety_number),
-      details.names.length > 0 && html.details({}, html.summary({}, strings.reportName), html.ul({ class: 'stack compact' }, details.names.toReversed().map(renderName))),
+      details.names.length > 0 && h('details', {}, h('summary', {}, strings.reportName), h('ul', { class: 'stack compact' }, details.names.toReversed().map(renderName))),
       renderDestructiveActions(conversation, closeDialog));
   });
   chat.details = undefined;
@@ -50,15 +50,15 @@ export async function openDetailsDialog(chat) {
 function renderContactSections({ id: conversation_id, can_send, is_verified, own_timer_seconds = 0 }, safetyNumber) {
   const timers = [...new Set([...timerOptionsSeconds, own_timer_seconds])].sort((first, second) => first - second);
   return [
-    can_send && html.section({ class: 'stack compact' },
+    can_send && h('section', { class: 'stack compact' },
       renderSelect(strings.disappearingMessages, String(own_timer_seconds),
         timers.map((seconds) => [String(seconds), seconds ? formatDuration(seconds) : strings.off]),
         (value) => applyChange('setTimer', { conversation_id, seconds: Number(value) })),
-      html.small({}, strings.timerHint)),
-    html.section({ class: 'stack compact' },
-      html.h3({}, strings.safetyNumber),
-      html.small({}, strings.safetyNumberHint),
-      html.p({ class: 'evidence safety-number' }, safetyNumber.split(/\s+/).map((digits) => html.span({}, digits))),
+      h('small', {}, strings.timerHint)),
+    h('section', { class: 'stack compact' },
+      h('h3', {}, strings.safetyNumber),
+      h('small', {}, strings.safetyNumberHint),
+      h('p', { class: 'evidence safety-number' }, safetyNumber.split(/\s+/).map((digits) => h('span', {}, digits))),
       renderSwitch(strings.numbersMatch, is_verified, (is_enabled) => applyChange('setVerified', { conversation_id, is_enabled }))),
   ];
 }
@@ -69,7 +69,7 @@ function renderContactSections({ id: conversation_id, can_send, is_verified, own
  */
 function renderAdminSection({ id: conversation_id, display_name, is_announcement_only, pending_change_count }, changes) {
   const pending = changes.find(({ kind, state }) => kind === 'set_announcement_only' && state === 'pending');
-  return html.section({ class: 'stack' },
+  return h('section', { class: 'stack' },
     renderNameForm(strings.groupName, { defaultValue: display_name, required: true }, (name) => applyChange('renameGroup', { conversation_id, name })),
     renderSwitch(strings.announcementsOnly, pending ? pending.is_enabled : is_announcement_only,
       (is_enabled) => applyChange('setAnnouncementOnly', { conversation_id, is_enabled }), strings.readOnlyCauses.active),
@@ -83,15 +83,15 @@ function renderAdminSection({ id: conversation_id, display_name, is_announcement
 function renderMembers(group, members) {
   const matches = members.filter(({ display_name, member }) => matchesQuery(display_name, memberQuery) || matchesQuery(member, memberQuery.replaceAll(' ', '')));
   /** @param {Event} event */
-  const oninput = (event) => {
+  const onInput = (event) => {
     memberQuery = getInputValue(event);
     renderPage();
   };
-  return html.section({ class: 'stack compact' },
-    html.h3({}, strings.memberCount(members.length)),
-    (members.length > 10 || memberQuery) && renderField(strings.findMember, { type: 'search', oninput }),
-    html.ul({}, matches.slice(0, maxListedMembers).map((member) => renderMember(group, member))),
-    matches.length > maxListedMembers && html.small({}, strings.moreMembers(matches.length - maxListedMembers)));
+  return h('section', { class: 'stack compact' },
+    h('h3', {}, strings.memberCount(members.length)),
+    (members.length > 10 || memberQuery) && renderField(strings.findMember, { type: 'search', onInput }),
+    h('ul', {}, matches.slice(0, maxListedMembers).map((member) => renderMember(group, member))),
+    matches.length > maxListedMembers && h('small', {}, strings.moreMembers(matches.length - maxListedMembers)));
 }
 
 /**
@@ -103,15 +103,15 @@ function renderMember(group, { member, display_name, is_admin, is_self, is_block
   const target = { conversation_id: group.id, member };
   const toggleAdmin = () => applyChange('setGroupAdmin', { ...target, is_enabled: !is_admin });
   const removeMember = () => confirmAction(strings.removeMember, strings.removeMemberHint(describeMember(name, member)), () => applyChange('removeGroupMember', target));
-  return html.li({ key: member }, html.details({ class: 'member' },
-    html.summary({ class: 'row' },
+  return h('li', { key: member }, h('details', { class: 'member' },
+    h('summary', { class: 'row' },
       renderAvatar(member, name),
-      html.span({ class: 'grow' }, html.span({ class: 'truncate' }, renderText(name)), renderShortId(member)),
+      h('span', { class: 'grow' }, h('span', { class: 'truncate' }, renderText(name)), renderShortId(member)),
       is_self && renderBadge(strings.you), is_admin && renderBadge(strings.admin, 'success'), is_blocked && renderBadge(strings.blocked, 'danger')),
-    html.div({ class: 'stack compact' },
+    h('div', { class: 'stack compact' },
       renderFingerprint(member),
-      is_unauthenticated && html.small({}, strings.unconfirmedMemberHint),
-      !is_self && html.div({ class: 'row wrap' },
+      is_unauthenticated && h('small', {}, strings.unconfirmedMemberHint),
+      !is_self && h('div', { class: 'row wrap' },
         group.is_admin && [
           renderButton(is_admin ? strings.removeAdmin : strings.makeAdmin, toggleAdmin, { class: 'button small' }),
           renderButton(strings.removeMember, removeMember, { class: 'button small danger' }),
@@ -122,10 +122,10 @@ function renderMember(group, { member, display_name, is_admin, is_self, is_block
 
 /** @param {Message} name A display name, a group name or a request. */
 function renderName({ id, kind, sender, sender_name, text }) {
-  return html.li({ key: id, class: 'row' },
-    html.div({ class: 'grow' },
-      html.span({ class: 'truncate' }, kind === 'contact_request' && [renderText(sender_name), text && ': '], renderText(text)),
-      html.small({}, strings.kinds[kind], ' · ', renderShortId(sender))),
+  return h('li', { key: id, class: 'row' },
+    h('div', { class: 'grow' },
+      h('span', { class: 'truncate' }, kind === 'contact_request' && [renderText(sender_name), text && ': '], renderText(text)),
+      h('small', {}, strings.kinds[kind], ' · ', renderShortId(sender))),
     isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' }));
 }
 
@@ -139,7 +139,7 @@ function renderDestructiveActions({ id: conversation_id, is_group, state, member
     : is_group && state === 'pending'
       ? /** @type {const} */ (['deleteConversation', strings.withdrawRequest, strings.withdrawRequestHint])
       : /** @type {const} */ (['deleteConversation', strings.deleteChat, strings.deleteChatHint]);
-  return html.div({ class: 'row wrap' },
+  return h('div', { class: 'row wrap' },
     member && renderBlockButton(member),
     renderButton(label, () => confirmAction(label, hint, () => applyChange(method, { conversation_id }).then(closeDialog)), { class: 'button danger' }));
 }

@@ -1,8 +1,8 @@
 // Asking a member of a group for a direct chat.
 
 import { openFormDialog, renderButton, renderField } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { showToast } from '../shared/page.js';
+import { h } from '../shared/vendor/preact.js';
 import { state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
@@ -23,7 +23,7 @@ export function renderDirectChatButton(groupId, member) {
       submitLabel: strings.sendRequest,
       onSubmit: (values) => applyChange('requestGroupContact', { conversation_id: groupId, member, text: values.getText('note') }),
     },
-    html.p({}, strings.askForChatHint),
+    h('p', {}, strings.askForChatHint),
     renderField(strings.requestNote, { name: 'note', rows: 2, autofocus: true }, strings.requestNoteHint));
     if (link) showToast(strings.chatRequested);
   };

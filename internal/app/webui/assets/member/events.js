@@ -10,13 +10,17 @@ import { describeMember, getSenderName } from './names.js';
 import { findConversation, state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute, unloadState } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { ClientEvent, EventBatch } from './api.js' */
+/** @import { ClientEvent, EventBatch, OverviewList } from './api.js' */
 
 const reconnectDelayMs = 1000;
 /** A process that does not answer for this long after the end of its event stream counts as stopped. */
 const stopTimeoutMs = 2000;
 /** An offline client deletes expired messages only when it is called, and dates change with no event. */
 const idleRefreshIntervalMs = 15_000;
+/** @type {Record<string, OverviewList[]>} The lists that an event changes, besides the conversation that it names. */
+const listsByEventKind = {
+  message_received: ['requests'], conversation: ['requests'], links: ['links'], notices: ['notices'], report: ['reports'],
+};
 
 /** Loads the session, and follows its events if the profile is open. */
 export async function loadSession() {
@@ -35,7 +39,9 @@ export function showDisconnection(error) {
 }
 
 async function followEvents() {
-  setInterval(() => state.disconnection || refreshState(), idleRefreshIntervalMs);
+  const refreshVisiblePage = () => state.disconnection || document.hidden || refreshState();
+  setInterval(refreshVisiblePage, idleRefreshIntervalMs);
+  document.addEventListener('visibilitychange', refreshVisiblePage);
   for (;;) {
     let isConnected = false;
     await followStream('watchEvents', (message) => {
@@ -67,7 +73,10 @@ async function handleEvents(events) {
   if (events.every(({ status }) => status)) return renderPage();
 
   const previousRequestCount = state.overview.request_count;
-  await refreshState();
+  await refreshState({
+    lists: events.flatMap(({ kind }) => listsByEventKind[kind] ?? []),
+    conversationIds: events.flatMap(({ conversation_id }) => conversation_id ?? []),
+  });
   const message = events.findLast(({ kind }) => kind === 'message_received')?.message;
   if (message) {
     const sender = findConversation(message.conversation_id)?.is_group ? describeMember(getSenderName(message), message.sender) : isolateText(getSenderName(message));

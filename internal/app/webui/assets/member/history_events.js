@@ -1,9 +1,9 @@
 // The renames, joins, removals and other changes between a conversation's messages.
 
 import { renderBadge, renderButton } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { formatDuration } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { describeMember } from './names.js';
 import { isReported, openReportDialog } from './reports.js';
 import { applyChange } from './store.js';
@@ -36,12 +36,11 @@ function describeEvent(conversation, { kind, actor, subject, text = '', timer_se
 
 /**
  * @param {Conversation} conversation
- * @param {HistoryEvent[]} events
- * @param {string | undefined} messageId The message that follows the events to render, if any does.
+ * @param {HistoryEvent[]} events Those between two consecutive messages.
  */
-export function renderEvents(conversation, events, messageId) {
-  return events.filter(({ before_id }) => before_id === messageId).map((event, index) =>
-    html.li({ key: `event-${messageId}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` }, describeEvent(conversation, event), renderMessageButton(event)));
+export function renderEvents(conversation, events = []) {
+  return events.map((event, index) => h('li', { key: `event-${event.before_id}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` },
+    describeEvent(conversation, event), renderMessageButton(event)));
 }
 
 /** @param {HistoryEvent} event */

@@ -1,9 +1,9 @@
 // The ways to start a conversation.
 
 import { openFormDialog, renderButton, renderField } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { isolateText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { nameAttributes } from './api.js';
 import { openNewLinkDialog } from './links.js';
 import { state } from './state.js';
@@ -12,9 +12,9 @@ import { strings } from './strings/index.js';
 /** @import { IconName } from '../shared/icons.js' */
 
 export function renderHome() {
-  return html.div({ class: 'home stack' },
-    html.h1({ tabindex: -1 }, strings.greeting(isolateText(state.overview.profile.name))),
-    html.p({ class: 'tagline' }, strings.homeHint),
+  return h('div', { class: 'home stack' },
+    h('h1', { tabIndex: -1 }, strings.greeting(isolateText(state.overview.profile.name))),
+    h('p', { class: 'tagline' }, strings.homeHint),
     renderStartOptions());
 }
 
@@ -26,8 +26,8 @@ export function renderStartOptions(closeDialog) {
     ['plus', strings.useLink, strings.useLinkHint, openRequestDialog],
     ['group', strings.createGroup, strings.createGroupHint, openNewGroupDialog],
   ];
-  return html.div({ class: 'stack compact' }, options.map(([icon, title, hint, openOption]) => renderButton(
-    [html.span({ class: 'avatar color-0' }, renderIcon(icon)), html.span({}, html.strong({}, title), html.small({}, hint))],
+  return h('div', { class: 'stack compact' }, options.map(([icon, title, hint, openOption]) => renderButton(
+    [h('span', { class: 'avatar color-0' }, renderIcon(icon)), h('span', {}, h('strong', {}, title), h('small', {}, hint))],
     () => {
       closeDialog?.();
       return openOption();

@@ -1,14 +1,14 @@
 // The frame of the main pane.
 
 import { renderIconButton } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
+import { h } from '../shared/vendor/preact.js';
 import { openView } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { Content } from '../shared/dom.js' */
+/** @import { Content } from '../shared/vendor/preact.js' */
 
 /** @param {Content[]} content */
 export function renderHeader(...content) {
-  return html.header({ class: 'pane-header' }, renderIconButton('back', strings.back, () => openView('home'), { class: 'icon-button back' }), content);
+  return h('header', { class: 'pane-header' }, renderIconButton('back', strings.back, () => openView('home'), { class: 'icon-button back' }), content);
 }
 
 /**
@@ -18,7 +18,7 @@ export function renderHeader(...content) {
  */
 export function renderPane(title, action, ...content) {
   return [
-    renderHeader(html.h1({ class: 'grow', tabindex: -1 }, title), action),
-    html.div({ class: 'pane-body' }, html.div({ class: 'stack' }, content)),
+    renderHeader(h('h1', { class: 'grow', tabIndex: -1 }, title), action),
+    h('div', { class: 'pane-body' }, h('div', { class: 'stack' }, content)),
   ];
 }

@@ -1,11 +1,11 @@
 // Contact links and group links: creating, showing and revoking them.
 
 import { confirmAction, openFormDialog, renderBadge, renderButton, renderCheckbox, renderCopyableCode, renderField } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
 import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod, nameAttributes } from './api.js';
 import { renderPane } from './layout.js';
 import { getConversationName } from './names.js';
@@ -19,28 +19,28 @@ const quietZoneModules = 4;
 export function renderLinks() {
   const { links } = state.overview;
   return renderPane(strings.links, renderButton(strings.newLink, () => openNewLinkDialog(), { class: 'button primary' }),
-    html.p({ class: 'hint' }, strings.linksHint),
-    links.length ? html.ul({ class: 'stack' }, links.toReversed().map(renderLink)) : html.div({ class: 'empty' }, renderIcon('link'), strings.noLinks));
+    h('p', { class: 'hint' }, strings.linksHint),
+    links.length ? h('ul', { class: 'stack' }, links.toReversed().map(renderLink)) : h('div', { class: 'empty' }, renderIcon('link'), strings.noLinks));
 }
 
 /** @param {Link} link */
 function renderLink(link) {
   const revokeLink = () => confirmAction(strings.revoke, strings.revokeHint, () => applyChange('revokeLink', { id: link.id }),
-    html.p({}, renderText(link.label || link.member_name || ''), ' ', html.small({}, formatTime(link.created_at))));
+    h('p', {}, renderText(link.label || link.member_name || ''), ' ', h('small', {}, formatTime(link.created_at))));
   if (link.member) {
-    return html.li({ key: link.id, class: 'card stack compact' },
-      html.h2({ class: 'truncate' }, strings.chatRequestTo(isolateText(link.member_name || strings.unnamedMember))),
-      html.small({}, `${formatTime(link.created_at)} · `, renderFingerprint(link.member)),
-      html.div({ class: 'row' }, renderButton(strings.revoke, revokeLink, { class: 'button danger' })));
+    return h('li', { key: link.id, class: 'card stack compact' },
+      h('h2', { class: 'truncate' }, strings.chatRequestTo(isolateText(link.member_name || strings.unnamedMember))),
+      h('small', {}, `${formatTime(link.created_at)} · `, renderFingerprint(link.member)),
+      h('div', { class: 'row' }, renderButton(strings.revoke, revokeLink, { class: 'button danger' })));
   }
-  return html.li({ key: link.id, class: 'card stack compact' },
-    html.div({ class: 'row' },
-      html.h2({ class: 'grow truncate' }, link.group_id ? [strings.groupLink, ': ', renderText(getConversationName(findConversation(link.group_id)))] : strings.contactLink),
+  return h('li', { key: link.id, class: 'card stack compact' },
+    h('div', { class: 'row' },
+      h('h2', { class: 'grow truncate' }, link.group_id ? [strings.groupLink, ': ', renderText(getConversationName(findConversation(link.group_id)))] : strings.contactLink),
       link.is_paused && renderBadge(strings.linkPaused),
       renderBadge(link.is_single_use ? strings.singleUse : strings.reusable)),
-    link.label && html.p({}, renderText(link.label)),
-    html.small({}, `${formatTime(link.created_at)} · ${strings.requestCount(link.request_count)}`),
-    html.div({ class: 'row wrap' }, renderButton(strings.showLink, () => showLink(link)), renderButton(strings.revoke, revokeLink, { class: 'button danger' })));
+    link.label && h('p', {}, renderText(link.label)),
+    h('small', {}, `${formatTime(link.created_at)} · ${strings.requestCount(link.request_count)}`),
+    h('div', { class: 'row wrap' }, renderButton(strings.showLink, () => showLink(link)), renderButton(strings.revoke, revokeLink, { class: 'button danger' })));
 }
 
 /** @param {string} [groupId] Without it, the link is a contact link. */
@@ -61,8 +61,8 @@ async function showLink(link) {
   const width = size + 2 * quietZoneModules;
   const title = link.group_id ? strings.groupLink : strings.contactLink;
   await openDialog(title, () => [
-    html.p({}, strings.showLinkHint),
-    html.svg({ class: 'qr-code', role: 'img', 'aria-label': strings.qrCode, viewBox: `${-quietZoneModules} ${-quietZoneModules} ${width} ${width}` }, html.path({ d: path })),
+    h('p', {}, strings.showLinkHint),
+    h('svg', { class: 'qr-code', role: 'img', 'aria-label': strings.qrCode, viewBox: `${-quietZoneModules} ${-quietZoneModules} ${width} ${width}` }, h('path', { d: path })),
     renderCopyableCode(strings.linkText, link.code),
   ]);
 }

@@ -1,8 +1,8 @@
 // The entry point of the member's page.
 
-import { html } from '../shared/dom.js';
 import { setLanguage } from '../shared/locale.js';
 import { startPage } from '../shared/page.js';
+import { h } from '../shared/vendor/preact.js';
 import { renderBanners } from './banners.js';
 import { renderConversation } from './conversation.js';
 import { loadSession, showDisconnection } from './events.js';
@@ -25,9 +25,9 @@ function renderContent() {
   const unreadCount = overview.conversations.reduce((sum, { unread_count }) => sum + unread_count, overview.request_count);
   document.title = unreadCount ? `(${unreadCount}) Hush` : 'Hush';
   if (session && session.phase !== 'open') return renderSetup(session);
-  return html.div({ class: 'application', 'data-view': view },
+  return h('div', { class: 'application', 'data-view': view },
     renderBanners(),
-    state.isLoaded && [renderSidebar(), html.main({ key: state.chat?.id ?? view }, views[view]())]);
+    state.isLoaded && [renderSidebar(), h('main', { key: state.chat?.id ?? view }, views[view]())]);
 }
 
 setLanguage('');

@@ -1,8 +1,8 @@
 // Names and avatars of members and conversations.
 
-import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { isolateText, renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, Message } from './api.js' */
 
@@ -23,7 +23,7 @@ export function getSenderName(message) {
 
 /** @param {string} member A fingerprint. */
 export function renderShortId(member) {
-  return html.code({ class: 'short-id', title: strings.memberId }, member.slice(0, shortIdLength));
+  return h('code', { class: 'short-id', title: strings.memberId }, member.slice(0, shortIdLength));
 }
 
 /**
@@ -32,7 +32,7 @@ export function renderShortId(member) {
  * @param {boolean | undefined} isGroup
  */
 export function renderAuthor(message, isGroup) {
-  return [html.strong({ class: 'truncate' }, renderText(getSenderName(message))), isGroup && message.direction === 'in' && renderShortId(message.sender)];
+  return [h('strong', { class: 'truncate' }, renderText(getSenderName(message))), isGroup && message.direction === 'in' && renderShortId(message.sender)];
 }
 
 /**
@@ -55,7 +55,7 @@ export function getColorClass(identifier) {
  */
 export function renderAvatar(identifier, name, isGroup = false) {
   const initial = name.match(/[\p{L}\p{N}]/u)?.[0].toUpperCase() ?? '?';
-  return html.span({ class: `avatar ${getColorClass(identifier)}`, 'aria-hidden': true }, isGroup ? renderIcon('group') : initial);
+  return h('span', { class: `avatar ${getColorClass(identifier)}`, 'aria-hidden': true }, isGroup ? renderIcon('group') : initial);
 }
 
 /** @param {Conversation} conversation */

@@ -1,10 +1,10 @@
 // What follows a restore: the confirmation and the gaps in a history. Also the change of passphrase.
 
 import { openFormDialog, renderBanner, renderButton, renderField } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
 import { showToast } from '../shared/page.js';
 import { isolateText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { readNewPassphrase, renderNewPassphraseFields } from './fields.js';
 import { state } from './state.js';
@@ -18,20 +18,20 @@ export function renderRestoreBanner() {
     renderButton(strings.confirmRestore, () => applyChange('confirmRestore', {}), { class: 'button small' }));
 }
 
-/**
- * Returns the gaps that start just before the message at index, or after the last message if index is their count.
- * @param {History} history
- * @param {number} index
- */
-export function renderGaps({ gaps, messages, has_earlier, has_later }, index) {
-  /** @param {Gap} gap */
-  const findIndex = ({ start }) => {
+/** @param {History} history Its gaps are grouped by the index of the message that follows their start, or else by the message count. */
+export function groupGaps({ gaps, messages, has_earlier, has_later }) {
+  const groups = Map.groupBy(gaps, ({ start }) => {
     const following = messages.findIndex(({ time }) => Date.parse(time) > Date.parse(start));
     return following < 0 ? messages.length : following;
-  };
-  const isOutsideWindow = (index === 0 && has_earlier) || (index === messages.length && has_later);
-  return gaps.filter((gap) => !isOutsideWindow && findIndex(gap) === index).map(({ kind, start, end }) =>
-    html.li({ key: `gap-${kind}-${start}`, class: 'divider gap' }, strings.gaps[kind](formatTime(start), formatTime(end))));
+  });
+  if (has_earlier) groups.delete(0);
+  if (has_later) groups.delete(messages.length);
+  return groups;
+}
+
+/** @param {Gap} gap */
+export function renderGap({ kind, start, end }) {
+  return h('li', { key: `gap-${kind}-${start}`, class: 'divider gap' }, strings.gaps[kind](formatTime(start), formatTime(end)));
 }
 
 export async function openPassphraseDialog() {
@@ -40,7 +40,7 @@ export async function openPassphraseDialog() {
     onSubmit: (values) => callMethod('changePassphrase', { passphrase: values.getText('current'), new_passphrase: readNewPassphrase(values) })
       .then(() => showToast(strings.changeSaved)),
   },
-  html.p({}, strings.changePassphraseHint),
+  h('p', {}, strings.changePassphraseHint),
   renderField(strings.currentPassphrase, { name: 'current', type: 'password', required: true, autocomplete: 'current-password' }),
   renderNewPassphraseFields());
 }

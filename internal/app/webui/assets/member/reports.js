@@ -1,11 +1,11 @@
 // Making a report, and following it.
 
 import { downloadFile, openFormDialog, renderBadge, renderButton, renderCheckbox, renderDefinitions } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { showToast } from '../shared/page.js';
 import { renderEncodedText, renderEvidence, renderFingerprint, renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderPane } from './layout.js';
 import { renderDismissedRequestsButton } from './requests.js';
@@ -23,8 +23,8 @@ const categories = ['threat', 'harassment', 'spam', 'other'];
 
 /** @param {Report['category'][]} choices The last is the default. */
 function renderCategories(choices) {
-  return html.fieldset({ class: 'categories' },
-    html.legend({}, strings.category),
+  return h('fieldset', { class: 'categories' },
+    h('legend', {}, strings.category),
     choices.map((value) => renderCheckbox(strings.categories[value], { type: 'radio', name: 'category', value, defaultChecked: value === choices.at(-1) })));
 }
 
@@ -45,8 +45,8 @@ export async function openReportDialog(id) {
   };
   const describeDeadline = Date.parse(preview.reportable_until) > Date.now() ? strings.reportableUntil : strings.reportWindowEnded;
   const report = await openFormDialog(strings.reportTitle, { submitLabel: strings.sendReport, isDestructive: true, onSubmit },
-    html.div({ class: 'stack compact report-preview' },
-      html.h3({}, strings.reportPreview),
+    h('div', { class: 'stack compact report-preview' },
+      h('h3', {}, strings.reportPreview),
       text && renderEvidence(text),
       renderDefinitions([
         [strings.name, name && renderEncodedText(name)],
@@ -54,7 +54,7 @@ export async function openReportDialog(id) {
         [strings.sentAt, formatTime(preview.time)],
         [strings.kind, strings.kinds[preview.kind]],
       ]),
-      html.small({}, `${strings.reportPrivacy} ${describeDeadline(formatTime(preview.reportable_until, 'date'))}`)),
+      h('small', {}, `${strings.reportPrivacy} ${describeDeadline(formatTime(preview.reportable_until, 'date'))}`)),
     renderCategories(categories),
     !state.overview.blocked.includes(preview.sender) && renderCheckbox(strings.alsoBlock, { name: 'block' }, strings.blockHint));
   if (report) showToast(state.status?.is_suspended ? strings.reportHeld : strings.reportQueued);
@@ -75,9 +75,9 @@ export function renderReports() {
   const hasOpenCase = reports.some((report) => report.state === 'verified' || report.state === 'overdue');
   const isRecovering = Boolean(state.status?.is_recovering_reports);
   return renderPane(strings.reports, (hasOpenCase || isRecovering) && !state.status?.is_suspended && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
-    html.p({ class: 'hint' }, strings.reportsHint),
-    isRecovering && html.p({}, strings.recoveringReports),
-    reports.length ? html.ul({ class: 'stack' }, reports.map(renderReport)) : !isRecovering && html.div({ class: 'empty' }, renderIcon('flag'), strings.noReports),
+    h('p', { class: 'hint' }, strings.reportsHint),
+    isRecovering && h('p', {}, strings.recoveringReports),
+    reports.length ? h('ul', { class: 'stack' }, reports.map(renderReport)) : !isRecovering && h('div', { class: 'empty' }, renderIcon('flag'), strings.noReports),
     renderDismissedRequestsButton());
 }
 
@@ -89,15 +89,15 @@ function renderReport(report) {
     downloadFile('hush-report-proof.json', new Blob([JSON.stringify(await callMethod('getReportProof', { id }))]));
     showToast(strings.proofSaved);
   };
-  return html.li({ key: id, class: 'card stack report-card' },
-    html.div({ class: 'row' }, html.h2({ class: 'grow' }, strings.categories[report.category]), renderBadge(strings.reportStates[report.state], stateTones[report.state])),
-    preview && html.p({ class: 'evidence' }, preview.name && renderText(preview.name), renderText(preview.text)),
-    html.p({}, resolution ? strings.resolutions[resolution] : explanation, report.verdict === 'entry_fault' && ` ${strings.entryFault}`),
+  return h('li', { key: id, class: 'card stack report-card' },
+    h('div', { class: 'row' }, h('h2', { class: 'grow' }, strings.categories[report.category]), renderBadge(strings.reportStates[report.state], stateTones[report.state])),
+    preview && h('p', { class: 'evidence' }, preview.name && renderText(preview.name), renderText(preview.text)),
+    h('p', {}, resolution ? strings.resolutions[resolution] : explanation, report.verdict === 'entry_fault' && ` ${strings.entryFault}`),
     renderDefinitions([
       [strings.sender, preview && renderFingerprint(preview.sender)],
       [strings.kind, preview && strings.kinds[preview.kind]],
       [strings.reportedAt, formatTime(report.created_at)],
       [strings.dueAt, !resolution && due_at && formatTime(due_at)],
     ]),
-    report.state !== 'queued' && html.div({ class: 'row' }, renderButton(strings.saveProof, saveProof), renderRepeatButton(report)));
+    report.state !== 'queued' && h('div', { class: 'row' }, renderButton(strings.saveProof, saveProof), renderRepeatButton(report)));
 }

@@ -1,11 +1,11 @@
 // Unanswered requests to become a contact, or to join a group.
 
 import { renderBadge, renderBanner, renderButton } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
 import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { renderPane } from './layout.js';
@@ -19,10 +19,10 @@ import { strings } from './strings/index.js';
 export function renderRequests() {
   const { requests, request_count } = state.overview;
   return renderPane(strings.requests, null,
-    html.p({ class: 'hint' }, strings.requestsHint),
+    h('p', { class: 'hint' }, strings.requestsHint),
     renderAcceptAllButtons(requests),
-    requests.length ? html.ul({ class: 'stack' }, requests.map(renderRequest)) : html.div({ class: 'empty' }, renderIcon('inbox'), strings.noRequests),
-    request_count > requests.length && html.p({ class: 'hint' }, strings.moreRequests(request_count - requests.length)),
+    requests.length ? h('ul', { class: 'stack' }, requests.map(renderRequest)) : h('div', { class: 'empty' }, renderIcon('inbox'), strings.noRequests),
+    request_count > requests.length && h('p', { class: 'hint' }, strings.moreRequests(request_count - requests.length)),
     renderDismissedRequestsButton());
 }
 
@@ -32,7 +32,7 @@ function renderAcceptAllButtons(requests) {
   return [...new Set(eligible.map(({ conversation_id }) => conversation_id))].map((groupId) => {
     const ids = eligible.filter(({ conversation_id }) => conversation_id === groupId).map(({ id }) => id);
     const label = strings.acceptAll(ids.length, isolateText(getConversationName(findConversation(groupId))));
-    return ids.length > 1 && html.div({ key: groupId, class: 'row' }, renderButton(label, () => applyChange('acceptRequests', { message_ids: ids })));
+    return ids.length > 1 && h('div', { key: groupId, class: 'row' }, renderButton(label, () => applyChange('acceptRequests', { message_ids: ids })));
   });
 }
 
@@ -47,22 +47,22 @@ export function renderDismissedRequestsButton() {
   const openList = async () => {
     const messages = await callMethod('listDismissedRequests', {});
     await openDialog(strings.dismissedRequests, () => [
-      html.p({ class: 'hint' }, strings.dismissedRequestsHint),
-      messages.length ? html.ul({ class: 'stack' }, messages.map(renderPastRequest)) : html.p({}, strings.noDismissedRequests),
+      h('p', { class: 'hint' }, strings.dismissedRequestsHint),
+      messages.length ? h('ul', { class: 'stack' }, messages.map(renderPastRequest)) : h('p', {}, strings.noDismissedRequests),
     ]);
   };
-  return html.div({ class: 'row' }, renderButton(strings.dismissedRequests, openList, { class: 'button small' }));
+  return h('div', { class: 'row' }, renderButton(strings.dismissedRequests, openList, { class: 'button small' }));
 }
 
 /** @param {Message} message A request that cannot be answered, and can be reported. */
 function renderPastRequest({ id, sender, sender_name, text, time }) {
-  return html.li({ key: id, class: 'stack compact past-request' },
-    html.div({ class: 'row' },
-      html.div({ class: 'grow' },
-        html.strong({ class: 'truncate' }, renderText(sender_name || strings.unnamedMember)),
-        html.small({}, `${formatTime(time)} · `, renderFingerprint(sender))),
+  return h('li', { key: id, class: 'stack compact past-request' },
+    h('div', { class: 'row' },
+      h('div', { class: 'grow' },
+        h('strong', { class: 'truncate' }, renderText(sender_name || strings.unnamedMember)),
+        h('small', {}, `${formatTime(time)} · `, renderFingerprint(sender))),
       isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' })),
-    text && html.p({ class: 'evidence' }, renderText(text)));
+    text && h('p', { class: 'evidence' }, renderText(text)));
 }
 
 /** @param {Request} request */
@@ -73,17 +73,17 @@ function renderRequest({ id, conversation_id, is_group, member, name, note, time
     if (!hasNavigated() && state.overview.request_count === 0) await openConversation(conversation.id);
   };
   const purpose = is_group ? strings.asksToJoin(isolateText(getConversationName(findConversation(conversation_id)))) : strings.asksToConnect;
-  return html.li({ key: id, class: 'card stack' },
-    html.div({ class: 'row' },
+  return h('li', { key: id, class: 'card stack' },
+    h('div', { class: 'row' },
       renderAvatar(member, name),
-      html.div({ class: 'grow' }, html.h2({ class: 'truncate' }, renderText(name || strings.unnamedMember)), html.small({}, `${purpose} · ${formatTime(time)}`))),
+      h('div', { class: 'grow' }, h('h2', { class: 'truncate' }, renderText(name || strings.unnamedMember)), h('small', {}, `${purpose} · ${formatTime(time)}`))),
     was_removed && renderRemovalWarning(conversation_id),
-    note && html.p({ class: 'evidence' }, renderText(note)),
-    html.small({}, `${strings.memberId}: `, renderFingerprint(member)),
-    html.div({ class: 'row wrap' },
+    note && h('p', { class: 'evidence' }, renderText(note)),
+    h('small', {}, `${strings.memberId}: `, renderFingerprint(member)),
+    h('div', { class: 'row wrap' },
       renderButton(strings.accept, acceptRequest, { class: 'button primary' }),
       renderButton(strings.decline, () => applyChange('declineRequest', { id })),
       renderButton(strings.report, () => openReportDialog(id), { class: 'button danger' }),
       renderBlockButton(member)),
-    earlier && [html.h3({}, strings.earlierRequests), html.ul({ class: 'stack' }, earlier.toReversed().map(renderPastRequest))]);
+    earlier && [h('h3', {}, strings.earlierRequests), h('ul', { class: 'stack' }, earlier.toReversed().map(renderPastRequest))]);
 }

@@ -1,10 +1,10 @@
 // The search of stored messages.
 
 import { renderButton } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { renderPage } from '../shared/page.js';
 import { coalesceCalls } from '../shared/rpc.js';
 import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { foldText } from './names.js';
 import { state } from './state.js';
@@ -45,7 +45,7 @@ export function renderSearchPager({ messages, page_index, first_index, total_cou
     await refreshSearch();
     document.querySelector('.list-heading')?.scrollIntoView();
   };
-  return html.div({ class: 'row search-pager' },
+  return h('div', { class: 'row search-pager' },
     page_index > 0 && renderButton(strings.newerResults, () => openPage(page_index - 1), { class: 'button small' }),
     first_index + messages.length < total_count && renderButton(strings.olderResults, () => openPage(page_index + 1), { class: 'button small' }));
 }
@@ -59,6 +59,6 @@ export function renderMatch(text) {
   const offset = folded.join('').indexOf(query);
   const [start, end] = offset < 0 ? [0, 0] : [sourceIndexes[offset], sourceIndexes[offset + query.length] ?? characters.length];
   const renderRange = (/** @type {number} */ from, /** @type {number} */ to) => renderText(characters.slice(Math.max(from, 0), to).join(''));
-  return html.span({ dir: 'auto' },
-    start > leadingLength && '…', renderRange(start - leadingLength, start), html.mark({}, renderRange(start, end)), renderRange(end, end + trailingLength));
+  return h('span', { dir: 'auto' },
+    start > leadingLength && '…', renderRange(start - leadingLength, start), h('mark', {}, renderRange(start, end)), renderRange(end, end + trailingLength));
 }

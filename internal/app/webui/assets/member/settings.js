@@ -1,10 +1,10 @@
 // The profile, the preferences, the backup, and the only two controls that change the slot schedule.
 
 import { downloadFile, openFormDialog, renderButton, renderSelect, renderSwitch } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { showToast } from '../shared/page.js';
 import { postRequest } from '../shared/rpc.js';
 import { renderFingerprint, renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { areNotificationsEnabled } from './events.js';
@@ -15,28 +15,28 @@ import { openPassphraseDialog } from './recovery.js';
 import { state } from './state.js';
 import { applyChange, savePreferences } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { Content } from '../shared/dom.js' */
+/** @import { Content } from '../shared/vendor/preact.js' */
 
 export function renderSettings() {
   const { overview: { profile, blocked }, status, session } = state;
   return renderPane(strings.settings, null,
     renderSection(strings.profile,
       renderNameForm(strings.yourName, { defaultValue: profile.name, required: true }, (name) => applyChange('setDisplayName', { name })),
-      html.div({}, html.h3({}, strings.memberId), renderFingerprint(profile.member), html.small({}, strings.memberIdHint))),
+      h('div', {}, h('h3', {}, strings.memberId), renderFingerprint(profile.member), h('small', {}, strings.memberIdHint))),
     renderSection(strings.preferences,
-      html.div({ class: 'columns' },
+      h('div', { class: 'columns' },
         renderLanguageSelect(),
         renderSelect(strings.theme, session?.preferences.theme || 'system', Object.entries(strings.themes), (theme) => savePreferences({ theme }))),
       'Notification' in window && renderSwitch(strings.notifications, areNotificationsEnabled(), setNotifications, strings.notificationsHint)),
-    renderSection(strings.backup, html.p({}, strings.backupHint),
-      html.div({ class: 'row wrap' }, renderButton(strings.saveBackup, openBackupDialog), renderButton(strings.changePassphrase, openPassphraseDialog))),
+    renderSection(strings.backup, h('p', {}, strings.backupHint),
+      h('div', { class: 'row wrap' }, renderButton(strings.saveBackup, openBackupDialog), renderButton(strings.changePassphrase, openPassphraseDialog))),
     renderSection(strings.speedAndData,
-      html.p({}, strings.coverTrafficHint),
+      h('p', {}, strings.coverTrafficHint),
       renderSelect(strings.dataUsage, status?.data_usage ?? 'normal', Object.entries(strings.dataUsages), (data_usage) => callMethod('setDataUsage', { data_usage })),
-      html.small({}, strings.dataUsageHint),
-      html.div({}, renderButton(status?.is_boosted ? strings.boosted : strings.boost, () => callMethod('boost', {}), { disabled: status?.is_boosted || status?.is_budget_spent })),
-      html.small({}, status?.is_budget_spent ? strings.boostSpentHint : strings.boostHint)),
-    renderSection(strings.blockedMembers, blocked.length ? html.ul({ class: 'stack compact' }, blocked.map(renderBlockedMember)) : html.small({}, strings.nobodyBlocked)));
+      h('small', {}, strings.dataUsageHint),
+      h('div', {}, renderButton(status?.is_boosted ? strings.boosted : strings.boost, () => callMethod('boost', {}), { disabled: status?.is_boosted || status?.is_budget_spent })),
+      h('small', {}, status?.is_budget_spent ? strings.boostSpentHint : strings.boostHint)),
+    renderSection(strings.blockedMembers, blocked.length ? h('ul', { class: 'stack compact' }, blocked.map(renderBlockedMember)) : h('small', {}, strings.nobodyBlocked)));
 }
 
 /**
@@ -44,14 +44,14 @@ export function renderSettings() {
  * @param {Content[]} content
  */
 function renderSection(title, ...content) {
-  return html.section({ class: 'card stack' }, html.h2({}, title), content);
+  return h('section', { class: 'card stack' }, h('h2', {}, title), content);
 }
 
 /** @param {string} member */
 function renderBlockedMember(member) {
   const contact = state.overview.conversations.find((conversation) => conversation.member === member);
-  return html.li({ key: member, class: 'row' },
-    html.div({ class: 'grow' }, contact && html.strong({ class: 'truncate' }, renderText(getConversationName(contact))), renderFingerprint(member)),
+  return h('li', { key: member, class: 'row' },
+    h('div', { class: 'grow' }, contact && h('strong', { class: 'truncate' }, renderText(getConversationName(contact))), renderFingerprint(member)),
     renderBlockButton(member, 'button small'));
 }
 

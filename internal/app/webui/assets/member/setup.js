@@ -1,9 +1,9 @@
 // The forms that open a profile: join, restore and unlock.
 
 import { renderBrand, renderButton, renderField, renderForm } from '../shared/controls.js';
-import { focusElement, html } from '../shared/dom.js';
-import { renderPage, showToast } from '../shared/page.js';
+import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { CallError, postRequest } from '../shared/rpc.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod, nameAttributes } from './api.js';
 import { loadSession } from './events.js';
 import { readNewPassphrase, renderLanguageSelect, renderNewPassphraseFields } from './fields.js';
@@ -25,10 +25,10 @@ function toggleRestoring() {
 export function renderSetup(session) {
   const step = session.phase === 'locked' ? 'unlock' : isRestoring ? 'restore' : 'join';
   const renderStep = { unlock: renderUnlock, restore: renderRestore, join: renderJoin }[step];
-  return html.main({ class: 'setup stack' },
+  return h('main', { class: 'setup stack' },
     renderBrand('Hush'),
-    html.p({ class: 'tagline' }, strings.tagline),
-    html.div({ key: step, class: 'card stack' }, renderStep(session)),
+    h('p', { class: 'tagline' }, strings.tagline),
+    h('div', { key: step, class: 'card stack' }, renderStep(session)),
     renderLanguageSelect());
 }
 
@@ -38,7 +38,7 @@ function renderJoin() {
     invite_code: values.getText('invite'), name: values.getText('name'), passphrase: readNewPassphrase(values),
   }).then(loadSession);
   return [
-    html.h1({ tabindex: -1 }, strings.joinTitle),
+    h('h1', { tabIndex: -1 }, strings.joinTitle),
     renderForm({ submitLabel: strings.join, onSubmit },
       renderField(strings.inviteCode, { name: 'invite', class: 'code', rows: 2, required: true, placeholder: 'hush-invite-…' }, strings.inviteCodeHint),
       renderField(strings.yourName, { ...nameAttributes, required: true }, strings.yourNameHint),
@@ -53,8 +53,8 @@ function renderRestore() {
     JSON.stringify({ passphrase: values.getText('passphrase') }), values.getFile('backup'),
   ])).then(loadSession);
   return [
-    html.h1({ tabindex: -1 }, strings.restoreTitle),
-    html.p({}, strings.restoreHint),
+    h('h1', { tabIndex: -1 }, strings.restoreTitle),
+    h('p', {}, strings.restoreHint),
     renderForm({ submitLabel: strings.restore, onSubmit },
       renderField(strings.backupFile, { name: 'backup', type: 'file', required: true }),
       renderField(strings.backupPassphrase, passphraseAttributes, strings.backupPassphraseHint)),
@@ -72,8 +72,8 @@ function renderUnlock(session) {
     showToast(isRestoring ? strings.errors.damaged_profile : strings.joinUnfinished);
   });
   return [
-    html.h1({ tabindex: -1 }, strings.unlockTitle),
+    h('h1', { tabIndex: -1 }, strings.unlockTitle),
     renderForm({ submitLabel: strings.unlock, onSubmit }, renderField(strings.passphrase, { ...passphraseAttributes, autofocus: true })),
-    html.details({}, html.summary({}, strings.forgotPassphrase), html.p({}, strings.forgotPassphraseHint), html.code({}, session.home)),
+    h('details', {}, h('summary', {}, strings.forgotPassphrase), h('p', {}, strings.forgotPassphraseHint), h('code', {}, session.home)),
   ];
 }

@@ -1,11 +1,11 @@
 // The list of conversations, the search, and the navigation.
 
-import { renderBrand, renderButton, renderIconButton } from '../shared/controls.js';
-import { getInputValue, html } from '../shared/dom.js';
+import { getInputValue, renderBrand, renderButton, renderIconButton } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime, isSameDay } from '../shared/locale.js';
 import { openDialog, renderPage } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { describeConversation } from './conversation.js';
 import { renderStartOptions } from './home.js';
 import { getConversationName, getSenderName, matchesQuery, renderConversationAvatar, renderShortId } from './names.js';
@@ -13,7 +13,7 @@ import { renderMatch, renderSearchPager, startSearch } from './search.js';
 import { findConversation, state } from './state.js';
 import { openConversation, openView } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { Content } from '../shared/dom.js' */
+/** @import { Content } from '../shared/vendor/preact.js' */
 /** @import { Conversation, Message } from './api.js' */
 /** @import { View } from './state.js' */
 
@@ -26,22 +26,22 @@ export function renderSidebar() {
   const { conversations, request_count } = state.overview;
   const connection = state.disconnection ? 'offline' : state.status?.is_stalled ? 'stalled' : state.status?.state ?? 'connecting';
   const isSavingData = connection === 'online' && state.status?.is_background;
-  const oninput = (/** @type {Event} */ event) => startSearch(getInputValue(event));
-  return html.div({ class: 'sidebar', role: phoneWidthQuery.matches ? 'main' : 'navigation', 'aria-label': strings.chats },
-    html.div({ class: 'sidebar-header row' },
-      html.h1({ class: 'row' }, renderBrand('Hush')),
-      html.span({ class: `connection grow ${connection}` }, isSavingData ? strings.dataSaver : strings.connection[connection]),
+  const onInput = (/** @type {Event} */ event) => startSearch(getInputValue(event));
+  return h('div', { class: 'sidebar', role: phoneWidthQuery.matches ? 'main' : 'navigation', 'aria-label': strings.chats },
+    h('div', { class: 'sidebar-header row' },
+      h('h1', { class: 'row' }, renderBrand('Hush')),
+      h('span', { class: `connection grow ${connection}` }, isSavingData ? strings.dataSaver : strings.connection[connection]),
       renderIconButton('plus', strings.newChat, () => openDialog(strings.newChat, renderStartOptions), { class: 'icon-button primary' })),
-    html.div({ class: 'search', role: 'search' },
+    h('div', { class: 'search', role: 'search' },
       renderIcon('search'),
-      html.input({ type: 'search', 'aria-label': strings.search, placeholder: strings.search, autocomplete: 'off', spellcheck: 'false', oninput })),
-    html.div({ class: 'sidebar-list' },
+      h('input', { type: 'search', 'aria-label': strings.search, placeholder: strings.search, autocomplete: 'off', spellcheck: false, onInput })),
+    h('div', { class: 'sidebar-list' },
       request_count > 0 && renderViewButton('requests', 'list-row', [
-        html.span({ class: 'avatar color-0' }, renderIcon('inbox')), html.strong({ class: 'grow' }, strings.requests), html.span({ class: 'count' }, String(request_count)),
+        h('span', { class: 'avatar color-0' }, renderIcon('inbox')), h('strong', { class: 'grow' }, strings.requests), h('span', { class: 'count' }, String(request_count)),
       ]),
-      state.query ? renderSearchResults() : html.ul({}, conversations.map((conversation) => renderRow(conversation))),
-      !state.query && conversations.length === 0 && html.div({ class: 'empty' }, renderIcon('chat'), strings.noChats)),
-    html.div({ class: 'sidebar-footer' },
+      state.query ? renderSearchResults() : h('ul', {}, conversations.map((conversation) => renderRow(conversation))),
+      !state.query && conversations.length === 0 && h('div', { class: 'empty' }, renderIcon('chat'), strings.noChats)),
+    h('div', { class: 'sidebar-footer' },
       renderViewButton('links', 'tab', [renderIcon('link'), strings.links]),
       renderViewButton('reports', 'tab', [renderIcon('flag'), strings.reports]),
       renderViewButton('settings', 'tab', [renderIcon('settings'), strings.settings])));
@@ -53,7 +53,7 @@ export function renderSidebar() {
  * @param {Content} label
  */
 function renderViewButton(view, className, label) {
-  return renderButton(label, () => openView(view), { class: className, 'data-target': view, 'aria-current': state.view === view });
+  return renderButton(label, () => openView(view), { class: className, 'data-target': view, 'aria-current': state.view === view || undefined });
 }
 
 /**
@@ -68,28 +68,28 @@ function renderRow(conversation, match) {
     ? [message.state === 'cancelled' && `${strings.messageStates.cancelled} · `,
       hasAuthor && [conversation.is_group && message.direction === 'in' && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
     : describeConversation(conversation);
-  return html.li({ key: match?.id ?? id }, renderButton([
+  return h('li', { key: match?.id ?? id }, renderButton([
     renderConversationAvatar(conversation),
-    html.span({ class: 'grow' },
-      html.span({ class: 'row' },
-        html.strong({ class: 'grow truncate' }, renderText(getConversationName(conversation))),
-        conversation.is_pinned && html.small({ class: 'row' }, renderIcon('pin', strings.pinned)),
-        message && html.small({}, formatTime(message.time, isSameDay(message.time, Date.now()) ? 'time' : 'shortDate'))),
-      html.span({ class: 'row' },
-        html.small({ class: match ? 'grow excerpt' : 'grow truncate' }, excerpt),
-        !match && conversation.failed_count ? html.small({ class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
-        !match && conversation.held_count ? html.small({ class: 'row failure' }, renderIcon('alert'), strings.heldCount(conversation.held_count)) : null,
-        !match && unread_count > 0 && html.span({ class: 'count' }, String(unread_count), html.span({ class: 'visually-hidden' }, ` ${strings.unread}`)))),
-  ], () => openConversation(id, match?.id), { class: 'list-row', 'data-target': id, 'aria-current': !match && state.chat?.id === id }));
+    h('span', { class: 'grow' },
+      h('span', { class: 'row' },
+        h('strong', { class: 'grow truncate' }, renderText(getConversationName(conversation))),
+        conversation.is_pinned && h('small', { class: 'row' }, renderIcon('pin', strings.pinned)),
+        message && h('small', {}, formatTime(message.time, isSameDay(message.time, Date.now()) ? 'time' : 'shortDate'))),
+      h('span', { class: 'row' },
+        h('small', { class: match ? 'grow excerpt' : 'grow truncate' }, excerpt),
+        !match && conversation.failed_count ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
+        !match && conversation.held_count ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.heldCount(conversation.held_count)) : null,
+        !match && unread_count > 0 && h('span', { class: 'count' }, String(unread_count), h('span', { class: 'visually-hidden' }, ` ${strings.unread}`)))),
+  ], () => openConversation(id, match?.id), { class: 'list-row', 'data-target': id, 'aria-current': (!match && state.chat?.id === id) || undefined }));
 }
 
 function renderSearchResults() {
   const { searchResults, query } = state;
   const conversations = state.overview.conversations.filter((conversation) => matchesQuery(getConversationName(conversation), query));
   return [
-    html.ul({}, conversations.map((conversation) => renderRow(conversation))),
-    html.p({ class: 'hint list-heading', role: 'status' }, searchResults ? strings.searchResultRange(searchResults.first_index + 1, searchResults.first_index + searchResults.messages.length, searchResults.total_count) : strings.searching),
-    html.ul({ class: 'search-results' }, searchResults?.messages.map((message) => {
+    h('ul', {}, conversations.map((conversation) => renderRow(conversation))),
+    h('p', { class: 'hint list-heading', role: 'status' }, searchResults ? strings.searchResultRange(searchResults.first_index + 1, searchResults.first_index + searchResults.messages.length, searchResults.total_count) : strings.searching),
+    h('ul', { class: 'search-results' }, searchResults?.messages.map((message) => {
       const conversation = findConversation(message.conversation_id);
       return conversation && renderRow(conversation, message);
     })),

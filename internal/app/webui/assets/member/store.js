@@ -1,16 +1,15 @@
 // Loads the state, and changes it. The page never edits its copy of the profile: it loads it again.
 
-import { focusElement } from '../shared/dom.js';
 import { setLanguage } from '../shared/locale.js';
-import { closeDialogs, renderPage, showToast } from '../shared/page.js';
+import { closeDialogs, focusElement, renderPage, showToast } from '../shared/page.js';
 import { coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
 import { loadDrafts } from './drafts.js';
 import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
 import { refreshSearch } from './search.js';
 import { createEmptyOverview, findConversation, state } from './state.js';
-/** @import { Caller, Preferences } from './api.js' */
-/** @import { View } from './state.js' */
+/** @import { Caller, Overview, OverviewList, Preferences } from './api.js' */
+/** @import { Chat, View } from './state.js' */
 
 const refreshIntervalMs = 80;
 
@@ -23,29 +22,92 @@ export function watchNavigation() {
   return () => navigation !== navigationCount;
 }
 
-export const refreshState = coalesceCalls(async () => {
-  // The details come first. A change that they no longer list as pending is then in the overview.
+/**
+ * The parts of the state to load again. A conversation includes its history and details, if it is open.
+ * @typedef {{all?: boolean, history?: boolean, lists?: OverviewList[], conversationIds?: string[]}} StaleParts
+ */
+const createStaleParts = () => ({
+  all: false, history: false, lists: new Set(/** @type {OverviewList[]} */ ([])), conversationIds: new Set(/** @type {string[]} */ ([])),
+});
+let stale = createStaleParts();
+
+/** @param {StaleParts} parts Resolves once the page shows them. */
+export function refreshState({ all = false, history = false, lists = [], conversationIds = [] } = { all: true }) {
+  stale.all ||= all;
+  stale.history ||= history;
+  for (const list of lists) stale.lists.add(list);
+  for (const id of conversationIds) stale.conversationIds.add(id);
+  return loadStaleParts();
+}
+
+const loadStaleParts = coalesceCalls(async () => {
+  const parts = stale;
+  stale = createStaleParts();
+  parts.all ||= !state.isLoaded;
+  try {
+    await loadParts(parts);
+  } catch (error) {
+    stale.all = true;
+    throw error;
+  }
+}, refreshIntervalMs);
+
+/** @param {typeof stale} parts */
+async function loadParts(parts) {
+  const isStale = (/** @type {string} */ id) => parts.all || parts.conversationIds.has(id);
+  const hasMessageChange = parts.all || parts.conversationIds.size > 0;
+  // The details come first. A change that they no longer list as pending is then in the overview. They fail if the chat is gone.
   const detailsChat = state.chat;
-  const details = detailsChat?.details && await callMethod('getDetails', { conversation_id: detailsChat.id }).catch(() => undefined); // The chat may be gone.
-  const overview = await callMethod('getOverview', {});
-  await dropDeletedQuotes();
+  const details = detailsChat?.details && isStale(detailsChat.id) &&
+    await callMethod('getDetails', { conversation_id: detailsChat.id }).catch(() => undefined);
+  const overview = await loadOverview(parts);
+  if (hasMessageChange) await dropDeletedQuotes();
   const { chat } = state;
-  if (chat && overview.conversations.some(({ id }) => id === chat.id)) {
-    chat.history = await callMethod('getHistory', { conversation_id: chat.id, anchor_ids: isFollowingNewest() ? [] : listVisibleMessageIds() });
-    if (chat === detailsChat) chat.details &&= details ?? chat.details;
-  } else if (chat) {
+  if (chat && !overview.conversations.some(({ id }) => id === chat.id)) {
     delete state.drafts[chat.id];
     state.chat = null;
     state.view = 'home';
+  } else if (chat && (parts.history || isStale(chat.id))) {
+    await loadHistory(chat);
+    if (chat === detailsChat) chat.details &&= details || chat.details;
   }
   state.overview = overview;
   state.isLoaded = true;
   renderPage();
   void markVisibleRead();
-  void refreshSearch().catch(() => {}); // The event stream reports a lost connection.
+  if (hasMessageChange) void refreshSearch().catch(() => {}); // The event stream reports a lost connection.
   // Deleting a conversation erases its stored draft, without has_draft_change.
   if (Object.entries(state.drafts).some(([id, { text }]) => text && !findConversation(id))) void loadDrafts().catch(() => {});
-}, refreshIntervalMs);
+}
+
+/**
+ * @param {typeof stale} parts
+ * @returns {Promise<Overview>}
+ */
+async function loadOverview({ all, lists, conversationIds }) {
+  if (!all && lists.size + conversationIds.size === 0) return state.overview;
+  const { conversation_ids, conversations: changed, ...loaded } =
+    await callMethod('getOverview', { is_partial: !all, lists: [...lists], conversation_ids: [...conversationIds] });
+  const byId = new Map([...state.overview.conversations, ...changed].map((conversation) => [conversation.id, conversation]));
+  // A conversation that is missing here has an event on its way.
+  const overview = { ...state.overview, ...loaded, conversations: conversation_ids.flatMap((id) => byId.get(id) ?? []) };
+  if (!all && describeNames(overview) !== describeNames(state.overview)) void refreshState().catch(() => {});
+  return overview;
+}
+
+/** @param {Overview} overview Its contacts' names and its blocks also appear in other conversations, whose events do not announce that. */
+function describeNames({ conversations, blocked }) {
+  const contacts = conversations.filter(({ member }) => member).map(({ id, name, display_name }) => [id, name, display_name]);
+  return JSON.stringify([contacts.sort(), blocked]);
+}
+
+/** @param {Chat} chat An unchanged message keeps its identity, so that its row is not rendered again. */
+async function loadHistory(chat) {
+  const anchor_ids = isFollowingNewest() ? [] : listVisibleMessageIds();
+  const history = await callMethod('getHistory', { conversation_id: chat.id, anchor_ids });
+  const previous = new Map(chat.history.messages.map((message) => [JSON.stringify(message), message]));
+  chat.history = { ...history, messages: history.messages.map((message) => previous.get(JSON.stringify(message)) ?? message) };
+}
 
 /** Without the hush process, the profile is locked and no timer runs. So the page keeps only the texts that it alone has. */
 export function unloadState() {
@@ -147,7 +209,7 @@ export async function openConversation(id, messageId) {
   scrollToMessage(targetId);
   if (messageId) focusElement(`[data-message="${messageId}"]`);
   else focusElement(findConversation(id)?.can_send ? '#composer' : 'main h1');
-  void refreshState();
+  void refreshState({ conversationIds: [id] });
 }
 
 /** @param {Preferences} preferences */

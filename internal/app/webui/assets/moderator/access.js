@@ -1,9 +1,9 @@
 // The administrator's settings: moderator credentials, and the contact for sanctioned members.
 
 import { confirmAction, openFormDialog, renderButton, renderCheckbox, renderCopyableCode, renderField } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { openDialog } from '../shared/page.js';
 import { renderFingerprint } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderTable } from './pager.js';
 import { applyChange, state } from './store.js';
@@ -36,7 +36,7 @@ function confirmRevocation(name) {
  * @param {string} code
  */
 export function showSecret(title, instruction, code) {
-  return openDialog(title, () => [html.p({}, `Copy it now: it is shown only once. ${instruction}`), renderCopyableCode('Code', code)]);
+  return openDialog(title, () => [h('p', {}, `Copy it now: it is shown only once. ${instruction}`), renderCopyableCode('Code', code)]);
 }
 
 async function editContact() {

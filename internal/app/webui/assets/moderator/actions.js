@@ -1,13 +1,14 @@
 // The dialogs that confirm an action. Each is bound to the member and the cases that it shows.
 
-import { openFormDialog, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
-import { showToast } from '../shared/page.js';
+import { openFormDialog, renderBanner, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
+import { formatTime } from '../shared/locale.js';
+import { renderPage, showToast } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { renderReportedText } from './evidence.js';
 import { formatUses, isInviteActive, renderInviteName } from './invites.js';
-import { formatAction, reasonLabels, renderCaseBadges, renderSender } from './labels.js';
-import { applyChange, state } from './store.js';
+import { formatAction, reasonLabels, renderCaseBadges, renderSender, renderStanding } from './labels.js';
+import { applyChange, refreshState, state } from './store.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Case, Invite, Standing } from './api.js' */
 
@@ -30,6 +31,9 @@ const consequences = {
  * @property {Case[]} [otherCases] The member's.
  */
 
+/** The note of the last refused action. The next dialog about that member starts with it. */
+let refused = { member: '', note: '' };
+
 export function isSenior() {
   return Boolean(state.summary?.moderator.senior);
 }
@@ -44,10 +48,12 @@ export function canActOnCase(action, listed) {
 
 /**
  * @param {Action} action
- * @param {Target} target
+ * @param {() => Target | undefined} findTarget It uses the loaded data, and returns undefined if action does not apply to that.
  */
-export function renderActionButton(action, target) {
-  return renderButton(formatAction(action), () => openActionDialog(action, target), { key: action, class: action === 'suspend' ? 'button danger' : 'button' });
+export function renderActionButton(action, findTarget) {
+  const target = findTarget();
+  const attributes = { key: action, class: action === 'suspend' ? 'button danger' : 'button' };
+  return target && renderButton(formatAction(action), () => openActionDialog(action, target, findTarget), attributes);
 }
 
 /** Suspends a member who may have no case, such as one whose device was stolen. */
@@ -56,7 +62,7 @@ export function renderSuspendByIdButton() {
   const onSubmit = (values) => applyChange('takeAction',
     { action: 'ACTION_SUSPEND', member: values.getText('member'), note: values.getText('note'), reason: Number(values.getText('reason')) });
   const openDialog = () => openFormDialog('Suspend a member', { submitLabel: 'Suspend', isDestructive: true, onSubmit },
-    html.p({}, 'The member cannot send or receive until a moderator reinstates them.'),
+    h('p', {}, 'The member cannot send or receive until a moderator reinstates them.'),
     renderField('Whole member ID', { name: 'member', required: true, autofocus: true }),
     renderReasonField(),
     renderNoteField(false));
@@ -64,16 +70,16 @@ export function renderSuspendByIdButton() {
 }
 
 /** @param {boolean} autofocus */
-function renderNoteField(autofocus) {
-  return renderField('Note (optional)', { name: 'note', rows: 2, autofocus }, 'It goes into the audit log. Members never see it.');
+function renderNoteField(autofocus, defaultValue = '') {
+  return renderField('Note (optional)', { name: 'note', rows: 2, autofocus, defaultValue }, 'It goes into the audit log. Members never see it.');
 }
 
 /** The reporter's category is not preselected: it could tell the sender which message was reported. */
 function renderReasonField() {
-  return html.label({ class: 'field' },
-    html.span({}, 'Reason that the member sees'),
-    html.select({ name: 'reason' }, Object.entries(reasonLabels).map(([value, label]) => html.option({ value }, label))),
-    html.small({}, 'Keep the general reason if a specific one would point to one message, and so to its reporter. ',
+  return h('label', { class: 'field' },
+    h('span', {}, 'Reason that the member sees'),
+    h('select', { name: 'reason' }, Object.entries(reasonLabels).map(([value, label]) => h('option', { value }, label))),
+    h('small', {}, 'Keep the general reason if a specific one would point to one message, and so to its reporter. ',
       state.summary?.contact ? ['They are told to ask: ', renderText(state.summary.contact)] : 'The administrator has set no contact, so they are told to ask whoever invited them.'));
 }
 
@@ -92,10 +98,18 @@ function describeCases(shownCases) {
  * @param {Action} action
  * @param {Target} target
  */
-async function openActionDialog(action, { member, standing, invite, selectedCase, closedCaseId, otherCases = [] }) {
-  const candidates = otherCases.filter((other) => canActOnCase(action, other));
-  /** @param {FormValues} values */
-  const onSubmit = (values) => applyChange('takeAction', {
+function listCandidates(action, { otherCases = [] }) {
+  return otherCases.filter((other) => canActOnCase(action, other));
+}
+
+/**
+ * @param {Action} action
+ * @param {Target} target
+ * @param {FormValues} values
+ */
+function takeAction(action, target, values) {
+  const { member, standing, invite, selectedCase, closedCaseId } = target;
+  return applyChange('takeAction', {
     action: `ACTION_${action.toUpperCase()}`,
     note: values.getText('note'),
     reason: Number(values.getText('reason')),
@@ -103,22 +117,73 @@ async function openActionDialog(action, { member, standing, invite, selectedCase
     // Only these two actions can undo a decision that followed the standing that was shown.
     expected_standing: action === 'suspend' || action === 'reinstate' ? standing ?? {} : undefined,
     ...(selectedCase
-      ? describeCases([selectedCase, ...candidates.filter(({ id }) => values.getAll('case').includes(id))])
+      ? describeCases([selectedCase, ...listCandidates(action, target).filter(({ id }) => values.getAll('case').includes(id))])
       : { member, amended_case_id: closedCaseId }),
   });
-  const selectAll = () => document.querySelectorAll('dialog [name="case"]').forEach((input) => Object.assign(input, { checked: true }));
+}
+
+/**
+ * The dialog keeps showing target, so that a poll cannot change what a click confirms. Only a refusal replaces it with current data.
+ * @param {Action} action
+ * @param {Target} target
+ * @param {() => Target | undefined} findTarget
+ */
+async function openActionDialog(action, target, findTarget) {
+  const { member } = target;
+  let changeText = '';
+  const initialCandidates = listCandidates(action, target);
+  /** @param {FormValues} values */
+  const onSubmit = (values) => takeAction(action, target, values).catch(async (error) => {
+    refused = { member, note: values.getText('note') };
+    await refreshState();
+    const current = findTarget();
+    if (!current) changeText = 'This action no longer applies. Your note is kept for your next action on this member.';
+    else if (JSON.stringify(current) !== JSON.stringify(target)) changeText = 'The data has changed. This dialog now shows the current state.';
+    target = current ?? target;
+    renderPage();
+    throw error;
+  });
   const label = formatAction(action);
   const result = await openFormDialog(label, { submitLabel: label, isDestructive: action === 'suspend', onSubmit },
-    html.p({}, consequences[action]),
-    renderDefinitions([['Sender', renderSender({ sender: member })]]),
+    h('p', {}, consequences[action]),
+    () => [changeText && renderBanner('warning', changeText), renderTarget(target)],
     (action === 'warn' || action === 'suspend') && renderReasonField(),
-    renderNoteField(true),
-    action === 'suspend' && invite && isInviteActive(invite) && renderCheckbox(['Also revoke the invite that admitted them: ', renderInviteName(invite)], { name: 'revoke' },
-      `${formatUses(invite)} used. Until it is revoked, they can join again as a new member.`),
-    candidates.length > 0 && html.fieldset({ class: 'stack compact' },
-      html.legend({}, 'Also apply to these cases'),
-      html.div({}, renderButton('Select all', selectAll, { class: 'link-button' })),
-      // The whole text is shown, so that a harmless first line cannot hide a threat.
-      candidates.map((other) => renderCheckbox([html.span({ class: 'row wrap' }, renderCaseBadges(other), html.code({}, other.id)), renderReportedText(other.message)], { name: 'case', value: other.id }))));
-  if (result) showToast('Done, and recorded in the audit log.');
+    renderNoteField(true, refused.member === member ? refused.note : ''),
+    () => [action === 'suspend' && renderRevocationCheckbox(target.invite), renderCandidates(listCandidates(action, target), initialCandidates)]);
+  if (!result) return;
+  refused = { member: '', note: '' };
+  showToast('Done, and recorded in the audit log.');
+}
+
+/** @param {Target} target */
+function renderTarget({ member, standing, selectedCase }) {
+  const changedTime = Number(standing?.changed_unix_ms ?? 0);
+  return renderDefinitions([
+    ['Sender', [renderSender({ sender: member }), ' ', renderStanding(standing)]],
+    [standing?.suspended ? 'Suspended' : 'Reinstated', changedTime > 0 && formatTime(changedTime)],
+    ['Case', selectedCase && h('span', { class: 'row wrap' }, renderCaseBadges(selectedCase))],
+  ]);
+}
+
+/** @param {Invite | null} invite */
+function renderRevocationCheckbox(invite) {
+  return invite && isInviteActive(invite) && renderCheckbox(['Also revoke the invite that admitted them: ', renderInviteName(invite)],
+    { name: 'revoke' }, `${formatUses(invite)} used. Until it is revoked, they can join again as a new member.`);
+}
+
+/**
+ * @param {Case[]} candidates The whole text is shown, so that a harmless first line cannot hide a threat.
+ * @param {Case[]} initialCandidates Those at the opening of the dialog.
+ */
+function renderCandidates(candidates, initialCandidates) {
+  const excluded = initialCandidates.filter(({ id }) => candidates.every((other) => other.id !== id));
+  const selectAll = () => document.querySelectorAll('dialog [name="case"]').forEach((input) => Object.assign(input, { checked: true }));
+  return candidates.length + excluded.length > 0 && h('fieldset', { class: 'stack compact' },
+    h('legend', {}, 'Also apply to these cases'),
+    h('div', {}, renderButton('Select all', selectAll, { class: 'link-button' })),
+    excluded.map(({ id }) => h('small', { key: id }, 'Case ', h('code', {}, id), ' has changed, and is no longer included.')),
+    // A case that has changed gets a new key, and so loses its selection.
+    candidates.map((other) => h('div', { key: JSON.stringify(describeCases([other])) }, renderCheckbox(
+      [h('span', { class: 'row wrap' }, renderCaseBadges(other), h('code', {}, other.id)), renderReportedText(other.message)],
+      { name: 'case', value: other.id }))));
 }

@@ -1,8 +1,8 @@
 // The audit log.
 
-import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
 import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { formatAction, reasonLabels, renderCaseLink, renderMemberLink } from './labels.js';
 import { Pager, renderTable } from './pager.js';
@@ -19,8 +19,8 @@ export const auditView = {
   renderContent: () => [
     renderTable('Audit entries', ['Time', 'Moderator', 'Action', 'Target', 'Member', 'Note'], log.items?.map((entry) => [
       entry.sequence, formatTime(Number(entry.unix_ms)), entry.moderator,
-      [formatAction(entry.action), entry.reason > 0 && html.small({}, reasonLabels[entry.reason])],
-      entry.target && (caseActions.includes(entry.action) ? renderCaseLink(entry.target) : html.code({}, entry.target)),
+      [formatAction(entry.action), entry.reason > 0 && h('small', {}, reasonLabels[entry.reason])],
+      entry.target && (caseActions.includes(entry.action) ? renderCaseLink(entry.target) : h('code', {}, entry.target)),
       entry.member && renderMemberLink(entry.member), renderText(entry.note),
     ])),
     log.renderControls(),

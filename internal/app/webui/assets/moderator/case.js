@@ -1,11 +1,12 @@
 // The selected case.
 
 import { renderButton, renderDefinitions } from '../shared/controls.js';
-import { focusElement, html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
+import { focusElement } from '../shared/page.js';
 import { CallError } from '../shared/rpc.js';
 import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { canActOnCase, isSenior, renderActionButton } from './actions.js';
 import { callMethod } from './api.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
@@ -14,7 +15,7 @@ import { formatAction, formatCount, formatTimeDistance, isClosed, kindLabels, re
 import { Pager } from './pager.js';
 import { Resource } from './resource.js';
 import { navigateTo, replaceRoute, state } from './store.js';
-/** @import { Action } from './actions.js' */
+/** @import { Action, Target } from './actions.js' */
 /** @import { AuditEntry, Case, CaseDetail } from './api.js' */
 
 const selection = new Resource(() => state.route.caseId || undefined, (id) => callMethod('getCase', { id }).catch((error) => {
@@ -58,32 +59,32 @@ export async function loadSelectedCase(listRows) {
 /** @param {Case[] | undefined} rows */
 export function renderSelectedCase(rows) {
   const detail = findListedDetail(rows);
-  if (!detail) return html.div({ class: 'card' }, html.div({ class: 'empty' }, renderIcon('shield'), 'The selected case and its proof appear here.'));
+  if (!detail) return h('div', { class: 'card' }, h('div', { class: 'empty' }, renderIcon('shield'), 'The selected case and its proof appear here.'));
   const { case: selected, commitments, standing, history, invite } = detail;
   const { message } = selected;
   const others = senderCases.items?.filter(({ id }) => id !== selected.id) ?? [];
   const pagerControls = senderCases.renderControls();
-  return html.article({ key: selected.id, class: 'card stack case' },
-    html.div({ class: 'row wrap' }, html.h2({ class: 'grow', tabindex: -1 }, `Reported ${kindLabels[message.kind]?.toLowerCase()}`), renderCaseBadges(selected)),
-    html.div({ class: 'stack compact case-actions' },
+  return h('article', { key: selected.id, class: 'card stack case' },
+    h('div', { class: 'row wrap' }, h('h2', { class: 'grow', tabIndex: -1 }, `Reported ${kindLabels[message.kind]?.toLowerCase()}`), renderCaseBadges(selected)),
+    h('div', { class: 'stack compact case-actions' },
       renderDefinitions([['Sender', [renderSender(message), ' ', renderStanding(standing)]]]),
-      renderActions(detail, others)),
+      renderActions(detail)),
     renderReportedText(message),
     renderDefinitions([
       ['Sent', formatTime(Number(message.sent_unix_ms))],
       ['Reported', `${formatTimeDistance(selected.reported_unix_ms)} ago · ${formatCount(selected.report_count, 'report')}`],
       ['Due', formatTime(Number(selected.due_unix_ms))],
-      ['Case', html.code({}, selected.id)],
+      ['Case', h('code', {}, selected.id)],
       ['Admitted by', message.sender && renderAdmittingInvite(invite)],
     ]),
     renderCommitments(message, commitments),
-    history.length > 0 && html.section({ class: 'stack compact history-entries' },
-      html.h3({}, 'History'),
-      html.ol({ class: 'stack compact' }, history.map((entry) => renderHistoryEntry(entry, selected)))),
-    (others.length > 0 || pagerControls) && html.section({ class: 'stack compact' },
-      html.h3({}, 'Other cases against this sender'),
-      html.ul({}, others.map((other) => html.li({ key: other.id },
-        renderButton([html.span({ class: 'grow truncate' }, renderExcerpt(other.message)), renderCaseBadges(other)], () => selectCase(other.id), { class: 'row related-case' })))),
+    history.length > 0 && h('section', { class: 'stack compact history-entries' },
+      h('h3', {}, 'History'),
+      h('ol', { class: 'stack compact' }, history.map((entry) => renderHistoryEntry(entry, selected)))),
+    (others.length > 0 || pagerControls) && h('section', { class: 'stack compact' },
+      h('h3', {}, 'Other cases against this sender'),
+      h('ul', {}, others.map((other) => h('li', { key: other.id },
+        renderButton([h('span', { class: 'grow truncate' }, renderExcerpt(other.message)), renderCaseBadges(other)], () => selectCase(other.id), { class: 'row related-case' })))),
       pagerControls));
 }
 
@@ -94,25 +95,41 @@ export function renderSelectedCase(rows) {
 function renderHistoryEntry({ action, moderator, unix_ms, note, target, reason }, selected) {
   const scope = target && target !== selected.id ? ' (in another case)' : '';
   const reasonText = reason > 1 ? ` · ${reasonLabels[reason]}` : '';
-  return html.li({}, html.small({}, `${formatAction(action)}${scope}${reasonText} · ${moderator} · ${formatTime(Number(unix_ms))}`), renderText(note));
+  return h('li', {}, h('small', {}, `${formatAction(action)}${scope}${reasonText} · ${moderator} · ${formatTime(Number(unix_ms))}`), renderText(note));
+}
+
+/** @param {CaseDetail} detail */
+function getMemberAction({ case: selected, standing }) {
+  return standing?.suspended ? 'reinstate' : selected.message.sender && isClosed(selected) && 'suspend';
 }
 
 /**
- * @param {CaseDetail} detail
- * @param {Case[]} others
+ * @param {Action} action
+ * @param {string} caseId
+ * @param {boolean} isOnMember
+ * @returns {Target | undefined}
  */
-function renderActions({ case: selected, standing, invite, senior_ruling }, others) {
+function findTarget(action, caseId, isOnMember) {
+  const detail = selection.response;
+  if (detail?.case.id !== caseId) return undefined;
+  const { case: selected, standing, invite } = detail;
+  const target = { member: selected.message.sender, standing, invite };
+  if (isOnMember) return action === getMemberAction(detail) ? { ...target, closedCaseId: caseId } : undefined;
   // Closing a batch of open cases must not include an escalated one.
-  const otherCases = others.filter((other) => other.state === 'CASE_STATE_OPEN' || other.state === selected.state);
-  const member = selected.message.sender;
+  const otherCases = senderCases.items?.filter(({ id, state }) => id !== caseId && (state === 'CASE_STATE_OPEN' || state === selected.state));
+  return canActOnCase(action, selected) ? { ...target, selectedCase: selected, otherCases } : undefined;
+}
+
+/** @param {CaseDetail} detail */
+function renderActions(detail) {
+  const { case: selected, senior_ruling } = detail;
   /** @type {Action[]} */
-  const caseActions = member ? ['dismiss', 'warn', 'suspend', 'escalate'] : ['dismiss', 'escalate'];
-  const memberAction = standing?.suspended ? 'reinstate' : member && isClosed(selected) && 'suspend';
-  const isMemberLocked = senior_ruling && !isSenior();
-  return html.div({ class: 'row wrap' },
-    caseActions.map((action) => canActOnCase(action, selected) && renderActionButton(action, { member, standing, invite, selectedCase: selected, otherCases })),
-    selected.state === 'CASE_STATE_ESCALATED' && !isSenior() && html.small({}, 'Only a senior moderator can close an escalated case.'),
-    memberAction && (isMemberLocked
-      ? html.small({}, `A senior moderator has ruled on this member, so only a senior moderator can ${memberAction} them.`)
-      : renderActionButton(memberAction, { member, standing, invite, closedCaseId: selected.id })));
+  const caseActions = selected.message.sender ? ['dismiss', 'warn', 'suspend', 'escalate'] : ['dismiss', 'escalate'];
+  const memberAction = getMemberAction(detail);
+  return h('div', { class: 'row wrap' },
+    caseActions.map((action) => renderActionButton(action, () => findTarget(action, selected.id, false))),
+    selected.state === 'CASE_STATE_ESCALATED' && !isSenior() && h('small', {}, 'Only a senior moderator can close an escalated case.'),
+    memberAction && (senior_ruling && !isSenior()
+      ? h('small', {}, `A senior moderator has ruled on this member, so only a senior moderator can ${memberAction} them.`)
+      : renderActionButton(memberAction, () => findTarget(memberAction, selected.id, true))));
 }

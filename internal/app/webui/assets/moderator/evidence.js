@@ -1,9 +1,9 @@
 // What a valid report proves.
 
 import { renderBadge, renderDefinitions } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatBytes, renderEvidence } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 /** @import { Commitment, ReportedMessage } from './api.js' */
 
 /** @param {ReportedMessage} message */
@@ -19,16 +19,16 @@ export function renderReportedText({ name, text }) {
  * @param {Commitment[]} commitments
  */
 export function renderCommitments({ sender, round }, commitments) {
-  const renderBytes = (/** @type {string} */ base64) => html.code({}, formatBytes(base64));
-  return html.section({ class: 'stack compact' },
-    html.h3({}, 'Proof'),
-    html.ol({ class: 'row wrap commitments' }, commitments.map((_, index) => html.li({}, renderBadge([renderIcon('check', 'Verified'), `Hop ${index + 1}`], 'success')))),
-    html.small({}, sender
+  const renderBytes = (/** @type {string} */ base64) => h('code', {}, formatBytes(base64));
+  return h('section', { class: 'stack compact' },
+    h('h3', {}, 'Proof'),
+    h('ol', { class: 'row wrap commitments' }, commitments.map((_, index) => h('li', {}, renderBadge([renderIcon('check', 'Verified'), `Hop ${index + 1}`], 'success')))),
+    h('small', {}, sender
       ? `The sender and all five hops signed this exact text in round ${round}. The reporter is anonymous.`
       : `All five hops signed this text in round ${round}, but the entry recorded no valid sender. This is evidence against the entry’s operator.`),
-    html.details({ class: 'signatures' },
-      html.summary({}, 'Keys and signatures'),
-      html.div({ class: 'stack' }, commitments.map(({ franking_key, root, signature }, index) => renderDefinitions([
+    h('details', { class: 'signatures' },
+      h('summary', {}, 'Keys and signatures'),
+      h('div', { class: 'stack' }, commitments.map(({ franking_key, root, signature }, index) => renderDefinitions([
         [`Hop ${index + 1} key`, renderBytes(franking_key)], ['Root', renderBytes(root)], ['Signature', renderBytes(signature)],
       ])))));
 }

@@ -1,8 +1,8 @@
 // The chart of reports received, by verdict.
 
 import { renderSelect } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
+import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { formatCount, verdictLabels } from './labels.js';
 import { renderTable } from './pager.js';
@@ -48,17 +48,17 @@ function sumCounts(counts) {
 function renderChart() {
   const totals = intervals.map(({ counts }) => sumCounts(counts));
   const axisMaximum = 2 * Math.ceil(Math.max(1, ...totals) / 2);
-  const bars = intervals.map(({ label, counts }, index) => html.g({},
-    html.title({}, `${label}: ${formatCount(sumCounts(counts), 'report')}`),
-    counts.map((count, verdict) => count > 0 && html.rect({
+  const bars = intervals.map(({ label, counts }, index) => h('g', {},
+    h('title', {}, `${label}: ${formatCount(sumCounts(counts), 'report')}`),
+    counts.map((count, verdict) => count > 0 && h('rect', {
       class: `verdict-${verdict}`, x: index + 0.1, width: 0.8, y: axisMaximum - sumCounts(counts.slice(0, verdict + 1)), height: count,
     }))));
-  return html.section({ class: 'card stack' },
-    html.h2({}, formatCount(sumCounts(totals), 'report')),
-    html.div({ class: 'chart' },
-      html.div({ class: 'y-axis' }, [axisMaximum, axisMaximum / 2, 0].map((value) => html.small({}, value.toLocaleString('en')))),
-      html.svg({ role: 'img', 'aria-label': 'Reports over time. The table below has the numbers.', viewBox: `0 0 ${intervals.length} ${axisMaximum}`, preserveAspectRatio: 'none' }, bars),
-      html.div({ class: 'x-axis' }, html.small({}, intervals[0]?.label), html.small({}, 'Now'))),
-    html.ul({ class: 'legend' }, verdictLabels.map((label, verdict) => html.li({ class: `verdict-${verdict}` },
-      `${label} `, html.strong({}, sumCounts(intervals.map(({ counts }) => counts[verdict] ?? 0)).toLocaleString('en'))))));
+  return h('section', { class: 'card stack' },
+    h('h2', {}, formatCount(sumCounts(totals), 'report')),
+    h('div', { class: 'chart' },
+      h('div', { class: 'y-axis' }, [axisMaximum, axisMaximum / 2, 0].map((value) => h('small', {}, value.toLocaleString('en')))),
+      h('svg', { role: 'img', 'aria-label': 'Reports over time. The table below has the numbers.', viewBox: `0 0 ${intervals.length} ${axisMaximum}`, preserveAspectRatio: 'none' }, bars),
+      h('div', { class: 'x-axis' }, h('small', {}, intervals[0]?.label), h('small', {}, 'Now'))),
+    h('ul', { class: 'legend' }, verdictLabels.map((label, verdict) => h('li', { class: `verdict-${verdict}` },
+      `${label} `, h('strong', {}, sumCounts(intervals.map(({ counts }) => counts[verdict] ?? 0)).toLocaleString('en'))))));
 }

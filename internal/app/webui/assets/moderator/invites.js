@@ -1,9 +1,9 @@
 // Invite codes: their list, and the invite that admitted a member.
 
 import { openFormDialog, renderBadge, renderButton, renderDefinitions, renderField } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
 import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { showSecret } from './access.js';
 import { callMethod } from './api.js';
 import { formatCount } from './labels.js';
@@ -22,7 +22,7 @@ export const invitesView = {
   title: 'Invites',
   icon: 'link',
   pollData: () => invites.loadPage(),
-  renderControls: () => [html.small({}, formatCount(state.summary?.member_count ?? 0, 'member')), renderButton('New invite', createInvite, { class: 'button primary' })],
+  renderControls: () => [h('small', {}, formatCount(state.summary?.member_count ?? 0, 'member')), renderButton('New invite', createInvite, { class: 'button primary' })],
   renderContent: () => [
     renderFilters('Label, creator or invite ID', ['All', 'Active']),
     renderTable('Invite codes', ['Invite', 'State', 'Used', 'Created', 'Expires', 'Action'], invites.items?.map((invite) => [
@@ -30,7 +30,7 @@ export const invitesView = {
       renderInviteName(invite),
       renderInviteState(invite),
       formatUses(invite),
-      [formatTime(Number(invite.created_unix_ms)), html.small({}, invite.creator)],
+      [formatTime(Number(invite.created_unix_ms)), h('small', {}, invite.creator)],
       formatTime(Number(invite.expires_unix_ms)),
       renderRevokeButton(invite, 'Revoke'),
     ])),
@@ -57,7 +57,7 @@ export function formatUses({ use_count, use_limit }) {
 
 /** @param {Invite} invite */
 export function renderInviteName({ label, id }) {
-  return [renderText(label), html.small({}, html.code({}, id))];
+  return [renderText(label), h('small', {}, h('code', {}, id))];
 }
 
 /** @param {Invite} invite */
@@ -67,8 +67,8 @@ function renderInviteState(invite) {
 
 /** @param {Invite | null} invite */
 export function renderAdmittingInvite(invite) {
-  if (!invite) return html.small({}, 'Not on record');
-  return [renderInviteName(invite), html.span({ class: 'row wrap' }, renderInviteState(invite), `${formatUses(invite)} used`, renderRevokeButton(invite, 'Revoke invite'))];
+  if (!invite) return h('small', {}, 'Not on record');
+  return [renderInviteName(invite), h('span', { class: 'row wrap' }, renderInviteState(invite), `${formatUses(invite)} used`, renderRevokeButton(invite, 'Revoke invite'))];
 }
 
 /**
@@ -83,7 +83,7 @@ function renderRevokeButton(invite, label) {
       ['Created', `${formatTime(Number(invite.created_unix_ms))} by ${invite.creator}`],
       ['Used', formatUses(invite)],
     ]),
-    html.p({}, 'The code stops working. Members who have joined stay.'));
+    h('p', {}, 'The code stops working. Members who have joined stay.'));
   return isInviteActive(invite) && renderButton(label, confirmRevocation, { class: 'button small danger' });
 }
 

@@ -1,12 +1,12 @@
 // Labels for the values that moderation returns.
 
 import { renderBadge, renderButton } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { formatDuration } from '../shared/locale.js';
 import { renderEncodedText, renderFingerprint } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { getCurrentTime, openView } from './store.js';
 /** @import { Tone } from '../shared/controls.js' */
-/** @import { Content } from '../shared/dom.js' */
+/** @import { Content } from '../shared/vendor/preact.js' */
 /** @import { Case, ReportedMessage, Standing } from './api.js' */
 
 /** @type {Record<number, [string, Tone]>} By reportwire.Category. */
@@ -91,7 +91,7 @@ function renderSearchLink(label, query) {
 
 /** @param {string} caseId */
 export function renderCaseLink(caseId) {
-  return renderSearchLink(html.code({}, caseId), caseId);
+  return renderSearchLink(h('code', {}, caseId), caseId);
 }
 
 /** @param {string} member A fingerprint. */

@@ -1,16 +1,16 @@
 // The queue, which lists each sender once, and the search of all cases.
 
 import { renderButton } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
+import { h } from '../shared/vendor/preact.js';
 import { isSenior } from './actions.js';
 import { callMethod } from './api.js';
 import { getSelectedCase, loadSelectedCase, renderSelectedCase, selectCase } from './case.js';
 import { formatCount, formatTimeDistance, isClosed, renderCaseBadges, renderExcerpt, renderHigherCategory, renderSender, renderStanding } from './labels.js';
 import { describeLoading, Pager, renderFilters } from './pager.js';
 import { openView, state } from './store.js';
-/** @import { Content } from '../shared/dom.js' */
+/** @import { Content } from '../shared/vendor/preact.js' */
 /** @import { Case, CaseFilter, SenderGroup } from './api.js' */
 /** @import { View } from './store.js' */
 
@@ -35,7 +35,7 @@ export const queueView = {
   title: 'Queue',
   icon: 'inbox',
   pollData: () => queue.loadPage().then(() => loadSelectedCase(listQueueRows)),
-  renderControls: () => html.small({}, 'One row for each sender, most urgent first.'),
+  renderControls: () => h('small', {}, 'One row for each sender, most urgent first.'),
   renderContent: () => [renderTotals(), renderColumns(listQueueRows(), 'No case is waiting.', queue.renderControls({ caseId: undefined }), queue.items)],
 };
 
@@ -78,8 +78,8 @@ function renderTotals() {
   if (!state.summary) return null;
   const { open_count, escalated_count, overdue_count, closed_count } = state.summary;
   const totals = { Open: open_count, Escalated: escalated_count, Overdue: overdue_count, Closed: closed_count };
-  return html.div({ class: 'totals' }, Object.entries(totals).map(([name, count]) =>
-    renderButton([html.small({}, name), html.strong({}, Number(count).toLocaleString('en'))], () => openFilteredCases(name), { class: 'card' })));
+  return h('div', { class: 'totals' }, Object.entries(totals).map(([name, count]) =>
+    renderButton([h('small', {}, name), h('strong', {}, Number(count).toLocaleString('en'))], () => openFilteredCases(name), { class: 'card' })));
 }
 
 /**
@@ -89,11 +89,11 @@ function renderTotals() {
  * @param {SenderGroup[]} [groups] Those of rows, in the queue.
  */
 function renderColumns(rows, emptyText, pagerControls, groups) {
-  return html.div({ class: 'case-columns' },
-    html.div({ class: 'stack compact' },
-      html.div({ class: 'card case-list' }, rows?.length
-        ? html.ul({}, rows.map((listed, index) => renderRow(listed, groups?.[index])))
-        : html.div({ class: 'empty' }, renderIcon('inbox'), rows ? emptyText : describeLoading())),
+  return h('div', { class: 'case-columns' },
+    h('div', { class: 'stack compact' },
+      h('div', { class: 'card case-list' }, rows?.length
+        ? h('ul', {}, rows.map((listed, index) => renderRow(listed, groups?.[index])))
+        : h('div', { class: 'empty' }, renderIcon('inbox'), rows ? emptyText : describeLoading())),
       pagerControls),
     renderSelectedCase(rows));
 }
@@ -104,12 +104,12 @@ function renderColumns(rows, emptyText, pagerControls, groups) {
  */
 function renderRow(listed, group) {
   const isCurrent = getSelectedCase()?.id === listed.id;
-  return html.li({ key: listed.id }, renderButton([
-    html.span({ class: 'row wrap' },
+  return h('li', { key: listed.id }, renderButton([
+    h('span', { class: 'row wrap' },
       renderCaseBadges(listed), group && renderHigherCategory(listed, group.highest_category), renderStanding(group?.standing),
-      html.span({ class: 'grow' }), group && html.small({}, formatCount(group.unresolved_count, 'case'))),
-    html.strong({ class: 'truncate' }, renderExcerpt(listed.message)),
-    html.small({ class: 'truncate' }, renderSender(listed.message)),
-    html.small({}, `${formatTimeDistance(listed.reported_unix_ms)} ago`, !isClosed(listed) && ` · due ${formatTime(Number(listed.due_unix_ms))}`),
-  ], () => selectCase(listed.id), { class: 'case-row', 'aria-current': isCurrent }));
+      h('span', { class: 'grow' }), group && h('small', {}, formatCount(group.unresolved_count, 'case'))),
+    h('strong', { class: 'truncate' }, renderExcerpt(listed.message)),
+    h('small', { class: 'truncate' }, renderSender(listed.message)),
+    h('small', {}, `${formatTimeDistance(listed.reported_unix_ms)} ago`, !isClosed(listed) && ` · due ${formatTime(Number(listed.due_unix_ms))}`),
+  ], () => selectCase(listed.id), { class: 'case-row', 'aria-current': isCurrent || undefined }));
 }

@@ -1,9 +1,9 @@
 // The entry point of the moderator console.
 
 import { renderBanner, renderBrand, renderButton } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { renderPage, startPage } from '../shared/page.js';
+import { h } from '../shared/vendor/preact.js';
 import { moderatorsView } from './access.js';
 import { auditView } from './audit.js';
 import { intakeView } from './intake.js';
@@ -24,15 +24,15 @@ function renderContent() {
   const view = getView();
   const views = state.views.filter((item) => item !== moderatorsView || summary?.moderator.name === 'admin');
   document.title = Number(summary?.overdue_count) > 0 ? `(${summary?.overdue_count} overdue) Hush moderation` : 'Hush moderation';
-  return html.div({ class: 'console' },
-    html.header({},
+  return h('div', { class: 'console' },
+    h('header', {},
       renderBrand('Hush moderation'),
-      html.nav({ 'aria-label': 'Console' },
-        views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView({ viewTitle: item.title }), { class: 'row', 'aria-current': item === view }))),
-      summary && html.small({}, 'Signed in as ', html.strong({}, summary.moderator.name))),
-    view && html.main({ key: state.visitCount, class: 'stack' },
-      html.div({ class: 'row wrap title-row' }, html.h1({ class: 'grow', tabindex: -1 }, view.title), summary && view.renderControls?.()),
-      html.div({ class: 'alerts stack compact', role: 'alert' }, failure && renderBanner('danger', failure), summary && renderAlerts(summary)),
+      h('nav', { 'aria-label': 'Console' },
+        views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView({ viewTitle: item.title }), { class: 'row', 'aria-current': item === view || undefined }))),
+      summary && h('small', {}, 'Signed in as ', h('strong', {}, summary.moderator.name))),
+    view && h('main', { key: state.visitCount, class: 'stack' },
+      h('div', { class: 'row wrap title-row' }, h('h1', { class: 'grow', tabIndex: -1 }, view.title), summary && view.renderControls?.()),
+      h('div', { class: 'alerts stack compact', role: 'alert' }, failure && renderBanner('danger', failure), summary && renderAlerts(summary)),
       summary && view.renderContent()));
 }
 

@@ -1,10 +1,10 @@
 // Paged lists, their filters, and tables.
 
 import { renderButton, renderField, renderForm, renderSelect } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
+import { h } from '../shared/vendor/preact.js';
 import { Resource } from './resource.js';
 import { navigateTo, replaceRoute, state } from './store.js';
-/** @import { Content } from '../shared/dom.js' */
+/** @import { Content } from '../shared/vendor/preact.js' */
 /** @import { Page, Paged } from './api.js' */
 /** @import { Route } from './store.js' */
 
@@ -80,9 +80,9 @@ export class Pager {
     const pageIndex = this.#pageIndex;
     const hasNext = Boolean(this.#resource.response?.response.next_page_token);
     const openPage = (/** @type {number} */ index) => navigateTo({ ...changes, ...this.#buildRoute(index) });
-    return (pageIndex > 0 || hasNext) && html.div({ class: 'pager' },
+    return (pageIndex > 0 || hasNext) && h('div', { class: 'pager' },
       renderButton('Previous', () => openPage(pageIndex - 1), { class: 'button small', disabled: pageIndex === 0 }),
-      html.small({ role: 'status' }, `Page ${pageIndex + 1}`),
+      h('small', { role: 'status' }, `Page ${pageIndex + 1}`),
       renderButton('Next', () => openPage(pageIndex + 1), { class: 'button small', disabled: !hasNext }));
   }
 }
@@ -98,7 +98,7 @@ export function renderFilters(queryLabel, filterNames) {
     const query = /** @type {HTMLInputElement} */ (document.querySelector('.filters [name="query"]')).value.trim();
     return navigateTo({ ...changes, query, caseId: undefined, pageIndexes: {} });
   };
-  return html.div({ class: 'filters', role: 'search' },
+  return h('div', { class: 'filters', role: 'search' },
     renderForm({ submitLabel: 'Search', isInline: true, onSubmit: () => applyFilter({}) },
       renderField(queryLabel, { name: 'query', type: 'search', defaultValue: state.route.query ?? '' })),
     filterNames && renderSelect('State', state.route.filterName ?? 'All', filterNames.map((name) => [name, name]), (filterName) => applyFilter({ filterName })));
@@ -116,8 +116,8 @@ export function describeLoading() {
  */
 export function renderTable(label, headings, rows) {
   const emptyText = state.route.query || (state.route.filterName ?? 'All') !== 'All' ? 'Nothing matches.' : 'Nothing here yet.';
-  if (!rows?.length) return html.div({ class: 'card' }, html.p({ class: 'empty' }, rows ? emptyText : describeLoading()));
-  return html.div({ class: 'card table-frame', role: 'region', 'aria-label': label, tabindex: 0 }, html.table({},
-    html.thead({}, html.tr({}, headings.map((heading) => html.th({ scope: 'col' }, heading)))),
-    html.tbody({}, rows.map(([key, ...cells]) => html.tr({ key }, cells.map((cell) => html.td({}, cell)))))));
+  if (!rows?.length) return h('div', { class: 'card' }, h('p', { class: 'empty' }, rows ? emptyText : describeLoading()));
+  return h('div', { class: 'card table-frame', role: 'region', 'aria-label': label, tabIndex: 0 }, h('table', {},
+    h('thead', {}, h('tr', {}, headings.map((heading) => h('th', { scope: 'col' }, heading)))),
+    h('tbody', {}, rows.map(([key, ...cells]) => h('tr', { key }, cells.map((cell) => h('td', {}, cell)))))));
 }

@@ -1,10 +1,9 @@
 // The state that all views share, its loading, and navigation.
 
-import { focusElement } from '../shared/dom.js';
-import { closeDialogs, describeError, renderPage, showToast } from '../shared/page.js';
+import { closeDialogs, describeError, focusElement, renderPage, showToast } from '../shared/page.js';
 import { CallError, coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
-/** @import { Content } from '../shared/dom.js' */
+/** @import { Content } from '../shared/vendor/preact.js' */
 /** @import { IconName } from '../shared/icons.js' */
 /** @import { Caller, Summary } from './api.js' */
 

@@ -1,8 +1,8 @@
 // The suspended members, who stay listed after their cases are erased.
 
-import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
 import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
 import { isSenior, renderActionButton, renderSuspendByIdButton } from './actions.js';
 import { callMethod } from './api.js';
 import { renderAdmittingInvite } from './invites.js';
@@ -25,10 +25,10 @@ export const suspendedView = {
     renderTable('Suspended members', ['Member', 'Since', 'Note', 'Admitted by', 'Action'], members.items?.map(({ member, standing, suspension, invite, senior_ruling }) => [
       member,
       renderMemberLink(member),
-      [formatTime(Number(standing?.changed_unix_ms)), html.small({}, suspension?.moderator)],
+      [formatTime(Number(standing?.changed_unix_ms)), h('small', {}, suspension?.moderator)],
       renderText(suspension?.note ?? ''),
       renderAdmittingInvite(invite),
-      senior_ruling && !isSenior() ? html.small({}, 'Senior moderators only') : renderActionButton('reinstate', { member, standing, invite }),
+      senior_ruling && !isSenior() ? h('small', {}, 'Senior moderators only') : renderActionButton('reinstate', () => members.items?.find((row) => row.member === member)),
     ])),
     members.renderControls(),
   ],

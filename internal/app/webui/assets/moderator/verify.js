@@ -1,9 +1,9 @@
 // The verification of an exported report, or of a reporter's proof.
 
 import { InputError, renderDefinitions, renderField, renderForm } from '../shared/controls.js';
-import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
 import { renderPage } from '../shared/page.js';
+import { h } from '../shared/vendor/preact.js';
 import { verifyFile } from './api.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
 import { kindLabels, renderSender, verdictLabels } from './labels.js';
@@ -30,11 +30,11 @@ let choice = { visitCount: 0 };
 export const verifyView = {
   title: 'Verify a file',
   icon: 'shield',
-  renderContent: () => html.div({ class: 'case-columns' },
-    html.div({ class: 'card' }, renderForm({ submitLabel: 'Verify', onSubmit: submitFile },
-      renderField('Proof or exported report', { name: 'report', type: 'file', required: true, onchange: recordChoice, oncancel: recordChoice },
+  renderContent: () => h('div', { class: 'case-columns' },
+    h('div', { class: 'card' }, renderForm({ submitLabel: 'Verify', onSubmit: submitFile },
+      renderField('Proof or exported report', { name: 'report', type: 'file', required: true, onChange: recordChoice, onCancel: recordChoice },
         'A member creates it with “Save proof”, or with “hush report ID” and --proof or --export. Verifying opens no case, and revealing a sender is audited.'))),
-    html.div({ role: 'status' }, renderChosenVerification())),
+    h('div', { role: 'status' }, renderChosenVerification())),
 };
 
 /** @param {Event} event Choosing the same path again gives a cancel event, although its contents may have changed. */
@@ -61,11 +61,11 @@ function renderChosenVerification() {
 
 /** @param {Verification} result */
 function renderVerification({ verdict, message, commitments }) {
-  return html.article({ class: 'card stack case' },
-    html.h2({}, `Verdict: ${verdictLabels[verdict]}`),
+  return h('article', { class: 'card stack case' },
+    h('h2', {}, `Verdict: ${verdictLabels[verdict]}`),
     message ? [
       renderReportedText(message),
       renderDefinitions([['Sender', renderSender(message)], ['Sent', formatTime(Number(message.sent_unix_ms))], ['Type', kindLabels[message.kind]]]),
       renderCommitments(message, commitments),
-    ] : html.p({}, explanations[verdict]));
+    ] : h('p', {}, explanations[verdict]));
 }

@@ -1,12 +1,17 @@
 // Buttons, forms and the dialogs that both pages use.
 
-import { getInputValue, html } from './dom.js';
 import { renderIcon } from './icons.js';
 import { sharedStrings } from './locale.js';
-import { describeError, openDialog, renderPage, showToast } from './page.js';
+import { describeError, openDialog, showToast } from './page.js';
 import { CallError } from './rpc.js';
-/** @import { Attributes, Content } from './dom.js' */
+import { useLayoutEffect, useRef, useState } from './vendor/hooks.js';
+import { h } from './vendor/preact.js';
+/** @import { Attributes, Content } from './vendor/preact.js' */
 /** @import { IconName } from './icons.js' */
+
+/**
+ * @typedef {Pick<Attributes<'input'>, 'name' | 'value' | 'checked' | 'defaultChecked' | 'onChange'> & {type?: 'radio', role?: 'switch'}} CheckboxAttributes
+ */
 
 /** An error whose message is ready to show in a form. */
 export class InputError extends Error {}
@@ -22,6 +27,11 @@ export class FormValues extends FormData {
   getFile(name) {
     return /** @type {File} */ (this.get(name));
   }
+}
+
+/** @param {Event} event An event of an input, a select or a textarea. */
+export function getInputValue(event) {
+  return /** @type {HTMLInputElement} */ (event.target).value;
 }
 
 /**
@@ -42,18 +52,18 @@ async function runExclusively(element, action) {
 /**
  * @param {Content} label
  * @param {() => unknown} action
- * @param {Attributes} attributes
+ * @param {Attributes<'button'>} attributes
  */
 export function renderButton(label, action, attributes = {}) {
-  const onclick = (/** @type {Event} */ event) => runExclusively(/** @type {Element} */ (event.currentTarget), action);
-  return html.button({ type: 'button', class: 'button', onclick, ...attributes }, label);
+  const onClick = (/** @type {Event} */ event) => runExclusively(/** @type {Element} */ (event.currentTarget), action);
+  return h('button', { type: 'button', class: 'button', onClick, ...attributes }, label);
 }
 
 /**
  * @param {IconName} icon
  * @param {string} label
  * @param {() => unknown} action
- * @param {Attributes} attributes
+ * @param {Attributes<'button'>} attributes
  */
 export function renderIconButton(icon, label, action, attributes = {}) {
   return renderButton(renderIcon(icon), action, { class: 'icon-button', 'aria-label': label, title: label, ...attributes });
@@ -62,27 +72,24 @@ export function renderIconButton(icon, label, action, attributes = {}) {
 /**
  * Renders an input, or a textarea if attributes has rows. The browser neither saves nor spell-checks its text.
  * @param {string} label
- * @param {Attributes} attributes
+ * @param {Attributes<'input'> | Attributes<'textarea'>} attributes
  * @param {string} [hint]
  */
 export function renderField(label, attributes, hint) {
-  return html.label({ class: 'field' },
-    html.span({}, label),
-    html[attributes.rows ? 'textarea' : 'input']({ autocomplete: 'off', spellcheck: 'false', dir: 'auto', ...attributes }),
-    hint && html.small({}, hint));
+  return h('label', { class: 'field' },
+    h('span', {}, label),
+    h('rows' in attributes ? 'textarea' : 'input', { autocomplete: 'off', spellcheck: false, dir: 'auto', ...attributes }),
+    hint && h('small', {}, hint));
 }
 
 /**
  * @param {Content} label
- * @param {Attributes} attributes
+ * @param {CheckboxAttributes} attributes
  * @param {string} [hint]
  */
 export function renderCheckbox(label, attributes, hint) {
-  return html.label({ class: 'checkbox' }, html.input({ type: 'checkbox', ...attributes }), html.span({}, label, hint && html.small({}, hint)));
+  return h('label', { class: 'checkbox' }, h('input', /** @type {Attributes<'input'>} */ ({ type: 'checkbox', ...attributes })), h('span', {}, label, hint && h('small', {}, hint)));
 }
-
-/** @type {Map<string, {checked: boolean, saved: Promise<unknown>}>} The newest unfinished change of each switch, by label. */
-const pendingSwitches = new Map();
 
 /**
  * Shows a change at once, and saves changes in the order of the clicks.
@@ -92,16 +99,20 @@ const pendingSwitches = new Map();
  * @param {string} [hint]
  */
 export function renderSwitch(label, isChecked, onChange, hint) {
-  const onchange = async (/** @type {Event} */ event) => {
+  return h(Switch, { label, isChecked: Boolean(isChecked), onChange, hint });
+}
+
+/** @param {{label: string, isChecked: boolean, onChange: (isChecked: boolean) => unknown, hint?: string}} props */
+function Switch({ label, isChecked, onChange, hint }) {
+  const [pendingValue, setPendingValue] = useState(/** @type {boolean | null} */ (null));
+  const newestSave = useRef(/** @type {Promise<unknown> | null} */ (null));
+  const saveChange = async (/** @type {Event} */ event) => {
     const { checked } = /** @type {HTMLInputElement} */ (event.target);
-    const change = { checked, saved: Promise.allSettled([pendingSwitches.get(label)?.saved]).then(() => onChange(checked)) };
-    pendingSwitches.set(label, change);
-    await change.saved.finally(() => {
-      if (pendingSwitches.get(label) === change) pendingSwitches.delete(label);
-      renderPage();
-    });
+    const save = newestSave.current = Promise.allSettled([newestSave.current]).then(() => onChange(checked));
+    setPendingValue(checked);
+    await save.finally(() => newestSave.current === save && setPendingValue(null));
   };
-  return renderCheckbox(label, { role: 'switch', checked: pendingSwitches.get(label)?.checked ?? Boolean(isChecked), onchange }, hint);
+  return renderCheckbox(label, { role: 'switch', checked: pendingValue ?? isChecked, onChange: saveChange }, hint);
 }
 
 /**
@@ -111,10 +122,10 @@ export function renderSwitch(label, isChecked, onChange, hint) {
  * @param {(value: string) => unknown} onChange
  */
 export function renderSelect(label, value, options, onChange) {
-  return html.label({ class: 'field' },
-    html.span({}, label),
-    html.select({ value, onchange: (/** @type {Event} */ event) => onChange(getInputValue(event)) },
-      options.map(([value, label]) => html.option({ key: value, value }, label))));
+  return h('label', { class: 'field' },
+    h('span', {}, label),
+    h('select', { value, onChange: (/** @type {Event} */ event) => onChange(getInputValue(event)) },
+      options.map(([value, label]) => h('option', { key: value, value }, label))));
 }
 
 /**
@@ -131,45 +142,52 @@ export function renderSelect(label, value, options, onChange) {
  * @param {FormOptions} options
  * @param {Content[]} fields
  */
-export function renderForm({ submitLabel, onSubmit, isDestructive, isInline, resetsAfterSubmit, onCancel }, ...fields) {
-  /** @param {SubmitEvent} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
-    const form = /** @type {HTMLFormElement} */ (event.target);
-    return runExclusively(form, () => submitForm(form, async (values) => {
-      await onSubmit(values);
-      if (resetsAfterSubmit && [...new FormData(form)].every(([name, value]) => value === values.get(name))) form.reset();
-    }));
-  };
-  const variant = isDestructive ? 'primary danger' : 'primary';
-  return html.form({ class: isInline ? 'inline-form' : 'stack', novalidate: true, onsubmit },
-    fields,
-    html.p({ class: 'form-error', role: 'alert' }),
-    html.div({ class: 'form-buttons' },
-      onCancel && renderButton(sharedStrings.cancel, onCancel),
-      html.button({ type: 'submit', class: isInline ? 'button' : `button ${variant}` }, submitLabel)));
+export function renderForm(options, ...fields) {
+  return h(Form, { ...options, fields });
 }
 
-/**
- * Validates in the page's language; the browser's own messages would be in the browser's.
- * @param {HTMLFormElement} form
- * @param {FormOptions['onSubmit']} onSubmit
- */
-async function submitForm(form, onSubmit) {
-  const output = form.querySelector('.form-error');
-  output?.replaceChildren();
-  try {
-    const invalid = /** @type {HTMLInputElement | null} */ (form.querySelector('input:invalid, textarea:invalid'));
-    invalid?.focus();
-    if (invalid) throw new InputError(invalid.value.trim() ? sharedStrings.invalid : sharedStrings.required);
-    await onSubmit(new FormValues(form));
-  } catch (error) {
-    if (!(error instanceof CallError || error instanceof InputError)) throw error;
-    const text = error instanceof CallError ? describeError(error) : error.message;
-    if (!form.isConnected) return showToast(text, 'toast danger');
-    output?.replaceChildren(text);
-    if (!form.querySelector(':invalid:focus')) output?.scrollIntoView({ block: 'nearest' });
-  }
+/** @param {FormOptions & {fields: Content}} props */
+function Form({ submitLabel, onSubmit, isDestructive, isInline, resetsAfterSubmit, onCancel, fields }) {
+  const [errorText, setErrorText] = useState('');
+  const output = useRef(/** @type {HTMLParagraphElement | null} */ (null));
+  useLayoutEffect(() => {
+    if (errorText && !document.querySelector(':invalid:focus')) output.current?.scrollIntoView({ block: 'nearest' });
+  }, [errorText]);
+  /** @param {HTMLFormElement} form */
+  const submitForm = async (form) => {
+    setErrorText('');
+    try {
+      validateForm(form);
+      const values = new FormValues(form);
+      await onSubmit(values);
+      if (resetsAfterSubmit && [...new FormData(form)].every(([name, value]) => value === values.get(name))) form.reset();
+    } catch (error) {
+      if (!(error instanceof CallError || error instanceof InputError)) throw error;
+      const text = error instanceof CallError ? describeError(error) : error.message;
+      if (form.isConnected) setErrorText(text);
+      else showToast(text, 'toast danger');
+    }
+  };
+  /** @param {Event} event */
+  const handleSubmit = (event) => {
+    event.preventDefault();
+    const form = /** @type {HTMLFormElement} */ (event.target);
+    return runExclusively(form, () => submitForm(form));
+  };
+  const variant = isDestructive ? 'primary danger' : 'primary';
+  return h('form', { class: isInline ? 'inline-form' : 'stack', noValidate: true, onSubmit: handleSubmit },
+    fields,
+    h('p', { ref: output, class: 'form-error', role: 'alert' }, errorText),
+    h('div', { class: 'form-buttons' },
+      onCancel && renderButton(sharedStrings.cancel, onCancel),
+      h('button', { type: 'submit', class: isInline ? 'button' : `button ${variant}` }, submitLabel)));
+}
+
+/** @param {HTMLFormElement} form The browser's own messages would be in the browser's language, and not the page's. */
+function validateForm(form) {
+  const invalid = /** @type {HTMLInputElement | null} */ (form.querySelector('input:invalid, textarea:invalid'));
+  invalid?.focus();
+  if (invalid) throw new InputError(invalid.value.trim() ? sharedStrings.invalid : sharedStrings.required);
 }
 
 /**
@@ -179,7 +197,7 @@ async function submitForm(form, onSubmit) {
  * @template Result
  * @param {string} title
  * @param {Omit<FormOptions, 'onSubmit'> & {onSubmit: (values: FormValues) => Promise<Result>, takesFocus?: boolean}} options
- * @param {Content[]} fields
+ * @param {(Content | (() => Content))[]} fields A function is called at each render.
  * @returns {Promise<Result | undefined>} The result of options.onSubmit, or undefined if the user cancels.
  */
 export async function openFormDialog(title, options, ...fields) {
@@ -194,9 +212,9 @@ export async function openFormDialog(title, options, ...fields) {
       isCompleted = true;
       closeDialog();
     },
-  }, fields));
+  }, fields.map((field) => (typeof field === 'function' ? field() : field))));
   const wasCancelled = !isCompleted;
-  const result = await submission?.catch(() => undefined); // submitForm shows the error.
+  const result = await submission?.catch(() => undefined); // The form shows the error.
   if (!(wasCancelled && isCompleted && options.takesFocus)) return result;
   showToast(sharedStrings.tooLateToCancel);
   return undefined;
@@ -210,7 +228,7 @@ export async function openFormDialog(title, options, ...fields) {
  * @param {Content} [subject] What the action applies to. A list can move under the pointer just before the click.
  */
 export function confirmAction(label, consequence, action, subject) {
-  void openFormDialog(label, { submitLabel: label, isDestructive: true, onSubmit: action }, subject, html.p({}, consequence));
+  void openFormDialog(label, { submitLabel: label, isDestructive: true, onSubmit: action }, subject, h('p', {}, consequence));
 }
 
 /**
@@ -221,7 +239,7 @@ export function renderCopyableCode(label, code) {
   const selectCode = (/** @type {Event} */ event) => /** @type {HTMLTextAreaElement} */ (event.target).select();
   const copyCode = () => navigator.clipboard.writeText(code).then(() => showToast(sharedStrings.copied));
   return [
-    renderField(label, { class: 'code', rows: 3, readonly: true, value: code, onfocus: selectCode }),
+    renderField(label, { class: 'code', rows: 3, readOnly: true, value: code, onFocus: selectCode }),
     renderButton(sharedStrings.copy, copyCode, { class: 'button primary', autofocus: true }),
   ];
 }
@@ -243,7 +261,7 @@ export function downloadFile(fileName, contents) {
  * @param {Tone} tone
  */
 export function renderBadge(label, tone = 'neutral') {
-  return html.span({ class: `badge ${tone}` }, label);
+  return h('span', { class: `badge ${tone}` }, label);
 }
 
 /**
@@ -252,15 +270,15 @@ export function renderBadge(label, tone = 'neutral') {
  * @param {Content} [control]
  */
 export function renderBanner(tone, text, control) {
-  return html.div({ class: `banner ${tone}` }, renderIcon(tone === 'warning' || tone === 'danger' ? 'alert' : 'info'), html.p({ class: 'grow' }, text), control);
+  return h('div', { class: `banner ${tone}` }, renderIcon(tone === 'warning' || tone === 'danger' ? 'alert' : 'info'), h('p', { class: 'grow' }, text), control);
 }
 
 /** @param {[term: string, definition: Content][]} rows Those with an empty definition are omitted. */
 export function renderDefinitions(rows) {
-  return html.dl({}, rows.map(([term, definition]) => definition && [html.dt({}, term), html.dd({}, definition)]));
+  return h('dl', {}, rows.map(([term, definition]) => definition && [h('dt', {}, term), h('dd', {}, definition)]));
 }
 
 /** @param {string} name */
 export function renderBrand(name) {
-  return html.span({ class: 'brand' }, html.img({ src: '/shared/icon.svg', alt: '' }), name);
+  return h('span', { class: 'brand' }, h('img', { src: '/shared/icon.svg', alt: '' }), name);
 }

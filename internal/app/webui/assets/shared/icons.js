@@ -1,6 +1,6 @@
 // Stroked icons on a grid of 24 units.
 
-import { html } from './dom.js';
+import { h } from './vendor/preact.js';
 
 const circle = 'M3 12a9 9 0 1 0 18 0a9 9 0 1 0-18 0';
 
@@ -37,5 +37,5 @@ const paths = {
  * @param {string} [label] Without it, the icon is decorative.
  */
 export function renderIcon(name, label) {
-  return html.svg({ class: 'icon', viewBox: '0 0 24 24', role: label && 'img', 'aria-label': label, 'aria-hidden': !label }, html.path({ d: paths[name] }));
+  return h('svg', { class: 'icon', viewBox: '0 0 24 24', role: label ? 'img' : undefined, 'aria-label': label, 'aria-hidden': !label }, h('path', { d: paths[name] }));
 }

@@ -1,11 +1,12 @@
-// The render loop, and what lies above a page: dialogs, toasts and announcements.
+// The root of a page's Preact tree, and what lies above the page: dialogs, toasts and announcements.
 
 import { captureControlPositions, guardClick } from './click_guard.js';
-import { focusElement, html, renderInto } from './dom.js';
 import { renderIcon } from './icons.js';
 import { sharedStrings } from './locale.js';
 import { CallError, isTransportCode } from './rpc.js';
-/** @import { Content } from './dom.js' */
+import { useLayoutEffect, useRef } from './vendor/hooks.js';
+import { h, render } from './vendor/preact.js';
+/** @import { Content } from './vendor/preact.js' */
 
 /**
  * @typedef {object} Page
@@ -14,15 +15,17 @@ import { CallError, isTransportCode } from './rpc.js';
  * @property {() => () => void} [captureScroll] Runs before a render, and its result runs after it.
  */
 /** @typedef {(closeDialog: () => void) => Content} DialogBody */
+/** @typedef {{id: number, title: string, renderBody: DialogBody, onClose: () => void}} OpenDialog */
 
 const toastDurationMs = 6000;
 
 /** @type {Page} */
 let page;
-/** @type {Map<HTMLDialogElement, () => Content>} In the order of opening. */
-const dialogs = new Map();
+/** @type {OpenDialog[]} In the order of opening. */
+let dialogs = [];
 let dialogCount = 0;
 let toast = { text: '', className: '', timer: 0 };
+let isRendering = false;
 
 /** @param {Page} definition */
 export function startPage(definition) {
@@ -41,23 +44,38 @@ export function describeError(error) {
   return isTransportCode(error.code) ? sharedStrings[error.code] : page.describeError(error);
 }
 
-/** Makes the document match the state. */
+/** Makes the document match the state. It is synchronous, so that its caller can then focus or scroll. */
 export function renderPage() {
+  if (isRendering) return queueMicrotask(renderPage); // A render can move the focus, and so run a handler.
   const focused = document.activeElement;
   const recordMovedControls = captureControlPositions();
   const restoreScroll = page.captureScroll?.();
-  // Everything outside the top dialog is inert, so that dialog holds the toast.
-  const topLayer = [...dialogs.keys()].at(-1) ?? document.body;
-  for (const [layer, renderContent] of [/** @type {const} */ ([document.body, page.renderContent]), ...dialogs]) {
-    const message = layer === topLayer && toast.text && html.p({ key: toast.timer, class: toast.className }, toast.text);
-    renderInto(layer, [renderContent(), html.div({ role: 'status' }, message)]);
+  isRendering = true;
+  try {
+    render([
+      page.renderContent(), renderToast(dialogs.length === 0),
+      dialogs.map((dialog) => h(Dialog, { key: dialog.id, dialog, isTop: dialog === dialogs.at(-1) })),
+    ], document.body);
+  } finally {
+    isRendering = false;
   }
   restoreScroll?.();
   recordMovedControls();
-  if (focused instanceof HTMLElement && focused !== document.activeElement) {
+  if (focused instanceof HTMLElement && focused !== document.body && document.activeElement === document.body) {
     if (focused.isConnected) focused.focus({ preventScroll: true }); // Moving an element removes its focus.
     else focusElement('main h1');
   }
+}
+
+/** @param {string} selector */
+export function focusElement(selector) {
+  const element = document.querySelector(selector);
+  if (element instanceof HTMLElement) element.focus({ preventScroll: true });
+}
+
+/** @param {boolean} isTopLayer Everything outside the top dialog is inert, so that dialog holds the toast. */
+function renderToast(isTopLayer) {
+  return h('div', { role: 'status' }, isTopLayer && toast.text !== '' && h('p', { key: toast.timer, class: toast.className }, toast.text));
 }
 
 /**
@@ -76,6 +94,20 @@ export function announceText(text) {
   if (!toast.text || toast.className === 'visually-hidden') showToast(text, 'visually-hidden');
 }
 
+/** @param {{dialog: OpenDialog, isTop: boolean}} props */
+function Dialog({ dialog: { id, title, renderBody, onClose }, isTop }) {
+  const ref = useRef(/** @type {HTMLDialogElement | null} */ (null));
+  useLayoutEffect(() => ref.current?.showModal(), []);
+  const titleId = `dialog-title-${id}`;
+  const closeDialog = () => ref.current?.close();
+  return h('dialog', { ref, 'aria-labelledby': titleId, onClose },
+    h('div', { class: 'dialog-header' },
+      h('h2', { id: titleId }, title),
+      h('button', { class: 'icon-button', 'aria-label': sharedStrings.close, onClick: closeDialog }, renderIcon('close'))),
+    h('div', { class: 'dialog-body stack' }, renderBody(closeDialog)),
+    renderToast(isTop));
+}
+
 /**
  * Opens a modal dialog, whose body is rendered again with the page.
  * @param {string} title
@@ -83,26 +115,18 @@ export function announceText(text) {
  * @returns {Promise<void>} Resolves when the dialog closes.
  */
 export function openDialog(title, renderBody) {
-  const dialog = document.body.appendChild(document.createElement('dialog'));
-  const titleId = `dialog-title-${++dialogCount}`;
-  const closeDialog = () => dialog.close();
-  dialog.setAttribute('aria-labelledby', titleId);
-  dialogs.set(dialog, () => [
-    html.div({ class: 'dialog-header' },
-      html.h2({ id: titleId }, title),
-      html.button({ class: 'icon-button', 'aria-label': sharedStrings.close, onclick: closeDialog }, renderIcon('close'))),
-    html.div({ class: 'dialog-body stack' }, renderBody(closeDialog)),
-  ]);
-  showToast('');
-  dialog.showModal();
-  return new Promise((resolve) => dialog.addEventListener('close', () => {
-    dialogs.delete(dialog);
-    dialog.remove();
-    renderPage();
-    resolve();
-  }));
+  const id = ++dialogCount;
+  return new Promise((resolve) => {
+    const onClose = () => {
+      dialogs = dialogs.filter((dialog) => dialog.id !== id);
+      renderPage();
+      resolve();
+    };
+    dialogs.push({ id, title, renderBody, onClose });
+    showToast('');
+  });
 }
 
 export function closeDialogs() {
-  for (const dialog of dialogs.keys()) dialog.close();
+  for (const dialog of document.querySelectorAll('dialog')) dialog.close();
 }

@@ -1,8 +1,8 @@
 // Renders untrusted text: as text nodes, in a bidirectional isolate, with deceptive characters marked.
 
-import { html } from './dom.js';
 import { sharedStrings } from './locale.js';
-/** @import { Content } from './dom.js' */
+import { h } from './vendor/preact.js';
+/** @import { Content } from './vendor/preact.js' */
 
 /** Controls, and the characters that reorder text or end an isolate. Emoji and right-to-left scripts need none of them. */
 const deceptivePattern = /((?![\t\n]|\r\n)[\p{Cc}\u2028-\u202E\u2066-\u2069])/gu;
@@ -32,7 +32,7 @@ function formatHexadecimal(character, digitCount) {
 
 /** @param {string} label */
 function renderMark(label) {
-  return html.mark({ class: 'code-point', dir: 'ltr', title: sharedStrings.hiddenCharacter }, label);
+  return h('mark', { class: 'code-point', dir: 'ltr', title: sharedStrings.hiddenCharacter }, label);
 }
 
 /**
@@ -45,7 +45,7 @@ function markCharacters(text, pattern) {
 
 /** @param {Content} content */
 function renderIsolate(content) {
-  return html.bdi({ translate: 'no' }, content); // A browser's translation would upload the text.
+  return h('bdi', { translate: false }, content); // A browser's translation would upload the text.
 }
 
 /** @param {string} text A name or a message, for reading. */
@@ -86,11 +86,11 @@ export function renderEvidence(base64, label) {
   const isConcealing = runs.some(({ text, invalidByte }) => invalidByte || text.search(invisiblePattern) >= 0);
   const length = [...decodeText(base64)].length;
   return [
-    length > maxUnlabelledLength && html.small({}, sharedStrings.longText(length)),
-    html.p({ class: 'evidence' }, label && html.small({}, label), renderEncodedText(base64)),
-    isConcealing && html.details({ class: 'exact-text' },
-      html.summary({}, sharedStrings.exactCharacters),
-      html.p({ class: 'evidence' }, renderIsolate(runs.map(({ text, invalidByte }) =>
+    length > maxUnlabelledLength && h('small', {}, sharedStrings.longText(length)),
+    h('p', { class: 'evidence' }, label && h('small', {}, label), renderEncodedText(base64)),
+    isConcealing && h('details', { class: 'exact-text' },
+      h('summary', {}, sharedStrings.exactCharacters),
+      h('p', { class: 'evidence' }, renderIsolate(runs.map(({ text, invalidByte }) =>
         (invalidByte ? renderMark(`0x${formatHexadecimal(invalidByte, 2)}`) : markCharacters(text, invisiblePattern)))))),
   ];
 }
@@ -107,5 +107,5 @@ export function formatBytes(base64) {
 
 /** @param {string} fingerprint It appears in groups, and is copied without spaces. */
 export function renderFingerprint(fingerprint) {
-  return html.code({ class: 'fingerprint', translate: 'no' }, fingerprint.match(/.{1,4}/g)?.map((group) => [html.span({}, group), html.wbr({})]));
+  return h('code', { class: 'fingerprint', translate: false }, fingerprint.match(/.{1,4}/g)?.map((group) => [h('span', {}, group), h('wbr', {})]));
 }
