@@ -10,7 +10,9 @@ import { h } from './vendor/preact.js';
 /** @import { IconName } from './icons.js' */
 
 /**
- * @typedef {Pick<Attributes<'input'>, 'name' | 'value' | 'checked' | 'defaultChecked' | 'onChange'> & {type?: 'radio', role?: 'switch'}} CheckboxAttributes
+ * @typedef {{
+ *   type?: 'radio', role?: 'switch', name?: string, value?: string, checked?: boolean, defaultChecked?: boolean, onChange?: (event: Event) => unknown,
+ * }} CheckboxAttributes
  */
 
 /** An error whose message is ready to show in a form. */
