@@ -32,7 +32,8 @@ that reaches neither moderation nor a serving replica reads a majority of each o
 | Signed checkpoints by gossip | Every node would rewrite its store for each, or learn the time of each sanction |
 | Enforce a sanction only once a witness has it | A partition from the witnesses would then stop suspensions, which is likelier than a rollback |
 
-One case is left, and moderation's status names it while it lasts: moderation reaches none of the five operators from the sanction until it stops. No running server can then know of the sanction.
+**The last case.** If moderation reaches none of the five operators from the sanction until it stops, no running server can know of the sanction, so nothing can enforce it. The fault was that the moderator
+had been told that it holds. The call now fails with "recorded but not confirmed", and the console warns until a witness has a checkpoint. So every confirmed sanction survives a rollback of the entry.
 
 **Test.** `TestRolledBackShardAdmitsNoSuspendedMember` and `TestRolledBackShardsDoNotConfirmEachOthersList` in `internal/role/entry`.
-`TestRollbackWithoutALaterCommitAdmitsNoSuspendedMember` and `TestEntryThatHasEverySanctionRestartsWithoutModeration` in `internal/role/moderation`.
+`TestRollbackWithoutALaterCommitAdmitsNoSuspendedMember`, `TestSanctionWithoutAWitnessIsNotConfirmed` and `TestEntryThatHasEverySanctionRestartsWithoutModeration` in `internal/role/moderation`.

@@ -4,7 +4,7 @@
 // A call moves between replicas until one answers, and takes effect at most once however often it
 // is retried. A refusal's text is written for the moderator, and status.Code gives its kind:
 // InvalidArgument, NotFound, FailedPrecondition or PermissionDenied. After Unavailable, the call
-// may or may not have taken effect.
+// may or may not have taken effect. Aborted means that a sanction is recorded, but that no other operator has confirmed it.
 package modclient
 
 import (

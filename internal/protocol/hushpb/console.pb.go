@@ -202,7 +202,9 @@ type ConsoleSummary struct {
 	// Every report written before this time has been answered.
 	IntakeUnixMs uint64 `protobuf:"varint,8,opt,name=intake_unix_ms,json=intakeUnixMs,proto3" json:"intake_unix_ms,omitempty"`
 	// As in SetContactRequest.
-	Contact       string `protobuf:"bytes,9,opt,name=contact,proto3" json:"contact,omitempty"`
+	Contact string `protobuf:"bytes,9,opt,name=contact,proto3" json:"contact,omitempty"`
+	// No other operator has stored this replica's last checkpoint, so a rollback of the entry could lift a recent sanction.
+	LacksWitness  bool `protobuf:"varint,10,opt,name=lacks_witness,json=lacksWitness,proto3" json:"lacks_witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *ConsoleSummary) GetContact() string {
 		return x.Contact
 	}
 	return ""
+}
+
+func (x *ConsoleSummary) GetLacksWitness() bool {
+	if x != nil {
+		return x.LacksWitness
+	}
+	return false
 }
 
 // ReportedMessage is what a valid chain proves.
@@ -2668,7 +2677,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x15hush/v1/console.proto\x12\ahush.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18hush/v1/moderation.proto\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"\xd5\x02\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\xfa\x02\n" +
 	"\x0eConsoleSummary\x120\n" +
 	"\tmoderator\x18\x01 \x01(\v2\x12.hush.v1.ModeratorR\tmoderator\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x02 \x01(\x04R\tnowUnixMs\x12'\n" +
@@ -2679,7 +2688,9 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\roverdue_count\x18\x06 \x01(\x04R\foverdueCount\x12!\n" +
 	"\fmember_count\x18\a \x01(\x04R\vmemberCount\x12$\n" +
 	"\x0eintake_unix_ms\x18\b \x01(\x04R\fintakeUnixMs\x12\x18\n" +
-	"\acontact\x18\t \x01(\tR\acontact\"\x9d\x01\n" +
+	"\acontact\x18\t \x01(\tR\acontact\x12#\n" +
+	"\rlacks_witness\x18\n" +
+	" \x01(\bR\flacksWitness\"\x9d\x01\n" +
 	"\x0fReportedMessage\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -22,23 +24,36 @@ const (
 	meanCheckpointInterval = 10 * time.Second
 	// checkpointTimeout bounds one attempt to store a checkpoint, and is the delay before the next after a failure.
 	checkpointTimeout = time.Second
+	// confirmationTimeout is how long a moderator waits for a witness. It outlasts one failed attempt.
+	confirmationTimeout = 3 * checkpointTimeout
 )
+
+var errUnconfirmedSanction = status.Error(codes.Aborted, "the action is recorded but not confirmed, because moderation reaches no later hop "+
+	"and no mailbox node. Until it does, an entry that starts from old disks can miss the action. Do not repeat it, and tell the operator")
 
 // checkpointQueue counts the actions that a checkpoint must follow. storedCount <= attemptedCount <= requestedCount.
 type checkpointQueue struct {
 	// Signal is broadcast after requestedCount or attemptedCount has increased.
 	notify.Signal
 	requestedCount, attemptedCount, storedCount atomic.Uint64
+	// lacksWitness means that the last attempt failed.
+	lacksWitness atomic.Bool
 }
 
-// waitForCheckpoint returns once other operators hold a checkpoint of all that this replica has applied, or an attempt has failed.
-// A sanction takes effect either way, and DescribeProblem reports the failure.
-func (m *Moderation) waitForCheckpoint(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 2*checkpointTimeout)
-	defer cancel()
+// confirmAction returns nil once another operator holds a checkpoint of all that this replica has applied.
+// A dismissal or an escalation changes no standing and does not wait. It still causes a checkpoint, which hides the kind of action.
+func (m *Moderation) confirmAction(ctx context.Context, action hushpb.Action) error {
 	count := m.checkpoints.requestedCount.Add(1)
 	m.checkpoints.Broadcast()
-	_ = m.checkpoints.WaitUntil(ctx, func() bool { return m.checkpoints.attemptedCount.Load() >= count })
+	if action == hushpb.Action_ACTION_DISMISS || action == hushpb.Action_ACTION_ESCALATE {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, confirmationTimeout, errUnconfirmedSanction)
+	defer cancel()
+	if m.checkpoints.WaitUntil(ctx, func() bool { return m.checkpoints.storedCount.Load() >= count }) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 // publishCheckpoints runs until ctx ends.
@@ -47,7 +62,8 @@ func (m *Moderation) publishCheckpoints(ctx context.Context) {
 	for sequence := uint64(1); ctx.Err() == nil; sequence++ {
 		count, delay := queue.requestedCount.Load(), checkpointTimeout
 		callContext, cancelCalls := context.WithTimeout(ctx, checkpointTimeout)
-		if m.storeCheckpoint(callContext, &hushpb.SuspensionCheckpoint{ProcessId: processID, Sequence: sequence}) {
+		isStored := m.storeCheckpoint(callContext, &hushpb.SuspensionCheckpoint{ProcessId: processID, Sequence: sequence})
+		if queue.lacksWitness.Store(!isStored); isStored {
 			queue.storedCount.Store(count)
 			delay = time.Duration(rand.ExpFloat64() * float64(meanCheckpointInterval))
 		}

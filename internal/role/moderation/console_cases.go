@@ -26,6 +26,7 @@ func (c *console) GetSummary(ctx context.Context, _ *emptypb.Empty) (summary *hu
 	err = c.readState(func(view *state.View) {
 		summary = view.Summarize(getCaller(ctx).moderator, c.getNowUnixMs())
 		summary.Moderator, summary.IntakeUnixMs = getCaller(ctx).moderator, convertRoundToUnixMs(c.env.Network, min(c.findDrainedRound(view), unreadableRound))
+		summary.LacksWitness = c.checkpoints.lacksWitness.Load()
 	})
 	return summary, err
 }

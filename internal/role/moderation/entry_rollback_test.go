@@ -7,9 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -83,4 +88,29 @@ func TestEntryThatHasEverySanctionRestartsWithoutModeration(t *testing.T) {
 	}
 	n.startOperator(directory.Moderation)
 	nodetest.WaitUntil(t, "the status has no problem", func() bool { return entry.GetStatus().RoleProblem == "" })
+}
+
+// No running server would know of this sanction after a rollback of the entry, so the moderator must not be told that it holds.
+func TestSanctionWithoutAWitnessIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	n := startSanctionNetwork(t, nodetest.Options{IsUnreplicated: true, ReplicatedOperators: []directory.Operator{}})
+	member := n.joinOnlineMember()
+	for _, operator := range role.WitnessOperators {
+		n.stopOperator(operator)
+	}
+	request := &hushpb.TakeActionRequest{Action: hushpb.Action_ACTION_SUSPEND, Member: member.GetProfile().Member}
+	if _, err := n.admin.TakeAction(n.ctx, request); status.Code(err) != codes.Aborted || !strings.Contains(err.Error(), "not confirmed") {
+		t.Fatalf("TakeAction returned %v, expected that the sanction is not confirmed", err)
+	}
+	nodetest.WaitUntil(t, "the running entry enforces the sanction", func() bool { return member.GetStatus().State == "suspended" })
+	lacksWitness := func() bool {
+		summary, err := n.admin.GetSummary(n.ctx, new(emptypb.Empty))
+		testutil.RequireNoError(t, err)
+		return summary.LacksWitness
+	}
+	if !lacksWitness() {
+		t.Error("the summary does not show the unconfirmed sanction")
+	}
+	n.startOperator(directory.Exit)
+	nodetest.WaitUntil(t, "a witness has confirmed the sanction", func() bool { return !lacksWitness() })
 }

@@ -27,6 +27,7 @@ import (
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation"
 	"hushmarket.example/hush/internal/role/moderation/moderationtest"
+	"hushmarket.example/hush/internal/role/witness"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -79,6 +80,8 @@ func (n *fakeNetwork) buildRoles(env *role.Environment) ([]role.Role, error) {
 		built, err := moderation.New(env)
 		n.lastReplica.Store(built)
 		return []role.Role{built}, err
+	case directory.Exit:
+		return []role.Role{witness.New(env)}, nil
 	}
 	return nil, nil
 }

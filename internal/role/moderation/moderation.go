@@ -201,10 +201,10 @@ func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.Moder
 	if err != nil {
 		return nil, err
 	}
-	if command.GetTakeAction() != nil { // Also a dismissal, so that a checkpoint does not show the kind of action.
-		m.waitForCheckpoint(ctx)
+	if output, err = state.ParseResult(result); err == nil && command.GetTakeAction() != nil {
+		err = m.confirmAction(ctx, command.GetTakeAction().Action)
 	}
-	return state.ParseResult(result)
+	return output, err
 }
 
 // findNewestCursorUnixMs returns a lower bound on the true time, or 0 if no shard's cursor has advanced.

@@ -9,7 +9,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /** @typedef {{name: string, member: string, senior: boolean}} Moderator */
 /**
  * @typedef {{
- *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64, contact: string,
+ *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64, contact: string, lacks_witness: boolean,
  *   escalated_count: Uint64, open_count: Uint64, closed_count: Uint64, overdue_count: Uint64, member_count: Uint64,
  * }} Summary
  */

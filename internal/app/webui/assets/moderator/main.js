@@ -37,12 +37,13 @@ function renderContent() {
 }
 
 /** @param {Summary} summary */
-function renderAlerts({ overdue_count, intake_unix_ms }) {
+function renderAlerts({ overdue_count, intake_unix_ms, lacks_witness }) {
   return [
     Number(overdue_count) > 0 && renderBanner('danger', `${formatCount(overdue_count, 'overdue case')}. Reporters can prove that a due date was missed.`,
       renderButton('Show', () => openFilteredCases('Overdue'), { class: 'button small' })),
     Number(intake_unix_ms) > 0 && getCurrentTime() - Number(intake_unix_ms) > intakeLagAlertMs &&
       renderBanner('warning', `Report intake is ${formatTimeDistance(intake_unix_ms)} behind. Tell the operator.`),
+    lacks_witness && renderBanner('warning', 'Recent sanctions are not confirmed, because moderation cannot reach the network. Tell the operator.'),
   ];
 }
 
