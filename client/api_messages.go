@@ -34,8 +34,8 @@ func (c *Client) CancelMessage(messageID string) (Message, error) {
 // WaitMessage blocks until the state of a message is final.
 func (c *Client) WaitMessage(ctx context.Context, messageID string) (Message, error) {
 	if err := c.db.WaitUntil(ctx, func() bool {
-		message := c.messages.findMessage(c.outbox.findCurrentID(parseIdentifier(messageID)))
-		return message == nil || message.State.IsFinal()
+		message, err := c.messages.getMessage(messageID)
+		return err != nil || message.State.IsFinal()
 	}); err != nil {
 		return Message{}, err
 	}
@@ -45,7 +45,7 @@ func (c *Client) WaitMessage(ctx context.Context, messageID string) (Message, er
 // GetMessage returns a text, a name or a request.
 func (c *Client) GetMessage(messageID string) (Message, error) {
 	return database.Evaluate(&c.db, func() (Message, error) {
-		stored, err := c.messages.getMessage(c.outbox.resolveMessageID(messageID))
+		stored, err := c.messages.getMessage(messageID)
 		if err != nil {
 			return Message{}, err
 		}

@@ -152,9 +152,12 @@ func (t *messageTable) findMessage(id identifier) *messageRecord {
 	return message
 }
 
+// getMessage also accepts a former ID of a resealed text.
 func (t *messageTable) getMessage(messageID string) (*messageRecord, error) {
-	if message := t.findMessage(parseIdentifier(messageID)); message != nil {
-		return message, nil
+	for id := new(parseIdentifier(messageID)); id != nil; id = database.FindTransient[identifier](&t.db, tableResealedIDs.buildKey(id[:])) {
+		if message := t.findMessage(*id); message != nil {
+			return message, nil
+		}
 	}
 	return nil, fmt.Errorf("message %.40q %w", messageID, ErrNotFound)
 }

@@ -167,8 +167,6 @@ type outbox struct {
 	entries []*outboxEntry
 	// heldConversationIDs includes each conversation for which takeHeldEnvelopes has a result.
 	heldConversationIDs map[identifier]bool
-	// replacementIDs maps the ID of a resealed text to its next one.
-	replacementIDs map[identifier]identifier
 }
 
 // checkSpace counts no resend: those are bounded by the retained envelopes, which may be all of the last 30 days.

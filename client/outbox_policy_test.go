@@ -74,6 +74,10 @@ func TestResealedPostIsFoundByItsFirstID(t *testing.T) {
 	s.runUntilIdle()
 	delivered := testutil.RequireValue(bob.WaitMessage(t.Context(), post.ID))
 	expectEqual(t, "the text with the final ID", testutil.RequireValue(alice.GetMessage(delivered.ID)).Text, "post")
+	s.restartMember(bob)
+	expectEqual(t, "the ID after a restart", testutil.RequireValue(bob.GetMessage(post.ID)).ID, delivered.ID)
+	testutil.RequireNoError(t, bob.DeleteMessage(post.ID))
+	s.expectTexts(bob, groupID)
 }
 
 func TestReplacedNameIsInNoRequestOfferOrAcceptance(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -161,10 +162,7 @@ func (s *messageSender) resealText(conversation *conversationRecord, entry *outb
 }
 
 func (o *outbox) recordReplacement(previousID, id identifier) {
-	if o.replacementIDs == nil || len(o.replacementIDs) == maxReplacementCount {
-		o.replacementIDs = map[identifier]identifier{}
-	}
-	o.replacementIDs[previousID] = id
+	database.PutTransient(&o.db, tableResealedIDs.buildKey(previousID[:]), o.clock.getCurrentRound(), id)
 	for _, entry := range o.entries {
 		if reply := o.findEntryMessage(entry); reply != nil && reply.ReplyTo == previousID {
 			o.updateMessage(entry, func(reply *messageRecord) { reply.ReplyTo = id })
@@ -172,23 +170,4 @@ func (o *outbox) recordReplacement(previousID, id identifier) {
 			o.db.SaveRecord(entry)
 		}
 	}
-}
-
-// maxReplacementCount bounds outbox.replacementIDs.
-const maxReplacementCount = 4 * MaxOutboxSize
-
-// findCurrentID returns the ID that this process has given a resealed text, or id.
-func (o *outbox) findCurrentID(id identifier) identifier {
-	for !o.replacementIDs[id].isZero() {
-		id = o.replacementIDs[id]
-	}
-	return id
-}
-
-// resolveMessageID is findCurrentID for an argument of the API, which may be malformed.
-func (o *outbox) resolveMessageID(messageID string) string {
-	if id := parseIdentifier(messageID); o.findCurrentID(id) != id {
-		return o.findCurrentID(id).String()
-	}
-	return messageID
 }

@@ -12,7 +12,7 @@ import (
 // This file derives a text's state from its outbox entry, and ends entries that must not be sent.
 
 func (o *outbox) cancelMessage(messageID string) (Message, error) {
-	message, err := o.messages.getMessage(o.resolveMessageID(messageID))
+	message, err := o.messages.getMessage(messageID)
 	if err != nil {
 		return Message{}, err
 	}

@@ -54,7 +54,8 @@ const (
 	tableHeads         table = 22 // owner, channel key or zeros, digest of the missing fragment, write ID -> headRecord
 	tableReceived      table = 23 // message -> true; and see buildScopedKey
 	tableSentEnvelopes table = 24 // conversation, envelope -> sentEnvelope
-	tableEnd           table = 25
+	tableResealedIDs   table = 25 // former ID of a resealed text -> its next ID
+	tableEnd           table = 26
 )
 
 func (t table) buildKey(parts ...[]byte) []byte {

@@ -44,8 +44,17 @@ A sequence number is sealed into the envelope, whose hash is the message's ID.
 - The lead seemed to be enough. A clock that is set back by less than the time offline passes every check, and dated a text inside a block that had ended. Its recipient discarded it. That needed the resealing.
 - The tolerance for resealing began at 2 s. A model schedule then showed a restored profile that numbered 1.5 s too low, so there is none during a replay.
 - The wall clock's two candidates seemed enough. A model that wrote none of the code blocked under a clock that was 2 h slow, corrected it, and unblocked, all offline in separate runs. Both actions landed on the second, and a text from between them was shown.
-  No wall clock can date that block. The boot clock can, so Linux now uses it. Other systems and the browser keep that error.
+  No wall clock can date that block. The boot clock can, so Linux now uses it.
 - A sample that arrives after a sleep may have waited in the socket. The session now needs a sample that was requested after the wake, unless the entry's time has jumped too.
 
-A restored profile holds its texts and names until its replay ends, and reseals them if the log has a lead. Copied files know of no replay when they first send.
-Waiting for the log would delay the first text of every run, so that case stays an expected failure.
+A restored profile holds its texts and names until its replay ends, and reseals them if the log has a lead.
+
+## What no client can do
+
+Two remainders were reexamined, and each is a pair of executions with equal inputs.
+
+- **No boot clock.** In the first, a member blocks at 10:00 under a clock that is 2 h slow, corrects it, and connects at 13:00. In the second, the clock is right until 09:00, the member blocks at 08:00, and the same connection follows.
+  Each run reads the same wall clock and gets the same sample, and a monotonic clock restarts with the process. The correct dates differ by 2 h, so one of them is wrong under any rule. Only a clock that outlives the process separates them.
+  macOS and Windows have one, and now use it. Those two readers compile, and have never run. A browser has none, and a reboot resets each.
+- **A snapshot of the file system** has the same bytes and inodes as the files that it replaces, so it differs from an ordinary start only in the log. Copied files do differ, and now wait for the log as a restored profile does.
+  Making every run wait would put a read before each first text, about 2 s on each of a phone's 22 daily opens, to fix the order of texts after both a forward step and a snapshot.
