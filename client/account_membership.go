@@ -53,12 +53,8 @@ func (a *accountApplier) recordChangedGroups() {
 	if !a.profile.HasLog {
 		return
 	}
-	var previousID string
-	for _, event := range a.events.listPending() {
-		if event.Kind == EventConversation && event.ConversationID != previousID {
-			previousID = event.ConversationID
-			a.recordGroup(parseIdentifier(previousID))
-		}
+	for _, id := range a.events.listChangedConversations() {
+		a.recordGroup(id)
 	}
 	for _, start := range append(a.account.ListKind(account.KindMembershipStart), a.account.ListKind(account.KindCheckpoint)...) {
 		membership, _ := a.account.findMembership(account.ParseID(start.Key))

@@ -28,7 +28,9 @@ func (c *Client) AddContact(link, localName, note string) (Conversation, error) 
 // the returned link, which only that member can use and which [Client.RevokeLink] withdraws.
 func (c *Client) RequestGroupContact(groupID, member, note string) (Link, error) {
 	member = normalizeFingerprint(member)
-	return database.Evaluate(&c.db, func() (Link, error) { return c.contactRequests.requestGroupContact(groupID, member, note) })
+	return evaluateView(c, c.presenter.presentLink, func() (*linkRecord, error) {
+		return c.contactRequests.requestGroupContact(groupID, member, note)
+	})
 }
 
 // GetSafetyNumber returns 60 digits, in groups of five, that are the same for both members only if

@@ -71,18 +71,14 @@ func (c *Client) DeclineRequest(requestID string) error {
 // CreateLink returns a new contact link, or a new invitation to a group in which this member is an
 // admin. Requests arrive at this member, who must accept each.
 func (c *Client) CreateLink(options LinkOptions) (Link, error) {
-	return database.Evaluate(&c.db, func() (Link, error) {
-		link, err := c.links.addLink(options)
-		if err != nil {
-			return Link{}, err
-		}
-		return c.links.presentLink(link), nil
+	return evaluateView(c, c.presenter.presentLink, func() (*linkRecord, error) {
+		return c.links.addLink(options.GroupID, options.Label, options.IsSingleUse)
 	})
 }
 
 // ListLinks returns the unrevoked links, oldest first.
 func (c *Client) ListLinks() ([]Link, error) {
-	return database.Evaluate(&c.db, c.links.listLinks)
+	return evaluateViews(c, c.presenter.presentLink, c.links.listLinks)
 }
 
 // RevokeLink refuses a link's later requests. Its private keys are erased once the earlier requests
@@ -104,11 +100,5 @@ func (c *Client) updateConversation(conversationID string, change func(*conversa
 
 // evaluateConversation runs change as one transaction, and presents the conversation that it returns.
 func (c *Client) evaluateConversation(change func() (*conversationRecord, error)) (Conversation, error) {
-	return database.Evaluate(&c.db, func() (Conversation, error) {
-		conversation, err := change()
-		if err != nil {
-			return Conversation{}, err
-		}
-		return c.views.presentConversation(conversation), nil
-	})
+	return evaluateView(c, c.views.presentConversation, change)
 }

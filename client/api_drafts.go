@@ -48,10 +48,10 @@ func (c *Client) ListDrafts() ([]Draft, error) {
 // SendDraft is [Client.SendReply]. The same transaction deletes the stored draft if its text is
 // previousText or the sent text, so a crash leaves either the message or the draft.
 func (c *Client) SendDraft(draft Draft, previousText string) (Message, error) {
-	return database.Evaluate(&c.db, func() (Message, error) {
+	return c.evaluateMessage(func() (*messageRecord, error) {
 		key, storedText, err := c.findDraft(draft.ConversationID)
 		if err != nil {
-			return Message{}, err
+			return nil, err
 		}
 		message, err := c.sender.sendReply(draft.ConversationID, draft.Text, draft.ReplyToID)
 		if err == nil && (storedText == previousText || storedText == draft.Text) {

@@ -65,7 +65,10 @@ func (c *Client) ListGroupMembers(groupID string) ([]GroupMember, error) {
 
 // ListGroupChanges returns this member's newest change of each kind and member: the finished ones, oldest first, and then the pending ones.
 func (c *Client) ListGroupChanges(groupID string) ([]GroupChange, error) {
-	return database.Evaluate(&c.db, func() ([]GroupChange, error) { return c.outcomes.listGroupChanges(groupID) })
+	present := func(changes []groupChangeRecord) []GroupChange {
+		return presentAll(changes, func(change groupChangeRecord) GroupChange { return GroupChange(change) })
+	}
+	return evaluateView(c, present, func() ([]groupChangeRecord, error) { return c.outcomes.listGroupChanges(groupID) })
 }
 
 // RemoveGroupMember removes the member with the given fingerprint, and changes the group's key.

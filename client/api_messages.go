@@ -13,22 +13,20 @@ func (c *Client) Send(conversationID, text string) (Message, error) {
 
 // SendReply is Send with a reference to another message of the conversation. The quoted text is not sent.
 func (c *Client) SendReply(conversationID, text, replyToID string) (Message, error) {
-	return database.Evaluate(&c.db, func() (Message, error) {
-		return c.sender.sendReply(conversationID, text, replyToID)
-	})
+	return c.evaluateMessage(func() (*messageRecord, error) { return c.sender.sendReply(conversationID, text, replyToID) })
 }
 
 // RetryMessage replaces a failed or cancelled message with a new one that has the same text, and a new ID.
 // It sends a held message as it is.
 func (c *Client) RetryMessage(messageID string) (Message, error) {
-	return database.Evaluate(&c.db, func() (Message, error) { return c.sender.retryMessage(messageID) })
+	return c.evaluateMessage(func() (*messageRecord, error) { return c.sender.retryMessage(messageID) })
 }
 
 // CancelMessage stops sending a text. The result is MessageCancelled, unless every fragment may
 // already be stored. The mailbox's answer then decides between that and MessageDelivered: see [Client.WaitMessage].
 // If no answer can prove that the recipient lacks the text, the result is MessageHeld.
 func (c *Client) CancelMessage(messageID string) (Message, error) {
-	return database.Evaluate(&c.db, func() (Message, error) { return c.outbox.cancelMessage(messageID) })
+	return c.evaluateMessage(func() (*messageRecord, error) { return c.outbox.cancelMessage(messageID) })
 }
 
 // WaitMessage blocks until the state of a message is final.
@@ -44,18 +42,12 @@ func (c *Client) WaitMessage(ctx context.Context, messageID string) (Message, er
 
 // GetMessage returns a text, a name or a request.
 func (c *Client) GetMessage(messageID string) (Message, error) {
-	return database.Evaluate(&c.db, func() (Message, error) {
-		stored, err := c.messages.getMessage(messageID)
-		if err != nil {
-			return Message{}, err
-		}
-		return c.messages.presentMessage(stored), nil
-	})
+	return c.evaluateMessage(func() (*messageRecord, error) { return c.messages.getMessage(messageID) })
 }
 
 // ExpandMessage adds the text of a [HistoryCollapsed] event to its history, as an unread message, and removes the event.
 func (c *Client) ExpandMessage(messageID string) (Message, error) {
-	return database.Evaluate(&c.db, func() (Message, error) { return c.messages.expandMessage(messageID) })
+	return c.evaluateMessage(func() (*messageRecord, error) { return c.messages.expandMessage(messageID) })
 }
 
 // GetQuotedMessage returns the message that reply quotes, if that is in the same history. Text is empty
@@ -115,4 +107,8 @@ func (c *Client) MarkVisibleRead(conversationID, firstMessageID, lastMessageID s
 // DeleteMessage erases a text and its evidence from this profile only. A restore does not bring it back, once the profile has been online.
 func (c *Client) DeleteMessage(messageID string) error {
 	return c.db.Run(func() error { return c.applier.deleteText(messageID) })
+}
+
+func (c *Client) evaluateMessage(change func() (*messageRecord, error)) (Message, error) {
+	return evaluateView(c, c.presenter.presentMessage, change)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/franking"
 )
 
@@ -27,12 +26,11 @@ func (c *Client) SetDisplayName(name string) error {
 
 // ListNotices returns the notices that have not been dismissed, oldest first.
 func (c *Client) ListNotices() ([]Notice, error) {
-	return database.Evaluate(&c.db, func() ([]Notice, error) {
-		notices, err := c.notices.listNotices()
-		return slices.DeleteFunc(notices, func(notice Notice) bool {
+	return evaluateViews(c, presentNotice, func() []*noticeRecord {
+		return slices.DeleteFunc(c.notices.listNotices(), func(notice *noticeRecord) bool {
 			conversation := c.conversations.byID[parseIdentifier(notice.ConversationID)]
 			return notice.Kind == NoticeRequestUnproven && (conversation == nil || conversation.State != ConversationPending)
-		}), err
+		})
 	})
 }
 

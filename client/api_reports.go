@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
 )
@@ -10,7 +12,7 @@ import (
 func (c *Client) PreviewReport(messageID string) (ReportPreview, error) {
 	return database.Evaluate(&c.db, func() (ReportPreview, error) {
 		preview, _, err := c.reports.getEvidence(messageID)
-		return preview, err
+		return ReportPreview(preview), err
 	})
 }
 
@@ -38,30 +40,30 @@ func (c *Client) SubmitReport(messageID string, category Category) (Report, erro
 // SubmitPreviewedReport is SubmitReport for a message that may have disappeared since
 // [Client.PreviewReport] returned preview and [Client.ExportReport] returned evidence.
 func (c *Client) SubmitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
-	return database.Evaluate(&c.db, func() (Report, error) {
-		return c.reports.submitPreviewedReport(messageID, category, preview, evidence)
+	return evaluateView(c, c.presenter.presentReport, func() (*reportRecord, error) {
+		return c.reports.submitPreviewedReport(messageID, category, reportPreviewRecord(preview), evidence)
 	})
 }
 
 // SubmitEncodedReport queues an exported report, or any other bytes, without checking them.
 func (c *Client) SubmitEncodedReport(encoded []byte, category Category) (Report, error) {
-	return database.Evaluate(&c.db, func() (Report, error) { return c.reports.submitEncodedReport(encoded, category) })
+	return evaluateView(c, c.presenter.presentReport, func() (*reportRecord, error) {
+		return c.reports.submitEncodedReport(encoded, category)
+	})
 }
 
 // GetReport returns the status of a report. The ID of a message's report is the message's ID.
 func (c *Client) GetReport(reportID string) (Report, error) {
-	return database.Evaluate(&c.db, func() (Report, error) {
-		report, err := c.reports.getReport(reportID)
-		if err != nil {
-			return Report{}, err
-		}
-		return c.reports.presentReport(report), nil
-	})
+	return evaluateView(c, c.presenter.presentReport, func() (*reportRecord, error) { return c.reports.getReport(reportID) })
 }
 
 // ListReports returns this member's reports, newest first.
 func (c *Client) ListReports() ([]Report, error) {
-	return database.Evaluate(&c.db, c.reports.listReports)
+	return evaluateViews(c, c.presenter.presentReport, func() []*reportRecord {
+		reports := c.reports.listRecords()
+		slices.SortStableFunc(reports, func(a, b *reportRecord) int { return cmp.Compare(b.CreatedMs, a.CreatedMs) })
+		return reports
+	})
 }
 
 // WaitVerdict blocks until a report has a verdict. It needs Run, and returns ErrSuspended while the entry refuses the
@@ -87,5 +89,11 @@ func (c *Client) RefreshReports(ctx context.Context) error {
 // GetReportProof returns the signed evidence of a report's submission and of its answer. It is
 // available while the client retains the directory of the submission: for at least 30 days.
 func (c *Client) GetReportProof(reportID string) (ReportProof, error) {
-	return database.Evaluate(&c.db, func() (ReportProof, error) { return c.reports.buildProof(reportID) })
+	return database.Evaluate(&c.db, func() (ReportProof, error) {
+		report, err := c.reports.getReport(reportID)
+		if err != nil {
+			return ReportProof{}, err
+		}
+		return c.presenter.presentProof(report)
+	})
 }

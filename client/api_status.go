@@ -57,7 +57,7 @@ func (c *Client) FlushContactRepairs(ctx context.Context) error {
 // The client closes the channel when it stops, or when the subscriber is more than capacity events
 // behind. To recover from the latter, subscribe again and reload what you display.
 func (c *Client) Subscribe(capacity int) (<-chan Event, func()) {
-	return c.events.addSubscriber(capacity)
+	return c.publisher.addSubscriber(capacity)
 }
 
 // SetDataUsage changes the setting, which the profile keeps.

@@ -1,11 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/group"
-	"hushmarket.example/hush/franking"
 )
 
 // authorRecord is what one conversation knows of one author.
@@ -139,20 +137,4 @@ func (t *authorTable) describeEntry(conversation *conversationRecord, member gro
 		return participantRecord{MemberKey: member.MemberKey, UnprovenKey: member.AuthorKey}
 	}
 	return t.describeMember(conversation, member.MemberKey)
-}
-
-func (t *authorTable) presentParticipant(conversation *conversationRecord, stored participantRecord) Participant {
-	if stored.MemberKey == [32]byte{} {
-		return Participant{}
-	}
-	participant := Participant{Member: franking.FormatFingerprint(stored.MemberKey), Name: stored.Name}
-	switch author := t.loadAuthor(conversation.ID, stored.MemberKey); {
-	case stored.UnprovenKey != [32]byte{} && !slices.Contains(author.ProvenKeys, stored.UnprovenKey):
-		participant.IsUnauthenticated = true
-	case stored.MemberKey == t.profile.MemberKey:
-		participant.IsSelf = true
-	case stored.Name == "":
-		participant.Name = cmp.Or(author.FirstName, t.openLog(conversation.ID).FindAuthorName(stored.MemberKey, 0, 0))
-	}
-	return participant
 }

@@ -12,8 +12,10 @@ import (
 // Client is one member.
 type Client struct {
 	environment
-	session *session.Session
-	running sync.WaitGroup
+	session   *session.Session
+	trace     Trace
+	publisher eventPublisher
+	running   sync.WaitGroup
 	// closeMutex makes each Close return only once the profile is released.
 	closeMutex sync.Mutex
 

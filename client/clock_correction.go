@@ -46,7 +46,7 @@ func (c *Client) redateRecords(correction *networktime.Correction) {
 		c.db.SaveRecord(report)
 	}
 	for _, key := range c.db.ListKeys(tableNotices.buildKey()) {
-		var notice Notice
+		var notice noticeRecord
 		c.db.LoadValue(key, &notice)
 		notice.Time = redateTime(correction, notice.Time)
 		c.db.PutValue(key, notice)

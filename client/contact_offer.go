@@ -19,25 +19,25 @@ import (
 
 const labelOfferContext = "hush/v1/group/offer-context\x00"
 
-func (h *contactHandshake) requestGroupContact(groupID, member, note string) (Link, error) {
+func (h *contactHandshake) requestGroupContact(groupID, member, note string) (*linkRecord, error) {
 	conversation, err := h.conversations.getActiveGroup(groupID)
 	if err != nil {
-		return Link{}, err
+		return nil, err
 	}
 	memberKey, memberErr := h.findOfferRecipient(conversation, member)
 	payload, payloadErr := h.composer.newRequestPayload(note)
 	sendErr := h.profile.checkCanSend(&conversationRecord{State: ConversationPending, Contact: &contactRecord{MemberKey: memberKey}})
 	if err := cmp.Or(memberErr, payloadErr, sendErr); err != nil {
-		return Link{}, err
+		return nil, err
 	}
 	key, ok := h.deriveOfferKey(conversation, h.profile.MemberKey, memberKey)
 	if !ok {
-		return Link{}, fmt.Errorf("%w: the member's key is invalid", ErrInvalidArgument)
+		return nil, fmt.Errorf("%w: the member's key is invalid", ErrInvalidArgument)
 	}
 	link := h.links.findOfferLink(memberKey)
 	if link == nil {
-		if link, err = h.links.addLink(LinkOptions{IsSingleUse: true}); err != nil {
-			return Link{}, err
+		if link, err = h.links.addLink("", "", true); err != nil {
+			return nil, err
 		}
 	}
 	link.Offer = &offerRecord{MemberKey: memberKey, Name: h.authors.loadAuthor(conversation.ID, memberKey).Name, Note: note, Round: h.clock.getCurrentRound()}
@@ -49,7 +49,7 @@ func (h *contactHandshake) requestGroupContact(groupID, member, note string) (Li
 	envelope := h.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ContactOffer{ContactOffer: sealed}})
 	entry := h.outbox.enqueueEnvelope(conversation, route{Kind: routePost}, envelope, payload)
 	entry.OfferedLinkID, entry.Introduction = link.ID, &introductionRecord{Member: member, QueuedMs: h.clock.getNetworkTime().UnixMilli()}
-	return h.links.presentLink(link), nil
+	return link, nil
 }
 
 func (h *contactHandshake) findOfferRecipient(conversation *conversationRecord, member string) ([32]byte, error) {

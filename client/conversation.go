@@ -112,7 +112,7 @@ func (t *conversationTable) removeConversation(conversation *conversationRecord)
 }
 
 func (t *conversationTable) emitConversation(conversation *conversationRecord) {
-	t.events.emitEvent(Event{Kind: EventConversation, ConversationID: conversation.ID.String()})
+	t.events.emitChange(EventConversation, conversation.ID)
 }
 
 func (t *conversationTable) getGroupConversation(groupID string) (*conversationRecord, error) {

@@ -19,6 +19,7 @@ type conversationViews struct {
 	resends       *resendTable
 	timeline      *timeline
 	requests      *requestTable
+	presenter     *presenter
 }
 
 func (v *conversationViews) listConversations() ([]Conversation, error) {
@@ -147,7 +148,7 @@ func (v *conversationViews) listRequests() ([]Request, error) {
 }
 
 func (v *conversationViews) presentRequest(stored *messageRecord, record *requestRecord) Request {
-	message := v.messages.presentMessage(stored)
+	message := v.presenter.presentMessage(stored)
 	request := Request{
 		ID: message.ID, ConversationID: message.ConversationID, IsGroup: v.conversations.byID[stored.ConversationID].Group != nil,
 		Member: message.Sender, Name: message.SenderName, Note: message.Text, Time: message.Time,
@@ -155,7 +156,7 @@ func (v *conversationViews) presentRequest(stored *messageRecord, record *reques
 	request.WasRemoved = v.authors.wasRemoved(v.conversations.byID[stored.ConversationID], stored.Author)
 	for _, id := range record.EarlierIDs {
 		if earlier := v.messages.findMessage(id); earlier != nil {
-			request.Earlier = append(request.Earlier, v.messages.presentMessage(earlier))
+			request.Earlier = append(request.Earlier, v.presenter.presentMessage(earlier))
 		}
 	}
 	return request
@@ -167,7 +168,7 @@ func (v *conversationViews) listDismissedRequests() ([]Message, error) {
 		for _, stored := range v.messages.listUnacceptedMessages(conversation) {
 			isOpen := v.requests.findRequest(conversation.ID, stored.Author).hasMessage(stored.ID) && !v.profile.isBlocked(stored.Author)
 			if !isOpen && !v.clock.isExpired(stored.Round) {
-				messages = append(messages, v.messages.presentMessage(stored))
+				messages = append(messages, v.presenter.presentMessage(stored))
 			}
 		}
 	}

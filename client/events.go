@@ -7,7 +7,8 @@ import (
 
 // eventPublisher collects the events of a transaction, and delivers them once it has committed.
 type eventPublisher struct {
-	trace *Trace
+	trace     *Trace
+	presenter *presenter
 	// pending is nil unless the current transaction has an event. The profile lock guards it and isStatusStale.
 	pending       *[]Event
 	isStatusStale bool
@@ -30,8 +31,30 @@ func (p *eventPublisher) emitEvent(event Event) {
 	*p.pending = append(*p.pending, event)
 }
 
-// invalidateStatus must accompany each change of the Status that needs no write, except in IsLive and in
-// the progress of a catch-up.
+func (p *eventPublisher) emitChange(kind EventKind, conversationID identifier) {
+	p.emitEvent(Event{Kind: kind, ConversationID: conversationID.String()})
+}
+
+func (p *eventPublisher) emitMessage(kind EventKind, stored *messageRecord) {
+	message := p.presenter.presentMessage(stored)
+	p.emitEvent(Event{Kind: kind, ConversationID: message.ConversationID, Message: &message})
+}
+
+func (p *eventPublisher) emitReport(stored *reportRecord) {
+	p.emitEvent(Event{Kind: EventReport, Report: new(p.presenter.presentReport(stored))})
+}
+
+func (p *eventPublisher) listChangedConversations() (ids []identifier) {
+	for _, event := range p.listPending() {
+		if event.Kind == EventConversation {
+			ids = append(ids, parseIdentifier(event.ConversationID))
+		}
+	}
+	return slices.Compact(ids)
+}
+
+func (p *eventPublisher) countEvents() int { return len(p.listPending()) }
+
 func (p *eventPublisher) invalidateStatus() { p.isStatusStale = true }
 
 // listPending returns the events of the current transaction. The slice is valid until that ends.

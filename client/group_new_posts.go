@@ -87,12 +87,10 @@ func (c *recordConsumer) showNewPosts(r *reader) {
 		return
 	}
 	for _, envelope := range r.newPosts.takeEnvelopes(min(c.groupOrder.findUnreadRound(conversation, g.state.GetChangeKey()), c.clock.IndexRound+1)) {
-		eventCount := len(c.events.listPending())
+		eventCount := c.events.countEvents()
 		if !c.messages.isDuplicate(r.ownerID, envelope) && c.posts.receivePost(conversation, r.key, envelope) {
 			c.messages.markReceived(envelope.id)
 		}
-		if c.trace.Record != nil {
-			c.trace.Record(envelope.completionRound, true, c.events.listPending()[eventCount:])
-		}
+		c.events.traceRecord(envelope.completionRound, true, eventCount)
 	}
 }

@@ -30,8 +30,8 @@ var changeKinds = map[intentKind]GroupChangeKind{
 	intentSetAnnouncementOnly: ChangeSetAnnouncementOnly, intentRename: ChangeRename, intentLeave: ChangeLeave,
 }
 
-func (i intent) presentChange() GroupChange {
-	change := GroupChange{Kind: changeKinds[i.Kind], IsEnabled: i.IsAnnouncementOnly || i.Kind == intentSetAdmin && i.Member.IsAdmin, State: ChangePending}
+func (i intent) describeChange() groupChangeRecord {
+	change := groupChangeRecord{Kind: changeKinds[i.Kind], IsEnabled: i.IsAnnouncementOnly || i.Kind == intentSetAdmin && i.Member.IsAdmin, State: ChangePending}
 	if i.Member.MemberKey != [32]byte{} {
 		change.Member = franking.FormatFingerprint(i.Member.MemberKey)
 	}
@@ -77,7 +77,7 @@ func (o *groupOutcomes) finishIntents(conversation *conversationRecord, cause Fa
 }
 
 func (o *groupOutcomes) recordOutcome(conversation *conversationRecord, i intent, cause FailureCause) {
-	change := i.presentChange()
+	change := i.describeChange()
 	if change.State, change.Cause, change.Time = ChangeApplied, cause, o.clock.getNetworkTime(); cause != "" {
 		change.State, conversation.Group.IsDeleted = ChangeFailed, conversation.Group.IsDeleted && i.Kind != intentLeave
 		event := historyEventRecord{Kind: HistoryChangeFailed, Change: &change}
@@ -174,19 +174,19 @@ func (o *groupOutcomes) mayIgnoreDeadline(g *groupRecord, deadline postDeadline)
 	})
 }
 
-func (o *groupOutcomes) listGroupChanges(groupID string) ([]GroupChange, error) {
+func (o *groupOutcomes) listGroupChanges(groupID string) ([]groupChangeRecord, error) {
 	conversation, err := o.conversations.getGroupConversation(groupID)
 	if err != nil {
 		return nil, err
 	}
-	changes := []GroupChange{}
-	for _, outcome := range database.ListValues[GroupChange](&o.db, tableGroupOutcomes.buildKey(conversation.ID[:])) {
+	changes := []groupChangeRecord{}
+	for _, outcome := range database.ListValues[groupChangeRecord](&o.db, tableGroupOutcomes.buildKey(conversation.ID[:])) {
 		changes = append(changes, *outcome)
 	}
-	slices.SortStableFunc(changes, func(a, b GroupChange) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(changes, func(a, b groupChangeRecord) int { return a.Time.Compare(b.Time) })
 	for _, i := range conversation.Group.Intents {
 		if i.Kind != intentWelcome {
-			changes = append(changes, i.presentChange())
+			changes = append(changes, i.describeChange())
 		}
 	}
 	return changes, nil

@@ -18,8 +18,8 @@ import (
 type historyReader struct {
 	*environment
 	conversations *conversationTable
-	authors       *authorTable
 	messages      *messageTable
+	presenter     *presenter
 }
 
 func (h *historyReader) listPage(conversationID string, page Page) ([]Message, error) {
@@ -44,7 +44,7 @@ func (h *historyReader) listPage(conversationID string, page Page) ([]Message, e
 	}
 	messages := []Message{}
 	for stored := range database.ScanValues[messageRecord](&h.db, span) {
-		if messages = append(messages, h.messages.presentMessage(stored)); len(messages) == page.Limit {
+		if messages = append(messages, h.presenter.presentMessage(stored)); len(messages) == page.Limit {
 			break
 		}
 	}
@@ -71,7 +71,7 @@ func (h *historyReader) listNames(conversationID string) ([]Message, error) {
 		}
 		key := seriesKey{name.Author, name.Content.Kind == franking.KindGroupName}
 		if successors[key] != name.Content || name.Content.Kind == franking.KindContactRequest {
-			names = append(names, h.messages.presentMessage(name))
+			names = append(names, h.presenter.presentMessage(name))
 		}
 		successors[key] = name.Content
 	}
@@ -87,7 +87,7 @@ func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {
 	if !h.isQuoteTimely(reply, stored) {
 		stored.Content.Text = ""
 	}
-	return h.messages.presentMessage(stored), nil
+	return h.presenter.presentMessage(stored), nil
 }
 
 // searchMessages is Client.SearchMessages. It takes the profile lock itself.
@@ -111,7 +111,7 @@ func (h *historyReader) searchMessages(conversationID, query string, limit int) 
 		if err := h.db.Run(func() error {
 			for stored := range database.ScanValues[messageRecord](&h.db, span) {
 				if strings.Contains(textfold.FoldPhrase(stored.Content.Text), query) {
-					matches = append(matches, h.messages.presentMessage(stored))
+					matches = append(matches, h.presenter.presentMessage(stored))
 				}
 				if scannedCount++; scannedCount == batchSize {
 					span.Start = append(stored.buildKey(), 0)
@@ -130,7 +130,7 @@ func (h *historyReader) searchMessages(conversationID, query string, limit int) 
 
 func (h *historyReader) findFirstUnread(conversationID string) (Message, error) {
 	if unread := h.messages.listReferencedMessages(selectUnread(parseIdentifier(conversationID)), 1); len(unread) > 0 {
-		return h.messages.presentMessage(unread[0]), nil
+		return h.presenter.presentMessage(unread[0]), nil
 	}
 	return Message{}, fmt.Errorf("unread message %w in conversation %.40q", ErrNotFound, conversationID)
 }
@@ -198,7 +198,7 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 	for _, stored := range slices.Backward(records) {
 		events = append(events, HistoryEvent{
 			Kind: stored.Kind, BeforeID: h.findNextText(conversation, stored).String(), Time: time.UnixMilli(stored.TimeMs),
-			Actor: h.authors.presentParticipant(conversation, stored.Actor), Subject: h.authors.presentParticipant(conversation, stored.Subject), Text: stored.Text, Change: stored.Change,
+			Actor: h.presenter.presentParticipant(conversation, stored.Actor), Subject: h.presenter.presentParticipant(conversation, stored.Subject), Text: stored.Text, Change: (*GroupChange)(stored.Change),
 			MessageID: stored.MessageID.String(), TimerSeconds: stored.TimerSeconds,
 		})
 	}

@@ -11,8 +11,6 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/ratchet"
-	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 // offerRecord is the part of a link that was offered to one member.
@@ -75,25 +73,37 @@ func (t *linkTable) loadLinks() {
 func (t *linkTable) saveLink(link *linkRecord) {
 	t.hasRevokedLinks = t.hasRevokedLinks || link.IsRevoked
 	t.db.SaveRecord(link)
-	t.events.emitEvent(Event{Kind: EventLinks})
+	t.events.emitChange(EventLinks, identifier{})
 }
 
-func (t *linkTable) addLink(options LinkOptions) (_ *linkRecord, err error) {
-	if links, _ := t.listLinks(); len(links) >= MaxLinkCount || len(t.byID) >= 2*MaxLinkCount {
+// listLinks returns the unrevoked links, oldest first.
+func (t *linkTable) listLinks() (links []*linkRecord) {
+	for _, link := range scanByID(t.byID) {
+		if !link.IsRevoked {
+			links = append(links, link)
+		}
+	}
+	slices.SortStableFunc(links, func(a, b *linkRecord) int { return cmp.Compare(a.CreatedMs, b.CreatedMs) })
+	return links
+}
+
+// addLink makes a contact link if groupID is empty.
+func (t *linkTable) addLink(groupID, label string, isSingleUse bool) (_ *linkRecord, err error) {
+	if len(t.listLinks()) >= MaxLinkCount || len(t.byID) >= 2*MaxLinkCount {
 		return nil, fmt.Errorf("%w: the profile has %d links; revoke one first, and go online", ErrLimitExceeded, len(t.byID))
 	}
-	if options.Label != "" {
-		if options.Label, err = normalizeName(options.Label); err != nil {
+	if label != "" {
+		if label, err = normalizeName(label); err != nil {
 			return nil, err
 		}
 	}
-	if options.GroupID != "" {
-		if _, err := t.conversations.getAdministeredGroup(options.GroupID); err != nil {
+	if groupID != "" {
+		if _, err := t.conversations.getAdministeredGroup(groupID); err != nil {
 			return nil, err
 		}
 	}
 	link := &linkRecord{
-		ID: generateIdentifier(), GroupID: parseIdentifier(options.GroupID), Label: options.Label, IsSingleUse: options.IsSingleUse,
+		ID: generateIdentifier(), GroupID: parseIdentifier(groupID), Label: label, IsSingleUse: isSingleUse,
 		SealingKey: ratchet.GenerateKeyPair(), PreKey: ratchet.GenerateKeyPair(), CreatedMs: t.clock.getNetworkTime().UnixMilli(),
 	}
 	t.recordLink(link)
@@ -150,17 +160,6 @@ func (t *linkTable) probeLink(link *linkRecord, firstRound uint64) {
 	t.readers.probeChannel(t.readers.findLinkReader(link), firstRound, t.clock.IndexRound)
 }
 
-func (t *linkTable) listLinks() ([]Link, error) {
-	links := []Link{}
-	for _, link := range scanByID(t.byID) {
-		if !link.IsRevoked {
-			links = append(links, t.presentLink(link))
-		}
-	}
-	slices.SortFunc(links, func(a, b Link) int { return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), cmp.Compare(a.ID, b.ID)) })
-	return links, nil
-}
-
 func (t *linkTable) requestRevocation(linkID string) error {
 	link := t.byID[parseIdentifier(linkID)]
 	if link == nil || link.IsRevoked {
@@ -188,23 +187,7 @@ func (t *linkTable) revokeLink(link *linkRecord) {
 	delete(t.byID, link.ID)
 	t.readers.setWatches(link.ID)
 	t.db.DeleteRecord(link)
-	t.events.emitEvent(Event{Kind: EventLinks})
-}
-
-func (t *linkTable) presentLink(link *linkRecord) Link {
-	kind := textcode.GroupLink
-	if link.GroupID.isZero() {
-		kind = textcode.ContactLink
-	}
-	presented := Link{
-		ID: link.ID.String(), Code: textcode.Encode(kind, linkVersion, t.encodeLink(link)),
-		LinkOptions: LinkOptions{link.GroupID.String(), link.Label, link.IsSingleUse},
-		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount, IsPaused: link.IsPaused,
-	}
-	if link.Offer != nil {
-		presented.Member, presented.MemberName = franking.FormatFingerprint(link.Offer.MemberKey), link.Offer.Name
-	}
-	return presented
+	t.events.emitChange(EventLinks, identifier{})
 }
 
 // setLinksPaused sets IsPaused on every unrevoked link.

@@ -90,3 +90,11 @@ func (t *linkTable) encodeLink(link *linkRecord) []byte {
 	}
 	return append(header, link.GroupID[:]...)
 }
+
+// formatCode returns the text that the member gives to others.
+func (t *linkTable) formatCode(link *linkRecord) string {
+	if link.GroupID.isZero() {
+		return textcode.Encode(textcode.ContactLink, linkVersion, t.encodeLink(link))
+	}
+	return textcode.Encode(textcode.GroupLink, linkVersion, t.encodeLink(link))
+}

@@ -131,13 +131,13 @@ func (t *messageTable) collapseText(conversation *conversationRecord, message *m
 }
 
 // expandMessage is Client.ExpandMessage.
-func (t *messageTable) expandMessage(messageID string) (Message, error) {
+func (t *messageTable) expandMessage(messageID string) (*messageRecord, error) {
 	message, err := t.getMessage(messageID)
 	if err != nil {
-		return Message{}, err
+		return nil, err
 	}
 	if !message.IsCollapsed {
-		return Message{}, fmt.Errorf("%w: the message is not collapsed", ErrNotAllowed)
+		return nil, fmt.Errorf("%w: the message is not collapsed", ErrNotAllowed)
 	}
 	conversation, u := t.conversations.byID[message.ConversationID], t.loadUpdate(message)
 	message.evidence = t.loadEvidence(message)
@@ -147,5 +147,5 @@ func (t *messageTable) expandMessage(messageID string) (Message, error) {
 		message.TimerSeconds = projection.FindTimer(u, conversation.Contact.listOwnTimers())
 	}
 	t.showText(conversation, message, u)
-	return t.presentMessage(message), nil
+	return message, nil
 }

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/history"
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // messageRecord is the row of a text, a name or a request: a cache of its update for paging and search, and its local state.
@@ -341,4 +343,17 @@ func (t *messageTable) listUnacceptedMessages(conversation *conversationRecord) 
 		_, isInRoster := g.state.FindMember(message.Author)
 		return isInRoster
 	})
+}
+
+// emitMessage tells the subscribers of message, unless the member has deleted its group.
+func (t *messageTable) emitMessage(kind EventKind, message *messageRecord) {
+	if conversation := t.conversations.byID[message.ConversationID]; conversation == nil || !conversation.isDeletedGroup() {
+		t.events.emitMessage(kind, message)
+	}
+}
+
+// findReportDeadline returns the time until which an incoming message can be reported.
+func (t *messageTable) findReportDeadline(message *messageRecord) time.Time {
+	frankedMs := max(message.TimeMs, t.network.CloseTime(message.Round).UnixMilli()) // A renewed post keeps its time.
+	return time.UnixMilli(frankedMs).Add(directory.MessageLifetime)
 }

@@ -313,7 +313,7 @@ func TestGroupLinkCannotNameTheProfileLog(t *testing.T) {
 	_, alice, bob, _ := newContactPair(t)
 	link := *alice.links.byID[parseIdentifier(testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: testutil.RequireValue(alice.CreateGroup("Group")).ID})).ID)]
 	link.GroupID = logOwnerID
-	expectError(t, getError(bob.JoinGroup(alice.links.presentLink(&link).Code, "", "")), ErrMalformedLink)
+	expectError(t, getError(bob.JoinGroup(alice.links.formatCode(&link), "", "")), ErrMalformedLink)
 }
 
 func TestRefusalOfANonAdminEndsNoMembership(t *testing.T) {

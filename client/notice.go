@@ -8,18 +8,25 @@ import (
 	"hushmarket.example/hush/client/internal/database"
 )
 
+// noticeRecord is a Notice.
+type noticeRecord struct {
+	ID             string         `cbor:"id"`
+	Kind           NoticeKind     `cbor:"kind"`
+	ConversationID string         `cbor:"conversation_id,omitempty"`
+	Time           time.Time      `cbor:"time"`
+	Warning        sanctionRecord `cbor:"warning,omitzero"`
+}
+
 // noticeTable stores the notices that the member has not dismissed.
 type noticeTable struct {
 	*environment
 }
 
-func (t *noticeTable) listNotices() ([]Notice, error) {
-	notices := []Notice{}
-	for _, notice := range database.ListValues[Notice](&t.db, tableNotices.buildKey()) {
-		notices = append(notices, *notice)
-	}
-	slices.SortStableFunc(notices, func(a, b Notice) int { return a.Time.Compare(b.Time) })
-	return notices, nil
+// listNotices returns the oldest first.
+func (t *noticeTable) listNotices() []*noticeRecord {
+	notices := database.ListValues[noticeRecord](&t.db, tableNotices.buildKey())
+	slices.SortStableFunc(notices, func(a, b *noticeRecord) int { return a.Time.Compare(b.Time) })
+	return notices
 }
 
 func (t *noticeTable) dismissNotice(noticeID string) error {
@@ -28,31 +35,31 @@ func (t *noticeTable) dismissNotice(noticeID string) error {
 		return fmt.Errorf("notice %.40q %w", noticeID, ErrNotFound)
 	}
 	t.db.Delete(tableNotices.buildKey(id[:]))
-	t.events.emitEvent(Event{Kind: EventNotices})
+	t.events.emitChange(EventNotices, identifier{})
 	return nil
 }
 
 // addNotice replaces any notice of the same kind and conversation, which bounds their number.
 func (t *noticeTable) addNotice(kind NoticeKind, conversationID identifier, at time.Time) {
-	t.putNotice(conversationID, Notice{Kind: kind, Time: at})
+	t.putNotice(conversationID, noticeRecord{Kind: kind, Time: at})
 }
 
 // extendNotice is addNotice for a notice about everything since at. It keeps the earlier time of one that it replaces.
 func (t *noticeTable) extendNotice(kind NoticeKind, at time.Time) {
 	id := deriveNoticeID(kind, identifier{})
-	if previous := (Notice{}); t.db.LoadValue(tableNotices.buildKey(id[:]), &previous) && previous.Time.Before(at) {
+	if previous := (noticeRecord{}); t.db.LoadValue(tableNotices.buildKey(id[:]), &previous) && previous.Time.Before(at) {
 		at = previous.Time
 	}
 	t.addNotice(kind, identifier{}, at)
 }
 
 // putNotice sets the IDs of notice.
-func (t *noticeTable) putNotice(conversationID identifier, notice Notice) {
+func (t *noticeTable) putNotice(conversationID identifier, notice noticeRecord) {
 	id := deriveNoticeID(notice.Kind, conversationID)
 	notice.ID, notice.ConversationID = id.String(), conversationID.String()
 	t.db.PutValue(tableNotices.buildKey(id[:]), notice)
 	t.clock.saveProgress()
-	t.events.emitEvent(Event{Kind: EventNotices})
+	t.events.emitChange(EventNotices, identifier{})
 }
 
 func (t *noticeTable) hasNotice(kind NoticeKind, conversationID identifier) bool {
@@ -63,12 +70,12 @@ func (t *noticeTable) hasNotice(kind NoticeKind, conversationID identifier) bool
 func (t *noticeTable) removeNotice(kind NoticeKind, conversationID identifier) {
 	if id := deriveNoticeID(kind, conversationID); t.db.HasKey(tableNotices.buildKey(id[:])) {
 		t.db.Delete(tableNotices.buildKey(id[:]))
-		t.events.emitEvent(Event{Kind: EventNotices})
+		t.events.emitChange(EventNotices, identifier{})
 	}
 }
 
 func (t *noticeTable) removeChatNotices(conversationID identifier) {
-	for _, notice := range database.ListValues[Notice](&t.db, tableNotices.buildKey()) {
+	for _, notice := range t.listNotices() {
 		if notice.ConversationID == conversationID.String() {
 			t.removeNotice(notice.Kind, conversationID)
 		}

@@ -107,7 +107,7 @@ func newClient(options Options, backend store.Store, initialize func(*Client, *s
 	c := new(Client)
 	c.clock = roundClock{db: &c.db, timeSources: options.timeSources}
 	c.db.Init(backend, transactionHooks{c})
-	c.events.trace = &c.trace
+	c.events, c.publisher.trace, c.publisher.presenter = &c.publisher, &c.trace, &c.presenter
 	if options.Trace != nil {
 		c.trace = *options.Trace
 	}

@@ -11,17 +11,17 @@ import (
 
 // This file derives a text's state from its outbox entry, and ends entries that must not be sent.
 
-func (o *outbox) cancelMessage(messageID string) (Message, error) {
+func (o *outbox) cancelMessage(messageID string) (*messageRecord, error) {
 	message, err := o.messages.getMessage(messageID)
 	if err != nil {
-		return Message{}, err
+		return nil, err
 	}
 	index := slices.IndexFunc(o.entries, func(entry *outboxEntry) bool { return entry.MessageID == message.ID })
 	if index < 0 || message.State.IsFinal() {
-		return Message{}, fmt.Errorf("%w: the message is already %s", ErrNotAllowed, message.State)
+		return nil, fmt.Errorf("%w: the message is already %s", ErrNotAllowed, message.State)
 	}
 	o.abandonEntry(o.entries[index], MessageCancelled)
-	return o.messages.presentMessage(o.messages.findMessage(message.ID)), nil
+	return o.messages.findMessage(message.ID), nil
 }
 
 func (o *outbox) abandonTexts(entries []*outboxEntry, state MessageState) {

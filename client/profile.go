@@ -36,8 +36,8 @@ type profileRecord struct {
 	WarnedUnixMs   uint64
 	DataUsage      DataUsage `cbor:",omitzero"`
 	// IsSuspended holds from the entry's refusal until the session is online again.
-	IsSuspended bool     `cbor:",omitzero"`
-	Suspension  Sanction `cbor:",omitzero"`
+	IsSuspended bool           `cbor:",omitzero"`
+	Suspension  sanctionRecord `cbor:",omitzero"`
 	// FirstProofRound is the round from which peers must prove their member keys. It is 0 until a
 	// profile from before such proofs is first opened.
 	FirstProofRound uint64
@@ -60,6 +60,12 @@ type profileRecord struct {
 	HasReportCopies bool `cbor:",omitzero"`
 	// ReportSeriesRounds holds the rounds in which any copy began a series, in ascending order: see report_copy.go.
 	ReportSeriesRounds []uint64 `cbor:",omitempty"`
+}
+
+// sanctionRecord is a Sanction.
+type sanctionRecord struct {
+	Reason  Category `cbor:"reason,omitempty"`
+	Contact string   `cbor:"contact,omitempty"`
 }
 
 func (*profileRecord) GetKey() []byte { return tableProfile.buildKey() }

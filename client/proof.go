@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,7 +74,7 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 	if err != nil {
 		return ProofSummary{}, fmt.Errorf("the proof has an invalid answer: %w", err)
 	}
-	switch submittedRound, _ := findCompletionRound(network, p.Acknowledgements); {
+	switch submittedRound, _ := p.findCompletionRound(network); {
 	case isExpiredResend(network, p.Report, submittedRound, answer):
 		return ProofSummary{}, errors.New("the proof's answer is to a later attempt than its acknowledgements")
 	case answer.IsForOtherFiling(filing), mayAnswerEarlierReport(submittedRound, answer) && p.Attempt == 0:
@@ -89,12 +90,6 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 		summary.Resolution = answer.Resolution.String()
 	}
 	return summary, nil
-}
-
-// mayAnswerEarlierReport reports whether answer names no filing, and precedes the attempt that was completed in
-// submittedRound. A rejection is excluded, because it is true or false of every report of the message.
-func mayAnswerEarlierReport(submittedRound uint64, answer reportwire.Answer) bool {
-	return !answer.HasFilingHash() && answer.ReportRound < submittedRound && answer.Verdict != franking.VerdictRejected
 }
 
 func (p ReportProof) parseFiling() (reportwire.Filing, error) {
@@ -141,7 +136,7 @@ func (p ReportProof) verifySubmission(network *directory.Network, filing reportw
 			return ProofSummary{}, fmt.Errorf("acknowledgement %d is invalid: %w", index, err)
 		}
 	}
-	lastRound, ok := findCompletionRound(network, p.Acknowledgements)
+	lastRound, ok := p.findCompletionRound(network)
 	if !ok {
 		return ProofSummary{}, errors.New("the report's first fragment expired before its last was stored")
 	}
@@ -150,4 +145,41 @@ func (p ReportProof) verifySubmission(network *directory.Network, filing reportw
 		return ProofSummary{}, fmt.Errorf("the report is sealed to the expired key of epoch %d, expected epoch %d or later", recipient.Epoch, oldestEpoch)
 	}
 	return ProofSummary{Category: Category(filing.Category.String()), SubmittedAt: network.CloseTime(lastRound)}, nil
+}
+
+func (p ReportProof) findCompletionRound(network *directory.Network) (lastRound uint64, ok bool) {
+	var records []acknowledgementRecord
+	for _, acknowledgement := range p.Acknowledgements {
+		records = append(records, acknowledgementRecord(acknowledgement))
+	}
+	return findCompletionRound(network, records)
+}
+
+func (p *presenter) presentProof(report *reportRecord) (ReportProof, error) {
+	if report.Submitted == nil {
+		return ReportProof{}, fmt.Errorf("%w: the report is not yet submitted", ErrNotAllowed)
+	}
+	filing, documents := report.Filing, p.documents
+	recipient := documents.FindDirectory(report.Submitted.DirectorySerial)
+	if recipient == nil {
+		return ReportProof{}, fmt.Errorf("%w: the report is too old: directory %d is no longer retained", ErrNotAllowed, report.Submitted.DirectorySerial)
+	}
+	directories := &hushpb.PublicState{Directories: []*hushpb.Signed{recipient.Signed}}
+	if parsed, err := franking.ParseReport(filing.Report); err == nil {
+		for _, keys := range documents.ListDirectories(parsed.Round) {
+			if keys.Serial != recipient.Serial {
+				directories.Directories = append(directories.Directories, keys.Signed)
+			}
+		}
+	}
+	proof := ReportProof{
+		Version: proofVersion, Genesis: bytes.Clone(p.network.Genesis), Directories: hushpb.Marshal(directories),
+		Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:], Attempt: report.Submitted.Number,
+		DirectorySerial: recipient.Serial, Attachments: bytes.Clone(report.Submitted.Attachments),
+		Acknowledgements: presentAll(report.Submitted.Acknowledgements, func(a acknowledgementRecord) Acknowledgement { return Acknowledgement(a) }),
+	}
+	if submittedRound, _ := findCompletionRound(p.network, report.Submitted.Acknowledgements); report.hasVerdict() && !mayAnswerEarlierReport(submittedRound, report.Answer) {
+		proof.Answer = hushpb.Marshal(report.Answer.Signed)
+	}
+	return proof, nil
 }

@@ -53,9 +53,7 @@ func (l *liveReceiver) addLiveRecord(record *liverows.Record) *reader {
 	if l.readPolicy.findReaderBlockEnd(r, round) != 0 {
 		return nil
 	}
-	if l.trace.LiveRow != nil {
-		l.trace.LiveRow(round, record.OfferTime, record.AnswerTime)
-	}
+	l.events.traceLiveRow(round, record.OfferTime, record.AnswerTime)
 	l.rollback.recordReplyRound(round)
 	period := channel.FindPeriod(l.network, round, source.isDaily)
 	if l.clock.areEarlierPeriodsIndexed(r, period) {

@@ -67,14 +67,12 @@ func (c *recordConsumer) consumeRecords(r *reader) {
 		if c.readPolicy.awaitsIndex(r, cursor) || c.groupOrder.awaitsGroupChannel(r, next.Round) {
 			return // Discarding it would lose a delivered message. resumeReaders tries again.
 		}
-		isLive, eventCount := cursor.IsNextRecordLive(), len(c.events.listPending())
+		isLive, eventCount := cursor.IsNextRecordLive(), c.events.countEvents()
 		c.clock.recordReply(next.Round)
 		c.readers.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
 		c.readCount++
 		c.assembler.receiveRecord(r, r.buildMailbox(period), next)
-		if c.trace.Record != nil {
-			c.trace.Record(next.Round, isLive, c.events.listPending()[eventCount:])
-		}
+		c.events.traceRecord(next.Round, isLive, eventCount)
 	}
 }
 

@@ -40,7 +40,7 @@ func (p *profileRecovery) confirmRestore() error {
 	p.profile.Restoration = nil
 	p.db.SaveRecord(&p.profile)
 	p.links.setLinksPaused(false)
-	p.events.emitEvent(Event{Kind: EventLinks})
+	p.events.emitChange(EventLinks, identifier{})
 	p.sender.releaseName()
 	return nil
 }

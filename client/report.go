@@ -20,7 +20,7 @@ import (
 type reportRecord struct {
 	ID, MessageID identifier
 	Filing        reportwire.Filing
-	Preview       ReportPreview
+	Preview       reportPreviewRecord
 	CreatedMs     int64
 	// Sending is the attempt in progress, if any. Submitted is the first complete attempt: its rounds
 	// prove that the report was in time.
@@ -107,6 +107,22 @@ func (r *reportRecord) markAnswerLost(round uint64) {
 	}
 }
 
+// reportPreviewRecord is a ReportPreview.
+type reportPreviewRecord struct {
+	Sender          string    `cbor:"sender"`
+	Kind            string    `cbor:"kind"`
+	Name            string    `cbor:"name,omitempty"`
+	Text            string    `cbor:"text"`
+	Time            time.Time `cbor:"time"`
+	ReportableUntil time.Time `cbor:"reportable_until"`
+}
+
+// acknowledgementRecord is an Acknowledgement.
+type acknowledgementRecord struct {
+	Round     uint64 `cbor:"round"`
+	Signature []byte `cbor:"signature"`
+}
+
 type reportAttempt struct {
 	Number          uint32
 	DirectorySerial uint64
@@ -114,7 +130,7 @@ type reportAttempt struct {
 	Attachments     []byte `cbor:",omitempty"`
 	// Writes is nil once the attempt is complete. Acknowledgements parallels it.
 	Writes           []onion.Operation
-	Acknowledgements []Acknowledgement
+	Acknowledgements []acknowledgementRecord
 
 	// inFlightMask has a bit for each of the at most 64 writes.
 	inFlightMask uint64
@@ -137,7 +153,7 @@ func (t *reportTable) loadReports() {
 	t.copies.loadReportCopies()
 }
 
-func (t *reportTable) submitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
+func (t *reportTable) submitPreviewedReport(messageID string, category Category, preview reportPreviewRecord, evidence []byte) (*reportRecord, error) {
 	id := parseIdentifier(messageID)
 	if existing := t.findReport(id); existing != nil {
 		return t.repeatReport(existing, category)
@@ -145,7 +161,7 @@ func (t *reportTable) submitPreviewedReport(messageID string, category Category,
 	if storedPreview, storedEvidence, err := t.getEvidence(messageID); err == nil {
 		preview, evidence = storedPreview, storedEvidence
 	} else if !errors.Is(err, ErrNotFound) || len(evidence) == 0 || id.isZero() {
-		return Report{}, err
+		return nil, err
 	}
 	return t.addReport(&reportRecord{ID: id, MessageID: id, Preview: preview}, bytes.Clone(evidence), category)
 }
@@ -159,17 +175,17 @@ func parseReportCategory(category Category) (reportwire.Category, error) {
 	return wireCategory, nil
 }
 
-func (t *reportTable) repeatReport(existing *reportRecord, category Category) (Report, error) {
+func (t *reportTable) repeatReport(existing *reportRecord, category Category) (*reportRecord, error) {
 	wireCategory, err := parseReportCategory(category)
 	if err != nil {
-		return Report{}, err
+		return nil, err
 	}
 	preview, evidence := existing.Preview, existing.Filing.Report
 	renewedPreview, renewed, err := t.getEvidence(existing.MessageID.String())
-	if err == nil && t.presentReport(existing).State == ReportExpired && !bytes.Equal(renewed, evidence) { // See replaceEvidence.
+	if err == nil && existing.Answer.Verdict == franking.VerdictExpired && !bytes.Equal(renewed, evidence) { // See replaceEvidence.
 		preview, evidence = renewedPreview, renewed
 	} else if wireCategory <= existing.Filing.Category && existing.Answer.Verdict != franking.VerdictRejected {
-		return t.presentReport(existing), nil
+		return existing, nil
 	}
 	repeated, err := t.addReport(&reportRecord{ID: existing.ID, MessageID: existing.MessageID, Preview: preview}, evidence, category)
 	if err == nil {
@@ -185,11 +201,11 @@ func (t *reportTable) renewExpiredReport(messageID identifier) {
 		report = t.answered[index]
 	}
 	if report != nil && report.Answer.Verdict == franking.VerdictExpired {
-		_, _ = t.repeatReport(report, t.presentReport(report).Category) // At MaxOutboxSize open reports, it stays expired.
+		_, _ = t.repeatReport(report, Category(report.Filing.Category.String())) // At MaxOutboxSize open reports, it stays expired.
 	}
 }
 
-func (t *reportTable) submitEncodedReport(encoded []byte, category Category) (Report, error) {
+func (t *reportTable) submitEncodedReport(encoded []byte, category Category) (*reportRecord, error) {
 	report, attachments := reportwire.ParseFile(encoded)
 	if reportwire.HasInvalidDirectory(t.network, attachments) {
 		report, attachments = encoded, nil // An altered file is sent whole, which moderation rejects.
@@ -197,21 +213,21 @@ func (t *reportTable) submitEncodedReport(encoded []byte, category Category) (Re
 	return t.addReport(&reportRecord{ID: generateIdentifier(), FileKeysID: attachments.GetKeysId()}, bytes.Clone(report), category)
 }
 
-func (t *reportTable) addReport(report *reportRecord, encoded []byte, category Category) (Report, error) {
+func (t *reportTable) addReport(report *reportRecord, encoded []byte, category Category) (*reportRecord, error) {
 	wireCategory, err := parseReportCategory(category)
 	switch {
 	case err != nil:
-		return Report{}, err
+		return nil, err
 	case len(encoded) > franking.MaxReportSize:
-		return Report{}, fmt.Errorf("%w: the report has %d bytes, and the limit is %d", ErrLimitExceeded, len(encoded), franking.MaxReportSize)
+		return nil, fmt.Errorf("%w: the report has %d bytes, and the limit is %d", ErrLimitExceeded, len(encoded), franking.MaxReportSize)
 	case len(t.open) >= MaxOutboxSize:
-		return Report{}, fmt.Errorf("%w: %d reports await an answer", ErrLimitExceeded, len(t.open))
+		return nil, fmt.Errorf("%w: %d reports await an answer", ErrLimitExceeded, len(t.open))
 	}
 	report.Filing = reportwire.Filing{Secret: reportwire.NewSecret(), Category: wireCategory, Report: encoded}
 	report.CreatedMs = t.clock.getNetworkTime().UnixMilli()
 	t.open = append(t.open, report)
 	t.saveReport(report)
-	return t.presentReport(report), nil
+	return report, nil
 }
 
 // importReport adds a report of another copy of the profile. Of two reports of a message, the later one has its ID.
@@ -243,15 +259,6 @@ func (t *reportTable) replaceReportID(report *reportRecord) {
 
 func (t *reportTable) listRecords() []*reportRecord {
 	return append(database.ListValues[reportRecord](&t.db, tableFinalReports.buildKey()), t.open...)
-}
-
-func (t *reportTable) listReports() ([]Report, error) {
-	reports := []Report{}
-	for _, report := range t.listRecords() {
-		reports = append(reports, t.presentReport(report))
-	}
-	slices.SortStableFunc(reports, func(a, b Report) int { return b.CreatedAt.Compare(a.CreatedAt) })
-	return reports, nil
 }
 
 // refreshReports is Client.RefreshReports. It takes the profile lock itself.
@@ -300,7 +307,7 @@ func (t *reportTable) waitForAnswers(ctx context.Context, connection *connection
 // recoverReports follows a loss of records up to lastRound, which may include answers to each unresolved report of that time.
 func (t *reportTable) recoverReports(lastRound uint64) {
 	for _, report := range t.open {
-		if report.Sending != nil && slices.ContainsFunc(report.Sending.Acknowledgements, func(a Acknowledgement) bool { return a.Signature != nil && a.Round <= lastRound }) {
+		if report.Sending != nil && slices.ContainsFunc(report.Sending.Acknowledgements, func(a acknowledgementRecord) bool { return a.Signature != nil && a.Round <= lastRound }) {
 			report.Sending = nil // The mailbox could not assemble the attempt without a lost fragment.
 			t.db.SaveRecord(report)
 		}
@@ -334,38 +341,7 @@ func (t *reportTable) saveReport(report *reportRecord) {
 	if t.db.SaveRecord(report); !report.isOpen() {
 		t.db.PutValue(report.GetKey(), report) // importReport may look for it before the commit.
 	}
-	t.events.emitEvent(Event{Kind: EventReport, Report: new(t.presentReport(report))})
-}
-
-func (t *reportTable) presentReport(stored *reportRecord) Report {
-	report := Report{
-		ID: stored.ID.String(), MessageID: stored.MessageID.String(), Category: Category(stored.Filing.Category.String()),
-		CreatedAt: time.UnixMilli(stored.CreatedMs), Preview: stored.Preview,
-	}
-	answer := stored.Answer
-	if stored.hasVerdict() {
-		report.Verdict = answer.Verdict.String()
-	}
-	if answer.DueRound != 0 {
-		report.DueAt = t.network.CloseTime(answer.DueRound)
-	}
-	switch {
-	case answer.Resolution != reportwire.ResolutionNone:
-		report.State, report.Resolution = ReportResolved, answer.Resolution.String()
-	case answer.Verdict == franking.VerdictRejected:
-		report.State = ReportRejected
-	case answer.Verdict == franking.VerdictExpired:
-		report.State = ReportExpired
-	case stored.IsOverdue:
-		report.State = ReportOverdue
-	case stored.hasVerdict():
-		report.State = ReportVerified
-	case stored.Submitted != nil:
-		report.State = ReportSubmitted
-	default:
-		report.State = ReportQueued
-	}
-	return report
+	t.events.emitReport(report)
 }
 
 // setAnswer ends the report's attempt in progress, and closes the report if no answer can follow. It takes the held

@@ -32,7 +32,7 @@ const (
 
 // findCompletionRound returns the round that stored a report's last fragment. ok is false if the
 // first may have expired by then, in which case the mailbox did not pass the report to moderation.
-func findCompletionRound(network *directory.Network, acknowledgements []Acknowledgement) (lastRound uint64, ok bool) {
+func findCompletionRound(network *directory.Network, acknowledgements []acknowledgementRecord) (lastRound uint64, ok bool) {
 	firstRound := acknowledgements[0].Round
 	for _, acknowledgement := range acknowledgements {
 		firstRound, lastRound = min(firstRound, acknowledgement.Round), max(lastRound, acknowledgement.Round)
@@ -109,7 +109,7 @@ func (s *reportSender) startReportWrite(report *reportRecord, plan *schedule.Pla
 		}
 		report.Sending = &reportAttempt{
 			Number: report.Filing.Attempt, DirectorySerial: plan.Keys.Serial, DirectoryDigest: plan.Keys.Digest,
-			Attachments: filing.Attachments, Writes: writes, Acknowledgements: make([]Acknowledgement, len(writes)),
+			Attachments: filing.Attachments, Writes: writes, Acknowledgements: make([]acknowledgementRecord, len(writes)),
 		}
 		report.Filing.Attempt++
 		s.db.SaveRecord(report)
@@ -122,7 +122,7 @@ func (s *reportSender) startReportWrite(report *reportRecord, plan *schedule.Pla
 				attempt.inFlightMask &^= 1 << index
 				if report.Sending == attempt && result.Kind == onion.ResultStored &&
 					reportwire.VerifyAcknowledgement(s.network, write, result.Round, result.Signature) == nil {
-					attempt.Acknowledgements[index] = Acknowledgement{result.Round, bytes.Clone(result.Signature)}
+					attempt.Acknowledgements[index] = acknowledgementRecord{result.Round, bytes.Clone(result.Signature)}
 					s.completeAttempt(report)
 				}
 			}}
@@ -135,7 +135,7 @@ func (s *reportSender) startReportWrite(report *reportRecord, plan *schedule.Pla
 func (s *reportSender) completeAttempt(report *reportRecord) {
 	s.db.SaveRecord(report)
 	attempt := report.Sending
-	if slices.ContainsFunc(attempt.Acknowledgements, func(a Acknowledgement) bool { return a.Signature == nil }) {
+	if slices.ContainsFunc(attempt.Acknowledgements, func(a acknowledgementRecord) bool { return a.Signature == nil }) {
 		return
 	}
 	report.Sending, attempt.Writes = nil, nil
@@ -279,4 +279,10 @@ func (s *reportSender) buildAttachments(report *reportRecord, plan *schedule.Pla
 		attachments.Verdict = report.Answer.Signed
 	}
 	return reportwire.EncodeAttachments(attachments)
+}
+
+// mayAnswerEarlierReport reports whether answer names no filing, and precedes the attempt that was completed in
+// submittedRound. A rejection is excluded, because it is true or false of every report of the message.
+func mayAnswerEarlierReport(submittedRound uint64, answer reportwire.Answer) bool {
+	return !answer.HasFilingHash() && answer.ReportRound < submittedRound && answer.Verdict != franking.VerdictRejected
 }

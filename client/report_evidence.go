@@ -3,7 +3,7 @@ package client
 import (
 	"bytes"
 	"fmt"
-	"slices"
+	"time"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -11,17 +11,19 @@ import (
 	"hushmarket.example/hush/internal/protocol/reportwire"
 )
 
-func (t *reportTable) getEvidence(messageID string) (ReportPreview, []byte, error) {
-	stored, err := t.messages.getMessage(messageID)
+// getEvidence returns what the report of an incoming message shows, and its encoding.
+func (t *reportTable) getEvidence(messageID string) (preview reportPreviewRecord, evidence []byte, err error) {
+	message, err := t.messages.getMessage(messageID)
 	if err != nil {
-		return ReportPreview{}, nil, err
+		return preview, nil, err
 	}
-	message := t.messages.presentMessage(stored)
-	if message.Direction != Incoming {
-		return ReportPreview{}, nil, fmt.Errorf("%w: you cannot report your own message", ErrNotAllowed)
+	if message.Author == t.profile.MemberKey {
+		return preview, nil, fmt.Errorf("%w: you cannot report your own message", ErrNotAllowed)
 	}
-	preview := ReportPreview{message.Sender, message.Kind, stored.Content.Name, message.Text, message.Time, message.ReportableUntil}
-	return preview, bytes.Clone(t.messages.loadEvidence(stored)), nil
+	return reportPreviewRecord{
+		Sender: franking.FormatFingerprint(message.Author), Kind: message.Content.Kind.String(), Name: message.Content.Name,
+		Text: message.Content.Text, Time: time.UnixMilli(message.TimeMs), ReportableUntil: t.messages.findReportDeadline(message),
+	}, bytes.Clone(t.messages.loadEvidence(message)), nil
 }
 
 func (t *reportTable) exportReportFile(messageID string) ([]byte, error) {
@@ -58,36 +60,4 @@ func (t *reportTable) listVerifyingDirectories(encoded []byte) (matches []*direc
 		}
 	}
 	return matches
-}
-
-func (t *reportTable) buildProof(reportID string) (ReportProof, error) {
-	report, err := t.getReport(reportID)
-	if err != nil {
-		return ReportProof{}, err
-	}
-	if report.Submitted == nil {
-		return ReportProof{}, fmt.Errorf("%w: the report is not yet submitted", ErrNotAllowed)
-	}
-	filing, documents := report.Filing, t.documents
-	recipient := documents.FindDirectory(report.Submitted.DirectorySerial)
-	if recipient == nil {
-		return ReportProof{}, fmt.Errorf("%w: the report is too old: directory %d is no longer retained", ErrNotAllowed, report.Submitted.DirectorySerial)
-	}
-	directories := &hushpb.PublicState{Directories: []*hushpb.Signed{recipient.Signed}}
-	if parsed, err := franking.ParseReport(filing.Report); err == nil {
-		for _, keys := range documents.ListDirectories(parsed.Round) {
-			if keys.Serial != recipient.Serial {
-				directories.Directories = append(directories.Directories, keys.Signed)
-			}
-		}
-	}
-	proof := ReportProof{
-		Version: proofVersion, Genesis: bytes.Clone(t.network.Genesis), Directories: hushpb.Marshal(directories),
-		Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:], Attempt: report.Submitted.Number,
-		DirectorySerial: recipient.Serial, Attachments: bytes.Clone(report.Submitted.Attachments), Acknowledgements: slices.Clone(report.Submitted.Acknowledgements),
-	}
-	if submittedRound, _ := findCompletionRound(t.network, proof.Acknowledgements); report.hasVerdict() && !mayAnswerEarlierReport(submittedRound, report.Answer) {
-		proof.Answer = hushpb.Marshal(report.Answer.Signed)
-	}
-	return proof, nil
 }

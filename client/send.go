@@ -21,35 +21,35 @@ type messageSender struct {
 	log           *profileLog
 }
 
-func (s *messageSender) sendReply(conversationID, text, replyToID string) (Message, error) {
+func (s *messageSender) sendReply(conversationID, text, replyToID string) (*messageRecord, error) {
 	conversation, err := s.conversations.getConversation(conversationID)
 	if err != nil {
-		return Message{}, err
+		return nil, err
 	}
 	if replyToID != "" {
 		if _, err := s.messages.getHistoryMessage(conversation.ID, replyToID); err != nil {
-			return Message{}, err
+			return nil, err
 		}
 	}
 	return s.sendText(conversation, text, parseIdentifier(replyToID))
 }
 
-func (s *messageSender) retryMessage(messageID string) (Message, error) {
+func (s *messageSender) retryMessage(messageID string) (*messageRecord, error) {
 	failed, err := s.messages.getMessage(messageID)
 	if err != nil {
-		return Message{}, err
+		return nil, err
 	}
 	if failed.State == MessageHeld {
 		return s.sendHeldMessage(failed)
 	}
 	if failed.State != MessageFailed && failed.State != MessageCancelled {
-		return Message{}, fmt.Errorf("%w: the message is %s, not failed", ErrNotAllowed, failed.State)
+		return nil, fmt.Errorf("%w: the message is %s, not failed", ErrNotAllowed, failed.State)
 	}
 	return s.replaceText(failed)
 }
 
 // replaceText sends the content of failed as a new text.
-func (s *messageSender) replaceText(failed *messageRecord) (Message, error) {
+func (s *messageSender) replaceText(failed *messageRecord) (*messageRecord, error) {
 	message, err := s.sendText(s.conversations.byID[failed.ConversationID], failed.Content.Text, failed.ReplyTo)
 	if err == nil {
 		s.messages.deleteMessage(failed)
@@ -57,12 +57,12 @@ func (s *messageSender) replaceText(failed *messageRecord) (Message, error) {
 	return message, err
 }
 
-func (s *messageSender) sendText(conversation *conversationRecord, text string, replyTo identifier) (Message, error) {
+func (s *messageSender) sendText(conversation *conversationRecord, text string, replyTo identifier) (*messageRecord, error) {
 	if text == "" {
-		return Message{}, fmt.Errorf("%w: the text is empty", ErrInvalidArgument)
+		return nil, fmt.Errorf("%w: the text is empty", ErrInvalidArgument)
 	}
 	if err := cmp.Or(checkTextSize(text), s.profile.checkCanSend(conversation), s.outbox.checkSpace()); err != nil {
-		return Message{}, err
+		return nil, err
 	}
 	content := franking.Content{Kind: franking.KindText, Text: text}
 	payload := newContentPayload(content)
@@ -92,13 +92,13 @@ func (s *messageSender) sendText(conversation *conversationRecord, text string, 
 			s.announcer.announceName(conversation)
 		}
 	}
-	return s.messages.presentMessage(message), nil
+	return message, nil
 }
 
 // sendHeldMessage queues the original envelope, so a recipient who already has it drops it.
-func (s *messageSender) sendHeldMessage(message *messageRecord) (Message, error) {
+func (s *messageSender) sendHeldMessage(message *messageRecord) (*messageRecord, error) {
 	if err := cmp.Or(s.profile.checkCanSend(s.conversations.byID[message.ConversationID]), s.outbox.checkSpace()); err != nil {
-		return Message{}, err
+		return nil, err
 	}
 	if entry := s.messages.takeHeldEntry(message); entry != nil {
 		if conversation := s.conversations.byID[message.ConversationID]; conversation.Group != nil && (entry.HasOutdatedName || !conversation.isPostValid(entry)) {
@@ -110,7 +110,7 @@ func (s *messageSender) sendHeldMessage(message *messageRecord) (Message, error)
 		s.messages.putMessage(message)
 		s.messages.emitMessage(EventMessageState, message)
 	}
-	return s.messages.presentMessage(message), nil
+	return message, nil
 }
 
 func (s *messageSender) requeueEntry(entry *outboxEntry) {

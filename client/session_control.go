@@ -82,8 +82,8 @@ func (c *sessionControl) applySuspension(state session.State) {
 	}
 }
 
-func convertSanction(sanction session.Sanction) Sanction {
-	return Sanction{Category(sanction.Reason), sanction.Contact}
+func convertSanction(sanction session.Sanction) sanctionRecord {
+	return sanctionRecord{Category(sanction.Reason), sanction.Contact}
 }
 
 // recordSanctions must follow applySuspension.
@@ -92,7 +92,7 @@ func (c *sessionControl) recordSanctions(status session.Status) {
 	if status.State == session.StateSuspended {
 		c.profile.Suspension = convertSanction(status.Suspension)
 	} else if !c.profile.IsSuspended {
-		c.profile.Suspension = Sanction{}
+		c.profile.Suspension = sanctionRecord{}
 	}
 	if c.profile.Suspension != previous {
 		c.db.SaveRecord(&c.profile)
@@ -100,6 +100,6 @@ func (c *sessionControl) recordSanctions(status session.Status) {
 	if status.WarnedUnixMs > c.profile.WarnedUnixMs {
 		c.profile.WarnedUnixMs = status.WarnedUnixMs
 		c.db.SaveRecord(&c.profile)
-		c.notices.putNotice(identifier{}, Notice{Kind: NoticeWarning, Time: time.UnixMilli(int64(status.WarnedUnixMs)), Warning: convertSanction(status.Warning)})
+		c.notices.putNotice(identifier{}, noticeRecord{Kind: NoticeWarning, Time: time.UnixMilli(int64(status.WarnedUnixMs)), Warning: convertSanction(status.Warning)})
 	}
 }

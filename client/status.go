@@ -23,6 +23,7 @@ type statusTracker struct {
 	outbox        *outbox
 	resender      *resender
 	consumer      *recordConsumer
+	publisher     *eventPublisher
 
 	// published is the Status of the last commit. Its writer holds both locks, and a reader either.
 	mutex     sync.Mutex
@@ -94,7 +95,7 @@ func (t *statusTracker) computeStatus() Status {
 	status := Status{
 		State: t.connection.status.State.String(), Cause: t.connection.status.Cause, CompletedReadCount: t.consumer.readCount, OutboxSize: len(t.outbox.entries),
 		IsBackground: t.connection.isBackground, IsBoosted: t.connection.status.IsBoosted, IsOverloaded: t.connection.status.IsOverloaded,
-		IsLive: t.live.isLive(), IsStalled: t.connection.status.IsStalled, IsSuspended: t.profile.IsSuspended, Suspension: t.profile.Suspension,
+		IsLive: t.live.isLive(), IsStalled: t.connection.status.IsStalled, IsSuspended: t.profile.IsSuspended, Suspension: Sanction(t.profile.Suspension),
 	}
 	status.DataUsage, status.IsBudgetSpent = cmp.Or(t.profile.DataUsage, DataNormal), t.connection.status.IsBudgetSpent
 	status.IsRecoveringReports = t.reports.copies.isSearching()
@@ -115,12 +116,12 @@ func (t *statusTracker) computeStatus() Status {
 
 // publishStatus follows each commit. In an idle round it visits no component but live.
 func (t *statusTracker) publishStatus() {
-	if !t.events.isStatusStale && !t.db.HasWrites() && !t.published.IsCatchingUp && t.published.IsLive == t.live.isLive() {
+	if !t.publisher.isStatusStale && !t.db.HasWrites() && !t.published.IsCatchingUp && t.published.IsLive == t.live.isLive() {
 		return
 	}
-	t.events.isStatusStale = false
+	t.publisher.isStatusStale = false
 	if status := t.computeStatus(); status != t.published {
-		t.events.emitEvent(Event{Kind: EventStatus, Status: new(status)})
+		t.publisher.emitEvent(Event{Kind: EventStatus, Status: new(status)})
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.published = status

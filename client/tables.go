@@ -20,7 +20,7 @@ const (
 	tableCursors          table = 9  // owner, channel key, period -> channel.Cursor with pending reads
 	tableOpenReports      table = 10 // report -> reportRecord
 	tableFinalReports     table = 11 // report -> reportRecord
-	tableNotices          table = 12 // notice -> Notice
+	tableNotices          table = 12 // notice -> noticeRecord
 	tableLegacyHistory    table = 13 // tableHistory of profile version 1
 	tableLegacyNames      table = 14 // tableNames of profile version 1
 	tableUnread           table = 15 // key in tableHistory -> message
@@ -30,7 +30,7 @@ const (
 	tableDocuments        table = 19 // "genesis" or "public-state" -> that field of session.Membership
 	tableReplyLog         table = 29 // -> replyLog
 	tableLegacyEvents     table = 30 // tableHistoryEvents of profile version 1
-	tableGroupOutcomes    table = 31 // conversation, intent kind, member key -> finished GroupChange
+	tableGroupOutcomes    table = 31 // conversation, intent kind, member key -> finished groupChangeRecord
 	tableGroupVersions    table = 32 // conversation, ID of a superseded key -> round of the change
 	tableGroupSuccessions table = 36 // conversation, round, ID of the next key -> succession
 	tableUnreadable       table = 40 // conversation, envelope -> unreadableRecord

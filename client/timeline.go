@@ -3,6 +3,7 @@ package client
 import (
 	"math"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
@@ -18,11 +19,21 @@ type historyEventRecord struct {
 	Position, Sequence uint64
 	ID                 identifier
 	TimeMs             int64
-	Actor, Subject     participantRecord `cbor:",omitzero"`
-	Text               string            `cbor:",omitzero"`
-	MessageID          identifier        `cbor:",omitzero"`
-	TimerSeconds       uint32            `cbor:",omitzero"`
-	Change             *GroupChange      `cbor:",omitzero"`
+	Actor, Subject     participantRecord  `cbor:",omitzero"`
+	Text               string             `cbor:",omitzero"`
+	MessageID          identifier         `cbor:",omitzero"`
+	TimerSeconds       uint32             `cbor:",omitzero"`
+	Change             *groupChangeRecord `cbor:",omitzero"`
+}
+
+// groupChangeRecord is a GroupChange.
+type groupChangeRecord struct {
+	Kind      GroupChangeKind  `cbor:"kind"`
+	Member    string           `cbor:"member,omitempty"`
+	IsEnabled bool             `cbor:"is_enabled,omitempty"`
+	State     GroupChangeState `cbor:"state"`
+	Cause     FailureCause     `cbor:"cause,omitempty"`
+	Time      time.Time        `cbor:"time,omitzero"`
 }
 
 func (e *historyEventRecord) getPosition() projection.Position {

@@ -29,7 +29,7 @@ func (h transactionHooks) EndTransaction(isCommitted bool) {
 	if isCommitted && h.isWired() {
 		c.status.publishStatus()
 	}
-	c.events.endTransaction(isCommitted)
+	c.publisher.endTransaction(isCommitted)
 }
 
 func (h transactionHooks) HandleStop() {
@@ -37,5 +37,5 @@ func (h transactionHooks) HandleStop() {
 	if c.connection.cancelRun != nil {
 		c.connection.cancelRun()
 	}
-	c.events.closeSubscribers()
+	c.publisher.closeSubscribers()
 }

@@ -38,7 +38,7 @@ func TestDependenciesAreWiredAndAcyclic(t *testing.T) {
 			}
 		}
 	}
-	if expected := []string{"outbox.observer"}; !reflect.DeepEqual(interfaceNames, expected) {
+	if expected := []string{"environment.events", "outbox.observer"}; !reflect.DeepEqual(interfaceNames, expected) {
 		t.Errorf("the interface fields are %q, expected %q", interfaceNames, expected)
 	}
 }

@@ -208,9 +208,7 @@ func (s *writeScheduler) startWrite(plan *schedule.Plan, entry *outboxEntry, ind
 	isDaily := fragment.Mailbox.Period == channel.FindPeriod(s.network, plan.Round, true)
 	operation.Hint = fragment.Mailbox.Key.DeriveHintKey().ComputeHint(plan.Round, ordinal, isDaily)
 
-	if s.trace.Attempt != nil && !entry.MessageID.isZero() {
-		s.trace.Attempt(Attempt{entry.MessageID.String(), plan.Round, index, len(entry.Fragments)})
-	}
+	s.events.traceAttempt(entry, fragment, plan.Round)
 	return started
 }
 
@@ -260,9 +258,7 @@ func (s *writeScheduler) acknowledgeFragment(entry *outboxEntry, fragment *outbo
 		entry.StoredRound = result.Round
 	}
 	fragment.IsStored, fragment.StoredRound = true, result.Round
-	if s.trace.Stored != nil && !entry.MessageID.isZero() {
-		s.trace.Stored(Attempt{entry.MessageID.String(), result.Round, slices.Index(entry.Fragments, fragment), len(entry.Fragments)})
-	}
+	s.events.traceStored(entry, fragment, result.Round)
 	switch {
 	case !entry.isStored():
 	case s.outbox.renewStaleFragments(entry):

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+)
+
+// presenter converts records to the types of the API. No component below it knows those.
+type presenter struct {
+	*environment
+	conversations *conversationTable
+	authors       *authorTable
+	messages      *messageTable
+	links         *linkTable
+}
+
+func (p *presenter) presentMessage(stored *messageRecord) Message {
+	message := Message{
+		ID: stored.ID.String(), ConversationID: stored.ConversationID.String(), Kind: stored.Content.Kind.String(),
+		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: p.profile.Name,
+		Text: stored.Content.Text, ReplyTo: stored.ReplyTo.String(), Time: time.UnixMilli(stored.TimeMs),
+		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds, IsCancelling: stored.IsCancelling,
+	}
+	if stored.Author != p.profile.MemberKey {
+		message.Direction, message.SenderName = Incoming, p.findSenderName(stored)
+		message.ReportableUntil, message.IsLate = p.messages.findReportDeadline(stored), stored.IsLate
+		message.IsAfterRemoval = stored.isInHistory() && p.conversations.byID[stored.ConversationID].Group != nil &&
+			p.openLog(stored.ConversationID).WasRemoved(stored.Author, stored.Round)
+	}
+	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
+	if stored.ExpiryMs != 0 {
+		message.ExpiresAt = time.UnixMilli(stored.ExpiryMs)
+	}
+	return message
+}
+
+func (p *presenter) findSenderName(message *messageRecord) string {
+	if message.Content.Kind == franking.KindContactRequest {
+		return message.Content.Name
+	}
+	if conversation := p.conversations.byID[message.ConversationID]; conversation.Contact != nil && conversation.Name != "" {
+		return conversation.Name
+	}
+	switch {
+	case message.AuthorName != "":
+		return message.AuthorName
+	case message.Content.Kind == franking.KindText:
+		return p.openLog(message.ConversationID).FindAuthorName(message.Author, cmp.Or(message.OriginalRound, message.Round), message.Sequence)
+	}
+	return p.authors.loadAuthor(message.ConversationID, message.Author).Name
+}
+
+func (p *presenter) presentParticipant(conversation *conversationRecord, stored participantRecord) Participant {
+	if stored.MemberKey == [32]byte{} {
+		return Participant{}
+	}
+	participant := Participant{Member: franking.FormatFingerprint(stored.MemberKey), Name: stored.Name}
+	switch author := p.authors.loadAuthor(conversation.ID, stored.MemberKey); {
+	case stored.UnprovenKey != [32]byte{} && !slices.Contains(author.ProvenKeys, stored.UnprovenKey):
+		participant.IsUnauthenticated = true
+	case stored.MemberKey == p.profile.MemberKey:
+		participant.IsSelf = true
+	case stored.Name == "":
+		participant.Name = cmp.Or(author.FirstName, p.openLog(conversation.ID).FindAuthorName(stored.MemberKey, 0, 0))
+	}
+	return participant
+}
+
+func (p *presenter) presentLink(link *linkRecord) Link {
+	presented := Link{
+		ID: link.ID.String(), Code: p.links.formatCode(link),
+		LinkOptions: LinkOptions{link.GroupID.String(), link.Label, link.IsSingleUse},
+		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount, IsPaused: link.IsPaused,
+	}
+	if link.Offer != nil {
+		presented.Member, presented.MemberName = franking.FormatFingerprint(link.Offer.MemberKey), link.Offer.Name
+	}
+	return presented
+}
+
+func (p *presenter) presentReport(stored *reportRecord) Report {
+	report := Report{
+		ID: stored.ID.String(), MessageID: stored.MessageID.String(), Category: Category(stored.Filing.Category.String()),
+		CreatedAt: time.UnixMilli(stored.CreatedMs), Preview: ReportPreview(stored.Preview),
+	}
+	answer := stored.Answer
+	if stored.hasVerdict() {
+		report.Verdict = answer.Verdict.String()
+	}
+	if answer.DueRound != 0 {
+		report.DueAt = p.network.CloseTime(answer.DueRound)
+	}
+	switch {
+	case answer.Resolution != reportwire.ResolutionNone:
+		report.State, report.Resolution = ReportResolved, answer.Resolution.String()
+	case answer.Verdict == franking.VerdictRejected:
+		report.State = ReportRejected
+	case answer.Verdict == franking.VerdictExpired:
+		report.State = ReportExpired
+	case stored.IsOverdue:
+		report.State = ReportOverdue
+	case stored.hasVerdict():
+		report.State = ReportVerified
+	case stored.Submitted != nil:
+		report.State = ReportSubmitted
+	default:
+		report.State = ReportQueued
+	}
+	return report
+}
+
+func presentNotice(stored *noticeRecord) Notice {
+	return Notice{ID: stored.ID, Kind: stored.Kind, ConversationID: stored.ConversationID, Time: stored.Time, Warning: Sanction(stored.Warning)}
+}
+
+// presentAll never returns nil, which JSON would encode as null.
+func presentAll[Record, View any](records []Record, present func(Record) View) []View {
+	views := make([]View, len(records))
+	for index, record := range records {
+		views[index] = present(record)
+	}
+	return views
+}
+
+// evaluateView runs change as one transaction, and presents the record that it returns.
+func evaluateView[Record, View any](c *Client, present func(Record) View, change func() (Record, error)) (View, error) {
+	return database.Evaluate(&c.db, func() (view View, _ error) {
+		record, err := change()
+		if err != nil {
+			return view, err
+		}
+		return present(record), nil
+	})
+}
+
+// evaluateViews is evaluateView for a list of records.
+func evaluateViews[Record, View any](c *Client, present func(Record) View, list func() []Record) ([]View, error) {
+	return database.Evaluate(&c.db, func() ([]View, error) { return presentAll(list(), present), nil })
+}
