@@ -3,41 +3,76 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"hushmarket.example/hush/internal/bench"
+	"hushmarket.example/hush/internal/bench/presence"
 	"hushmarket.example/hush/internal/bench/privacy"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
+// privacyResult has a nil Result with --presence-only.
+type privacyResult struct {
+	*privacy.Result
+	Presence []presence.Result `json:"presence"`
+}
+
+func (r privacyResult) writeTables(output io.Writer, options presence.Options) error {
+	if r.Result != nil {
+		if err := r.WriteText(output); err != nil {
+			return err
+		}
+		fmt.Fprintln(output)
+	}
+	return presence.WriteText(output, options, r.Presence)
+}
+
 func newPrivacyCommand() *cobra.Command {
 	var options privacy.Options
-	var isJSON bool
+	var presenceOptions presence.Options
+	var isJSON, isPresenceOnly bool
 	command := &cobra.Command{
 		Use:   "privacy",
 		Short: "Record what each operator observes, and try to find who talks to whom",
 		Long: `Record what each operator observes, and try to find who talks to whom.
 
-It starts a cluster of local processes in a temporary directory. With the defaults it takes about
-12 minutes. It exits non-zero if a single operator does better than chance, if a control
-fails, or if a log or metric holds a secret. See docs/threat-model.md.`,
+It starts a cluster of local processes in a temporary directory, whose members come and go
+independently. It then simulates the opens of a whole network of phones, and reports the days that
+the entry and the exit each need to link members by their presence. With the defaults it takes about
+15 minutes. It exits non-zero if a single operator of the cluster does better than chance, if a
+control fails, or if a log or metric holds a secret. See docs/threat-model.md.`,
 		Example: `  hush-bench privacy
-  hush-bench privacy --members 400 --pairs 40 --rounds 100 --session-rounds 20 --reports 200`,
+  hush-bench privacy --members 400 --pairs 40 --rounds 100 --session-rounds 20 --reports 200
+  hush-bench privacy --presence-only`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := runPrivacyExperiment(command, options)
+			presenceOptions.Seed = options.Seed
+			err := presenceOptions.Validate()
+			var result privacyResult
+			if err == nil && !isPresenceOnly {
+				result.Result, err = runPrivacyExperiment(command, options)
+			}
+			if err == nil {
+				result.Presence, err = presence.Run(command.Context(), presenceOptions)
+			}
 			if err != nil {
 				return err
 			}
-			if result.Models = privacy.RunModels(options, privacy.DayRounds); isJSON {
+			violations := presence.ListViolations(result.Presence)
+			if result.Result != nil {
+				result.Models, violations = privacy.RunModels(options, privacy.DayRounds), append(violations, result.ListViolations()...)
+			}
+			if isJSON {
 				err = json.NewEncoder(command.OutOrStdout()).Encode(result)
 			} else {
-				err = result.WriteText(command.OutOrStdout())
+				err = result.writeTables(command.OutOrStdout(), presenceOptions)
 			}
-			if violations := result.ListViolations(); len(violations) > 0 {
+			if len(violations) > 0 {
 				return errors.New(strings.Join(violations, "\n"))
 			}
 			return err
@@ -52,6 +87,10 @@ fails, or if a log or metric holds a secret. See docs/threat-model.md.`,
 	set.IntVar(&options.ReportCount, "reports", 2500, "number of reports whose verdicts are compared")
 	set.DurationVar(&options.RoundInterval, "round-interval", directory.DefaultRoundInterval, "length of a round")
 	set.Uint64Var(&options.Seed, "seed", 1, "seed of the pairs, the presence and the models")
+	set.IntVar(&presenceOptions.MemberCount, "phones", 400_000, "number of daily active members whose opens are simulated")
+	set.IntVar(&presenceOptions.TargetCount, "targets", 100, "number of members or groups that each presence attack tries to link")
+	set.IntVar(&presenceOptions.DayCount, "days", 365, "most days to simulate")
+	set.BoolVar(&isPresenceOnly, "presence-only", false, "run only the simulation, and start no cluster")
 	set.BoolVar(&isJSON, "json", false, "print the result as JSON")
 	return command
 }

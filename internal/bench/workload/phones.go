@@ -198,12 +198,10 @@ func (p *planner) drawOpen(owner *phone, hasLongAbsence bool) (open Open, backlo
 		}
 		return Open{Duration: Forever, Absence: time.Duration(settings.LongAbsence), AbsenceKind: AbsenceLong}, backlog
 	}
-	open = Open{Duration: Forever, Absence: time.Duration(settings.Night), AbsenceKind: AbsenceNight}
-	if p.random.Float64() >= settings.NightShare {
-		open.Absence, open.AbsenceKind = time.Duration(drawLognormal(p.random, float64(settings.MeanAbsence), absenceSigma)), AbsenceShort
-	}
+	open.Duration = Forever
+	open.Absence, open.AbsenceKind = settings.DrawAbsence(p.random)
 	if settings.MeanOpen > 0 {
-		open.Duration = max(time.Duration(drawLognormal(p.random, float64(settings.MeanOpen), openSigma)), minOpenDuration)
+		open.Duration = settings.DrawOpenDuration(p.random)
 		open.EndsFrozen = p.random.Float64() < settings.FreezeShare
 		if p.random.Float64() < settings.AddressChangeShare {
 			open.AddressChangeAt = p.drawTime(1, open.Duration)
