@@ -69,7 +69,7 @@ func (c *Client) ListReports() ([]Report, error) {
 // WaitVerdict blocks until a report has a verdict. It needs Run, and returns ErrSuspended while the entry refuses the
 // member. The report is still ReportSubmitted if moderation has no record of it and the report window has since closed.
 func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, error) {
-	if err := c.reports.waitForAnswers(ctx, &c.connection, func() bool {
+	if err := c.connection.waitUnlessSuspended(ctx, func() bool {
 		report := c.reports.findReport(parseIdentifier(reportID))
 		return report == nil || report.isAnswered() && !report.awaitsEarlierVerdict()
 	}); err != nil {

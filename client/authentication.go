@@ -113,6 +113,11 @@ func (p *profileRecord) computeSeedMAC(conversation *conversationRecord, payload
 	return mac[:franking.SeedSize-seedNonceSize]
 }
 
+// stampSeed makes the seed of payload, which is otherwise complete, one that isOwnSeed recognizes.
+func (p *profileRecord) stampSeed(conversation *conversationRecord, payload *hushpb.Payload) {
+	copy(payload.Seed[seedNonceSize:], p.computeSeedMAC(conversation, payload))
+}
+
 func (p *profileRecord) isOwnSeed(conversation *conversationRecord, payload *hushpb.Payload) bool {
 	return len(payload.Seed) == franking.SeedSize && hmac.Equal(payload.Seed[seedNonceSize:], p.computeSeedMAC(conversation, payload))
 }

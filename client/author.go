@@ -40,7 +40,7 @@ func (a authorRecord) isAuthenticated(authorKey [32]byte) bool {
 
 func (a *authorRecord) addProvenKey(authorKey [32]byte) {
 	if !slices.Contains(a.ProvenKeys, authorKey) {
-		a.ProvenKeys = append(a.ProvenKeys[max(len(a.ProvenKeys)+1-maxProvenKeyCount, 0):], authorKey)
+		a.ProvenKeys = appendBounded(a.ProvenKeys, authorKey, maxProvenKeyCount)
 	}
 }
 

@@ -34,7 +34,7 @@ func TestPlaintextFragmentOfAnEarlierReleaseIsFound(t *testing.T) {
 		database.PutTransient(&m.db, r.buildFragmentKey(tableFragments, head, head.Next), s.round, expected)
 		expectEqual(t, "digest", m.assembler.findFragment(r, head, head.Next).ComputeDigest(), head.Next)
 		envelope := &receivedEnvelope{id: generateIdentifier(), head: headRecord{Fragment: head}, digests: []channel.Digest{head.Next}}
-		m.messages.trackPostFragments(r, envelope)
+		m.assembler.trackPostFragments(r, envelope)
 		m.messages.erasePostFragments(&messageRecord{ID: envelope.id, ConversationID: r.ownerID})
 		expectEqual(t, "fragment after the post's deletion", m.assembler.findFragment(r, head, head.Next), nil)
 		return nil

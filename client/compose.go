@@ -53,7 +53,7 @@ func (c *composer) newRequestPayload(note string) (*hushpb.Payload, error) {
 func (c *composer) sendPayload(conversation *conversationRecord, payload *hushpb.Payload) (*outboxEntry, identifier) {
 	destination := route{Kind: routePost}
 	if contact := conversation.Contact; contact != nil {
-		destination = route{routeContact, contact.SendingKey, contact.BucketValue}
+		destination = contact.getRoute()
 	}
 	envelope := c.sealPayload(conversation, payload)
 	id := deriveIdentifier(envelope)

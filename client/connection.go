@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -27,4 +28,20 @@ type connectionState struct {
 // needsLiveReads must depend only on what the entry sees anyway (I10).
 func (s *connectionState) needsLiveReads() bool {
 	return s.status.State == session.StateOnline && !s.isBackground && s.profile.DataUsage != DataLow
+}
+
+// waitUnlessSuspended blocks until condition holds, or returns ErrSuspended while the entry refuses the member.
+// It takes the profile lock itself.
+func (s *connectionState) waitUnlessSuspended(ctx context.Context, condition func() bool) error {
+	var suspensionErr error
+	err := s.db.WaitUntil(ctx, func() bool {
+		if condition() {
+			return true
+		}
+		if s.status.State == session.StateSuspended {
+			suspensionErr = ErrSuspended
+		}
+		return suspensionErr != nil
+	})
+	return cmp.Or(err, suspensionErr)
 }

@@ -66,6 +66,8 @@ type contactRecord struct {
 	stateEntry, requestEntry *outboxEntry
 }
 
+func (r *contactRecord) getRoute() route { return route{routeContact, r.SendingKey, r.BucketValue} }
+
 // listWatches returns the channels that the contact writes.
 func (r *contactRecord) listWatches() []watch {
 	if r.AnswerKey == (channel.Key{}) {

@@ -39,3 +39,24 @@ func (a *envelopeAssembler) findFragment(r *reader, head channel.Fragment, diges
 	}
 	return nil
 }
+
+// trackPostFragments takes a valid or duplicate envelope of r. If its post has been deleted, it erases the fragments.
+func (a *envelopeAssembler) trackPostFragments(r *reader, envelope *receivedEnvelope) {
+	if r.kind != channelGroup || len(envelope.digests) == 0 {
+		return
+	}
+	key, stored := buildPostFragmentsKey(r.ownerID, envelope.id), database.Transient[postFragments]{}
+	a.db.LoadValue(key, &stored)
+	for _, digest := range envelope.digests {
+		fragmentKey := r.buildSealedFragmentKey(envelope.head.Fragment, digest)
+		if plaintextKey := r.buildFragmentKey(tableFragments, envelope.head.Fragment, digest); a.db.HasKey(plaintextKey) { // See findFragment.
+			fragmentKey = plaintextKey
+		}
+		if stored.Value.IsDeleted {
+			a.db.Delete(fragmentKey)
+		} else if len(stored.Value.Keys) < channel.MaxEnvelopeSize/a.network.OnionLayout.RecordBodySize { // Any member can write copies.
+			stored.Value.Keys = append(stored.Value.Keys, fragmentKey)
+		}
+	}
+	database.PutTransient(&a.db, key, a.clock.getCurrentRound(), stored.Value)
+}

@@ -57,3 +57,8 @@ func scanByID[T any](values map[identifier]T) iter.Seq2[identifier, T] {
 		}
 	}
 }
+
+// appendBounded appends value, and drops the oldest values beyond maxCount.
+func appendBounded[T any](values []T, value T, maxCount int) []T {
+	return append(values[max(len(values)+1-maxCount, 0):], value)
+}

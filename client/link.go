@@ -36,9 +36,6 @@ type linkRecord struct {
 	Offer *offerRecord `cbor:",omitempty"`
 	// IsPaused is set until ConfirmRestore. IsRevoked is set while a revoked link is still being read.
 	IsPaused, IsRevoked bool `cbor:",omitzero"`
-
-	// sampler is nil unless the link has a long backlog.
-	sampler *reminderSampler
 }
 
 func (r *linkRecord) GetKey() []byte { return tableLinks.buildKey(r.ID[:]) }

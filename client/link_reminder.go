@@ -74,6 +74,9 @@ type linkReminders struct {
 	groupOrder *groupOrder
 	readPolicy *readPolicy
 	assembler  *envelopeAssembler
+
+	// samplers has an entry for each link with a long backlog.
+	samplers map[identifier]*reminderSampler
 }
 
 // appendReminderFlows appends the flows that find requests ahead of the backlog of r, a link's reader.
@@ -81,13 +84,17 @@ func (l *linkReminders) appendReminderFlows(flows []schedule.Flow, r *reader) []
 	link := l.links.byID[r.ownerID]
 	crowded := slices.DeleteFunc(slices.Clone(r.cursors), func(cursor *channel.Cursor) bool { return cursor.CountPending() <= crowdedRecordCount })
 	if len(crowded) == 0 || l.readPolicy.awaitsLog(r) {
-		link.sampler = nil
+		delete(l.samplers, link.ID)
 		return flows
 	}
-	if link.sampler == nil {
-		link.sampler = &reminderSampler{mailboxes: map[channel.Period]*reminderSamples{}, isSearched: map[[32]byte]bool{}}
+	if l.samplers[link.ID] == nil {
+		if l.samplers == nil {
+			l.samplers = map[identifier]*reminderSampler{}
+		}
+		maps.DeleteFunc(l.samplers, func(id identifier, _ *reminderSampler) bool { return l.links.byID[id] == nil })
+		l.samplers[link.ID] = &reminderSampler{mailboxes: map[channel.Period]*reminderSamples{}, isSearched: map[[32]byte]bool{}}
 	}
-	sampler := link.sampler
+	sampler := l.samplers[link.ID]
 	sampler.searches = slices.DeleteFunc(sampler.searches, func(search *requestSearch) bool {
 		return len(search.indexes)+search.inFlightCount == 0 || l.requests.hasStoredRequest(search.MemberKey)
 	})
@@ -104,7 +111,7 @@ func (l *linkReminders) appendReminderFlows(flows []schedule.Flow, r *reader) []
 
 // yieldsToReminders reports whether r, a link's reader, has no turn in the round that is being filled.
 func (l *linkReminders) yieldsToReminders(r *reader) bool {
-	sampler, round := l.links.byID[r.ownerID].sampler, l.clock.FilledRound
+	sampler, round := l.samplers[r.ownerID], l.clock.FilledRound
 	return sampler != nil && r.findUncrowdedCursor() == nil && round < r.servedRound+backlogTurnRounds &&
 		(len(sampler.searches) > 0 || round < sampler.growthRound+backlogTurnRounds)
 }

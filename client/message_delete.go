@@ -3,7 +3,6 @@ package client
 import (
 	"slices"
 
-	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 )
 
@@ -36,27 +35,6 @@ type postFragments struct {
 
 func buildPostFragmentsKey(groupID, postID identifier) []byte {
 	return buildScopedKey(groupID, deriveIdentifier(append([]byte("post fragments\x00"), postID[:]...)))
-}
-
-// trackPostFragments takes a valid or duplicate envelope of r. If its post has been deleted, it erases the fragments.
-func (t *messageTable) trackPostFragments(r *reader, envelope *receivedEnvelope) {
-	if r.kind != channelGroup || len(envelope.digests) == 0 {
-		return
-	}
-	key, stored := buildPostFragmentsKey(r.ownerID, envelope.id), database.Transient[postFragments]{}
-	t.db.LoadValue(key, &stored)
-	for _, digest := range envelope.digests {
-		fragmentKey := r.buildSealedFragmentKey(envelope.head.Fragment, digest)
-		if plaintextKey := r.buildFragmentKey(tableFragments, envelope.head.Fragment, digest); t.db.HasKey(plaintextKey) { // See findFragment.
-			fragmentKey = plaintextKey
-		}
-		if stored.Value.IsDeleted {
-			t.db.Delete(fragmentKey)
-		} else if len(stored.Value.Keys) < channel.MaxEnvelopeSize/t.network.OnionLayout.RecordBodySize { // Any member can write copies.
-			stored.Value.Keys = append(stored.Value.Keys, fragmentKey)
-		}
-	}
-	database.PutTransient(&t.db, key, t.clock.getCurrentRound(), stored.Value)
 }
 
 func (t *messageTable) erasePostFragments(post *messageRecord) {

@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // messageRecord is the row of a text, a name or a request: a cache of its update for paging and search, and its local state.
@@ -78,6 +79,22 @@ func (m *messageRecord) buildKey() []byte {
 		list = tableHistory
 	}
 	return list.buildKey(m.ConversationID[:], history.EncodePosition(m.getPosition()))
+}
+
+// buildPayload returns the text m with a new seed, and without its timer.
+func (m *messageRecord) buildPayload() *hushpb.Payload {
+	payload := newContentPayload(m.Content)
+	payload.Sequence, payload.IsPaired, payload.IsDated = m.Sequence, m.IsPaired, m.IsDated
+	if !m.ReplyTo.isZero() {
+		payload.ReplyTo = m.ReplyTo[:]
+	}
+	return payload
+}
+
+// markDelivered takes the round that stored the head of entry, which carries m.
+func (m *messageRecord) markDelivered(entry *outboxEntry, round uint64) {
+	tag := entry.Seed.ComputeTag(round, entry.Content)
+	m.State, m.Round, m.Tag = MessageDelivered, round, tag[:]
 }
 
 func (m *messageRecord) isInHistory() bool {
@@ -144,6 +161,12 @@ func (t *messageTable) putMessage(message *messageRecord) {
 	if t.refreshPosition(message) {
 		t.db.PutValue(message.buildKey(), message)
 	}
+}
+
+// saveState is putMessage for a change that the subscribers are told of.
+func (t *messageTable) saveState(message *messageRecord) {
+	t.putMessage(message)
+	t.emitMessage(EventMessageState, message)
 }
 
 func (t *messageTable) findMessage(id identifier) *messageRecord {
@@ -275,7 +298,7 @@ func (t *messageTable) markSpanRead(span *store.Span, firstTimedKey []byte, limi
 
 func (t *messageTable) addFailure(message *messageRecord) {
 	conversation := t.conversations.byID[message.ConversationID]
-	conversation.FailedIDs = append(conversation.FailedIDs[max(len(conversation.FailedIDs)+1-MaxOutboxSize, 0):], message.ID)
+	conversation.FailedIDs = appendBounded(conversation.FailedIDs, message.ID, MaxOutboxSize)
 	t.conversations.saveConversation(conversation)
 }
 
@@ -292,6 +315,11 @@ func buildHeldKey(entry *outboxEntry) []byte {
 		return tableHeld.buildKey(entry.ConversationID[:], []byte{0}, encodeUint64(entry.Number))
 	}
 	return tableHeld.buildKey(entry.ConversationID[:], entry.MessageID[:])
+}
+
+// listHeldEntries returns the held entries of one conversation, or of all if conversationID is nil.
+func (t *messageTable) listHeldEntries(conversationID []byte) []*outboxEntry {
+	return database.ListValues[outboxEntry](&t.db, tableHeld.buildKey(conversationID))
 }
 
 // countHeldTexts returns the number of a conversation's texts in MessageHeld.
@@ -318,11 +346,9 @@ func (t *messageTable) takeHeldEntry(message *messageRecord) *outboxEntry {
 // settleHeldMessage follows evidence that the lost profile stored message in round.
 func (t *messageTable) settleHeldMessage(message *messageRecord, round uint64) {
 	if entry := t.takeHeldEntry(message); entry != nil {
-		tag := entry.Seed.ComputeTag(round, entry.Content)
-		message.State, message.Round, message.Tag = MessageDelivered, round, tag[:]
+		message.markDelivered(entry, round)
 		t.startTimer(message)
-		t.putMessage(message)
-		t.emitMessage(EventMessageState, message)
+		t.saveState(message)
 	}
 }
 

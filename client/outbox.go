@@ -130,6 +130,23 @@ type outboxFragment struct {
 	unansweredWriteCount int
 }
 
+func (e *outboxEntry) setFragments(fragments []channel.Fragment) {
+	e.Fragments = nil
+	for _, fragment := range fragments {
+		e.Fragments = append(e.Fragments, &outboxFragment{Fragment: fragment})
+	}
+}
+
+// joinFragments returns the envelope.
+func (e *outboxEntry) joinFragments() (envelope []byte) {
+	for _, fragment := range e.Fragments {
+		envelope = append(envelope, fragment.Fragment.Data...)
+	}
+	return envelope
+}
+
+func (e *outboxEntry) deriveEnvelopeID() identifier { return deriveIdentifier(e.joinFragments()) }
+
 // isAttempted reports whether a fragment may be stored.
 func (e *outboxEntry) isAttempted() bool {
 	return slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.IsStored || fragment.AttemptRound != 0 })
@@ -201,9 +218,7 @@ func (o *outbox) enqueueEnvelope(conversation *conversationRecord, destination r
 
 func (o *outbox) enqueueFragments(conversation *conversationRecord, destination route, fragments []channel.Fragment) *outboxEntry {
 	entry := &outboxEntry{ConversationID: conversation.ID, Route: destination}
-	for _, fragment := range fragments {
-		entry.Fragments = append(entry.Fragments, &outboxFragment{Fragment: fragment})
-	}
+	entry.setFragments(fragments)
 	o.appendEntry(entry)
 	return entry
 }

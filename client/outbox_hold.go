@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -95,7 +94,7 @@ func (o *outbox) trackHeldEntry(entry *outboxEntry) {
 // takeHeldEnvelopes removes and returns the conversation's held entries that need no retry, in their former order.
 func (o *outbox) takeHeldEnvelopes(conversation *conversationRecord) (entries []*outboxEntry) {
 	delete(o.heldConversationIDs, conversation.ID)
-	for _, entry := range database.ListValues[outboxEntry](&o.db, tableHeld.buildKey(conversation.ID[:])) {
+	for _, entry := range o.messages.listHeldEntries(conversation.ID[:]) {
 		switch {
 		case entry.awaitsRetry():
 		case !entry.MessageID.isZero() && o.findSentEnvelope(entry) == nil: // The original has expired.

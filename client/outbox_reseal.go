@@ -87,7 +87,7 @@ func (o *outbox) quotesOutdatedText(entry *outboxEntry) bool {
 
 // buildDeletionKey returns the key of the register which tells an older copy of the profile that e has been replaced.
 func (e *outboxEntry) buildDeletionKey() account.Key {
-	envelopeID := deriveIdentifier(newSentEnvelope(e).joinFragments())
+	envelopeID := e.deriveEnvelopeID()
 	return account.NewKey(account.KindTextDeletion, account.BuildTextSubject(e.ConversationID, envelopeID))
 }
 
@@ -113,7 +113,7 @@ func (g *sendGate) resealEntry(conversation *conversationRecord, entry *outboxEn
 	case entry.Route.Kind == routeAnnouncement:
 		g.sender.announcer.announceRename(conversation)
 	case entry.Route.Kind == routePost: // It renames the group.
-		postID, intents := deriveIdentifier(newSentEnvelope(entry).joinFragments()), conversation.Group.Intents
+		postID, intents := entry.deriveEnvelopeID(), conversation.Group.Intents
 		if index := slices.IndexFunc(intents, func(i intent) bool { return i.PostID == postID }); index >= 0 {
 			intents[index].PostID = identifier{}
 			g.sender.intents.reconcileGroup(conversation)
@@ -126,38 +126,29 @@ func (g *sendGate) resealEntry(conversation *conversationRecord, entry *outboxEn
 // resealText keeps the order of the texts. The ID, which is the envelope's hash, changes.
 func (s *messageSender) resealText(conversation *conversationRecord, entry *outboxEntry) {
 	previous := s.outbox.findEntryMessage(entry)
-	message, payload := *previous, newContentPayload(previous.Content)
+	message := *previous
 	if entry.MinSequence != 0 {
 		message.Sequence, message.IsDated = entry.MinSequence, s.clock.SequenceLead <= entry.SealedRound
 	}
-	payload.IsPaired, payload.Sequence, payload.IsDated = true, message.Sequence, message.IsDated
-	if !message.ReplyTo.isZero() {
-		payload.ReplyTo = message.ReplyTo[:]
-	}
-	if conversation.Contact != nil {
-		stampTimer(conversation, payload)
-		copy(payload.Seed[seedNonceSize:], s.profile.computeSeedMAC(conversation, payload))
-		message.Seed = payload.Seed
-	} else {
-		sealed, _ := hushpb.Unmarshal[hushpb.Payload](newSentEnvelope(entry).joinFragments()[group.PostHeaderSize:])
+	payload := s.buildTextPayload(conversation, &message)
+	if conversation.Group != nil {
+		sealed, _ := hushpb.Unmarshal[hushpb.Payload](entry.joinFragments()[group.PostHeaderSize:])
 		if payload.AuthorProof = sealed.AuthorProof; len(sealed.PairedName) > 0 {
 			entry.Name, payload.PairedName = s.profile.Name, s.profile.newNamePayload().Content
 		}
 	}
 	envelope := s.composer.sealEncoded(conversation, hushpb.Marshal(payload))
-	message.ID, message.IsPaired = deriveIdentifier(envelope), true
+	message.ID = deriveIdentifier(envelope)
 	s.messages.deleteMessage(previous)
 	if s.messages.insertText(conversation, &message); conversation.Group != nil {
 		s.messages.markReceived(message.ID)
 	}
 	s.outbox.recordReplacement(previous.ID, message.ID)
 
-	entry.MessageID, entry.message, entry.Fragments = message.ID, &message, nil
+	entry.MessageID, entry.message = message.ID, &message
 	entry.QuotesResealedText, entry.MinSequence = false, 0
 	entry.Seed, entry.Content = commitPayload(payload)
-	for _, fragment := range channel.Split(envelope, s.network.OnionLayout.RecordBodySize, conversation.Contact != nil) {
-		entry.Fragments = append(entry.Fragments, &outboxFragment{Fragment: fragment})
-	}
+	entry.setFragments(channel.Split(envelope, s.network.OnionLayout.RecordBodySize, conversation.Contact != nil))
 	s.db.SaveRecord(entry)
 }
 

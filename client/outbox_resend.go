@@ -65,7 +65,7 @@ func (o *outbox) findSentEnvelope(entry *outboxEntry) *sentEnvelope {
 	if !entry.ResentID.isZero() {
 		return database.FindTransient[sentEnvelope](&o.db, buildSentEnvelopeKey(entry.ConversationID, entry.ResentID))
 	}
-	return database.FindTransient[sentEnvelope](&o.db, newSentEnvelope(entry).buildKey())
+	return database.FindTransient[sentEnvelope](&o.db, buildSentEnvelopeKey(entry.ConversationID, entry.deriveEnvelopeID()))
 }
 
 // retainEnvelope keeps no envelope whose route holds a group's key. See group_repeat.go for changes and departures.

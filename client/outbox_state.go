@@ -52,7 +52,7 @@ func (o *outbox) abandonEntry(entry *outboxEntry, state MessageState) {
 // loadOutbox loads the entries. The outcomes of an earlier process's attempts will never arrive.
 func (o *outbox) loadOutbox() {
 	o.entries = database.ListValues[outboxEntry](&o.db, tableOutbox.buildKey())
-	for _, entry := range database.ListValues[outboxEntry](&o.db, tableHeld.buildKey()) {
+	for _, entry := range o.messages.listHeldEntries(nil) {
 		o.trackHeldEntry(entry)
 	}
 	for _, entry := range slices.Clone(o.entries) {
@@ -111,11 +111,11 @@ func (o *outbox) setMessageState(entry *outboxEntry, state MessageState) {
 		message.State, message.IsCancelling = state, message.IsCancelling && !state.IsFinal()
 		switch state {
 		case MessageDelivered:
+			message.markDelivered(entry, entry.StoredRound)
+			message.completionRound = entry.getCompletionRound()
 			if entry.awaitsCopy {
 				message.State = MessageRetrying
 			}
-			tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
-			message.Round, message.Tag, message.completionRound = entry.StoredRound, tag[:], entry.getCompletionRound()
 			for _, fragment := range entry.Fragments {
 				if entry.Route.Kind == routeContact && channel.FindPeriod(o.network, fragment.StoredRound, false) != channel.FindPeriod(o.network, message.Round, false) {
 					message.FragmentRounds = append(message.FragmentRounds, fragment.StoredRound)
@@ -142,8 +142,7 @@ func (o *outbox) findEntryMessage(entry *outboxEntry) *messageRecord {
 func (o *outbox) updateMessage(entry *outboxEntry, change func(*messageRecord)) {
 	if message := o.findEntryMessage(entry); message != nil && (message.ExpiryMs == 0 || o.messages.findMessage(message.ID) != nil) {
 		change(message)
-		o.messages.putMessage(message)
-		o.messages.emitMessage(EventMessageState, message)
+		o.messages.saveState(message)
 	}
 }
 

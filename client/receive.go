@@ -97,7 +97,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 	}
 	isDuplicate := a.messages.isDuplicate(r.ownerID, envelope)
 	if isDuplicate && r.kind == channelGroup {
-		a.messages.trackPostFragments(r, envelope)
+		a.trackPostFragments(r, envelope)
 	}
 	if len(data) == 0 || isDuplicate || !a.dispatcher.receiveEnvelope(r, envelope) {
 		return
@@ -107,7 +107,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 		conversation.OpenedRound = round
 		a.db.SaveRecord(conversation)
 	}
-	a.messages.trackPostFragments(r, envelope)
+	a.trackPostFragments(r, envelope)
 	// In a group, a member could otherwise consume another's fragments with an envelope of its own.
 	if r.kind != channelGroup {
 		for _, digest := range digests {

@@ -6,7 +6,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/client/internal/database"
 )
 
 // The mailboxes keep a text after it has disappeared. So a profile logs how far it has read each contact's disappearing
@@ -50,7 +49,7 @@ func (t *messageTable) hasDisappeared(conversation *conversationRecord, message 
 // deleteDisappearedTexts applies the rule of screenDisappearedText to the texts that the backup held unread, and
 // the marks of recordSentMark to those that it held unsent.
 func (t *messageTable) deleteDisappearedTexts(conversation *conversationRecord) {
-	for _, entry := range database.ListValues[outboxEntry](&t.db, tableHeld.buildKey(conversation.ID[:])) {
+	for _, entry := range t.listHeldEntries(conversation.ID[:]) {
 		mark, isDelivered := t.account.FindMark(entry.MessageID.buildRegisterKey(account.KindReadMark), true)
 		if message := t.findMessage(entry.MessageID); message != nil && isDelivered {
 			if t.settleHeldMessage(message, mark.Round); mark.Covers(message.Sequence, message.Round) {
@@ -69,7 +68,7 @@ func (t *messageTable) deleteDisappearedTexts(conversation *conversationRecord) 
 
 // markTextsInBackup precedes a backup, and sets IsUnsentInBackup.
 func (o *outbox) markTextsInBackup() {
-	for _, entry := range append(database.ListValues[outboxEntry](&o.db, tableHeld.buildKey()), o.entries...) {
+	for _, entry := range append(o.messages.listHeldEntries(nil), o.entries...) {
 		if message := o.findEntryMessage(entry); message != nil && message.TimerSeconds != 0 {
 			message.IsUnsentInBackup = true
 			o.messages.putMessage(message)
@@ -111,7 +110,7 @@ func (l *profileLog) recordAttempts(round uint64) {
 // queryHeldTexts asks the mailbox whether another copy has stored the disappearing texts that the backup held unsent.
 // It writes none of them. An earlier release logged no attempt, so the period of its last entry stands for that.
 func (p *profileRecovery) queryHeldTexts(conversation *conversationRecord) {
-	for _, entry := range database.ListValues[outboxEntry](&p.db, tableHeld.buildKey(conversation.ID[:])) {
+	for _, entry := range p.messages.listHeldEntries(conversation.ID[:]) {
 		message := p.messages.findMessage(entry.MessageID)
 		if message == nil || message.TimerSeconds == 0 || p.messages.takeHeldEntry(message) == nil {
 			continue

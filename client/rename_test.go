@@ -108,7 +108,7 @@ func TestSequenceNumberSelectsNoNameWithoutALoss(t *testing.T) {
 			payload, contact := newContentPayload(content), conversation.Contact
 			payload.Sequence = sequence
 			envelope := alice.composer.encryptForContact(contact, hushpb.Marshal(payload))
-			alice.outbox.enqueueEnvelope(conversation, route{routeContact, contact.SendingKey, contact.BucketValue}, envelope, payload)
+			alice.outbox.enqueueEnvelope(conversation, contact.getRoute(), envelope, payload)
 			envelopeID = deriveIdentifier(envelope)
 			return nil
 		}))

@@ -11,7 +11,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/onion"
@@ -264,7 +263,7 @@ func (t *reportTable) listRecords() []*reportRecord {
 // refreshReports is Client.RefreshReports. It takes the profile lock itself.
 func (t *reportTable) refreshReports(ctx context.Context, connection *connectionState) error {
 	t.db.View(func() { t.copies.isSearchRequested = t.copies.isSearching() })
-	if err := t.waitForAnswers(ctx, connection, func() bool { return !t.copies.isSearching() }); err != nil {
+	if err := connection.waitUnlessSuspended(ctx, func() bool { return !t.copies.isSearching() }); err != nil {
 		return err
 	}
 	var reports []*reportRecord
@@ -282,26 +281,11 @@ func (t *reportTable) refreshReports(ctx context.Context, connection *connection
 	}); err != nil {
 		return err
 	}
-	return t.waitForAnswers(ctx, connection, func() bool {
+	return connection.waitUnlessSuspended(ctx, func() bool {
 		return !slices.ContainsFunc(reports, func(report *reportRecord) bool {
 			return report.isOpen() && (report.probedRound <= previousRound || report.isResendPending(t.network))
 		})
 	})
-}
-
-// waitForAnswers blocks until isComplete holds. It returns ErrSuspended while the entry refuses the member's probes.
-func (t *reportTable) waitForAnswers(ctx context.Context, connection *connectionState, isComplete func() bool) error {
-	var suspensionErr error
-	err := t.db.WaitUntil(ctx, func() bool {
-		if isComplete() {
-			return true
-		}
-		if connection.status.State == session.StateSuspended {
-			suspensionErr = ErrSuspended
-		}
-		return suspensionErr != nil
-	})
-	return cmp.Or(err, suspensionErr)
 }
 
 // recoverReports follows a loss of records up to lastRound, which may include answers to each unresolved report of that time.

@@ -76,7 +76,7 @@ func (t *requestTable) listRequests() []*requestRecord {
 func (t *requestTable) putRequest(message *messageRecord, request requestRecord) {
 	if previous := t.takeRequest(message.ConversationID, message.Author); previous != nil {
 		request.FirstRound = min(request.FirstRound, previous.FirstRound)
-		request.EarlierIDs = append(previous.EarlierIDs[max(len(previous.EarlierIDs)+1-maxEarlierRequestCount, 0):], previous.MessageID)
+		request.EarlierIDs = appendBounded(previous.EarlierIDs, previous.MessageID, maxEarlierRequestCount)
 	}
 	request.MessageID = message.ID
 	t.db.PutValue(buildRequestKey(message.ConversationID, message.Author), request)

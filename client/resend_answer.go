@@ -76,12 +76,8 @@ type answerBuilder struct {
 }
 
 func buildResentPayload(message *messageRecord, seed []byte) *hushpb.Payload {
-	payload := newContentPayload(message.Content)
-	payload.Seed, payload.Sequence, payload.IsPaired, payload.IsDated = seed, message.Sequence, message.IsPaired, message.IsDated
-	payload.Control = &hushpb.Payload_TimerSeconds{TimerSeconds: message.TimerSeconds}
-	if !message.ReplyTo.isZero() {
-		payload.ReplyTo = message.ReplyTo[:]
-	}
+	payload := message.buildPayload()
+	payload.Seed, payload.Control = seed, &hushpb.Payload_TimerSeconds{TimerSeconds: message.TimerSeconds}
 	return payload
 }
 

@@ -34,9 +34,9 @@ func (re *resender) replaceMissingSeed(conversation *conversationRecord, id iden
 		message.Content.Kind != franking.KindText || message.State != MessageDelivered {
 		return
 	}
-	seed := franking.NewSeed()
-	copy(seed[seedNonceSize:], re.profile.computeSeedMAC(conversation, buildResentPayload(message, seed[:])))
-	message.Seed = seed[:]
+	payload := message.buildPayload()
+	re.profile.stampSeed(conversation, payload)
+	message.Seed = payload.Seed
 	re.messages.putMessage(message)
 	re.renewText(conversation, message, math.MaxUint64)
 }
@@ -52,11 +52,9 @@ func (e *outboxEntry) findRenewedID() identifier {
 // finishRenewal gives a text the round and the tag of entry, its stored renewal.
 func (o *outbox) finishRenewal(entry *outboxEntry) {
 	if message := o.messages.findMessage(entry.findRenewedID()); message != nil {
-		tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
-		message.State, message.Round, message.Tag = MessageDelivered, entry.StoredRound, tag[:]
+		message.markDelivered(entry, entry.StoredRound)
 		o.messages.removeFailure(message)
-		o.messages.putMessage(message)
-		o.messages.emitMessage(EventMessageState, message)
+		o.messages.saveState(message)
 	}
 }
 

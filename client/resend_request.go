@@ -154,5 +154,5 @@ func (re *resender) rereadOverflow(conversation *conversationRecord, resend *res
 
 func (re *resender) enqueueResendEnvelope(conversation *conversationRecord, envelopeType byte, body []byte, franked *hushpb.Payload) {
 	contact := conversation.Contact
-	re.outbox.enqueueEnvelope(conversation, route{routeContact, contact.SendingKey, contact.BucketValue}, append([]byte{envelopeType}, body...), franked)
+	re.outbox.enqueueEnvelope(conversation, contact.getRoute(), append([]byte{envelopeType}, body...), franked)
 }

@@ -28,7 +28,7 @@ func (d *rollbackDetector) trackGaps(index session.Index, previousRound uint64) 
 
 func (d *rollbackDetector) recordGap(gap roundRange) {
 	log := &d.replyLog
-	log.Gaps = append(log.Gaps[max(len(log.Gaps)+1-maxGapCount, 0):], gap)
+	log.Gaps = appendBounded(log.Gaps, gap, maxGapCount)
 	d.db.SaveRecord(log)
 }
 

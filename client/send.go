@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // messageSender queues this member's texts and its name.
@@ -64,25 +65,17 @@ func (s *messageSender) sendText(conversation *conversationRecord, text string, 
 	if err := cmp.Or(checkTextSize(text), s.profile.checkCanSend(conversation), s.outbox.checkSpace()); err != nil {
 		return nil, err
 	}
-	content := franking.Content{Kind: franking.KindText, Text: text}
-	payload := newContentPayload(content)
-	payload.IsPaired = true
-	stampTimer(conversation, payload)
-	if !replyTo.isZero() {
-		payload.ReplyTo = replyTo[:]
+	message := &messageRecord{
+		Author: s.profile.MemberKey, Content: franking.Content{Kind: franking.KindText, Text: text}, State: MessageQueued,
+		ReplyTo: replyTo, TimeMs: s.clock.getNetworkTime().UnixMilli(),
 	}
-	var seed []byte
+	payload := s.buildTextPayload(conversation, message)
 	if conversation.Contact != nil {
-		seed = payload.Seed
 		s.log.recordSentText(conversation)
-		copy(seed[seedNonceSize:], s.profile.computeSeedMAC(conversation, payload))
 	}
 	isAnnouncement := conversation.Group != nil && s.announcer.attachAnnouncement(conversation, payload)
 	entry, id := s.composer.sendPayload(conversation, payload)
-	message := &messageRecord{
-		ID: id, Sequence: payload.Sequence, Author: s.profile.MemberKey, Content: content,
-		State: MessageQueued, ReplyTo: replyTo, Seed: seed, IsPaired: payload.IsPaired, IsDated: payload.IsDated, TimeMs: s.clock.getNetworkTime().UnixMilli(),
-	}
+	message.ID, message.Sequence, message.IsDated = id, payload.Sequence, payload.IsDated
 	entry.MessageID, entry.message, entry.IsAnnouncement = id, message, isAnnouncement
 	s.messages.insertText(conversation, message)
 	if conversation.Group != nil {
@@ -93,6 +86,18 @@ func (s *messageSender) sendText(conversation *conversationRecord, text string, 
 		}
 	}
 	return message, nil
+}
+
+// buildTextPayload returns the payload of this member's unsealed text, and keeps the seed of a direct one in message.
+func (s *messageSender) buildTextPayload(conversation *conversationRecord, message *messageRecord) *hushpb.Payload {
+	message.IsPaired = true
+	payload := message.buildPayload()
+	if conversation.Contact != nil {
+		stampTimer(conversation, payload)
+		s.profile.stampSeed(conversation, payload)
+		message.Seed = payload.Seed
+	}
+	return payload
 }
 
 // sendHeldMessage queues the original envelope, so a recipient who already has it drops it.
@@ -107,8 +112,7 @@ func (s *messageSender) sendHeldMessage(message *messageRecord) (*messageRecord,
 		entry.WasHeld, entry.IsResend, entry.ResentID, entry.OriginalRound = true, false, identifier{}, 0
 		s.requeueEntry(entry)
 		message.State = MessageQueued
-		s.messages.putMessage(message)
-		s.messages.emitMessage(EventMessageState, message)
+		s.messages.saveState(message)
 	}
 	return message, nil
 }

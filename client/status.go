@@ -40,18 +40,12 @@ func (t *statusTracker) waitForSync(ctx context.Context) error {
 	// A receipt for a round that was filled after the call proves that this round was still open.
 	// So whatever had been committed is in an earlier round, whichever clocks are wrong.
 	var lastRound uint64
-	var suspensionErr error
-	err := t.db.WaitUntil(ctx, func() bool {
-		if t.connection.status.State == session.StateSuspended {
-			suspensionErr = ErrSuspended
-			return true
-		}
+	return t.connection.waitUnlessSuspended(ctx, func() bool {
 		if lastRound == 0 && t.clock.receiptRound > previousRound {
 			lastRound = t.clock.receiptRound - 1
 		}
-		return lastRound != 0 && t.readPolicy.hasReadThrough(lastRound)
+		return lastRound != 0 && t.connection.status.State != session.StateSuspended && t.readPolicy.hasReadThrough(lastRound)
 	})
-	return cmp.Or(err, suspensionErr)
 }
 
 // waitForSettings is Client.SyncSettings. It takes the profile lock itself.
@@ -67,12 +61,10 @@ func (t *statusTracker) waitForSettings(ctx context.Context, log *profileLog) er
 // waitWhileConnected blocks until condition holds, and fails once the network is known to be unavailable.
 func (t *statusTracker) waitWhileConnected(ctx context.Context, condition func() bool) error {
 	var connectionErr error
-	err := t.db.WaitUntil(ctx, func() bool {
+	err := t.connection.waitUnlessSuspended(ctx, func() bool {
 		switch status := t.connection.status; {
 		case condition():
-		case status.State == session.StateSuspended:
-			connectionErr = ErrSuspended
-		case status.Cause != "" || status.IsStalled:
+		case status.State != session.StateSuspended && (status.Cause != "" || status.IsStalled):
 			connectionErr = errors.New(cmp.Or(status.Cause, "the network is not delivering"))
 		default:
 			return false
