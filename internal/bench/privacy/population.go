@@ -99,9 +99,9 @@ func joinPopulation(ctx context.Context, cluster *localcluster.Cluster, plan *sc
 	}
 	if err := runSteps(ctx, len(p.members)+1, func(ctx context.Context, index int) (err error) {
 		if index == len(p.members) {
-			p.backgroundMember, err = p.joinMember(ctx, inviteCode)
+			p.backgroundMember, err = p.joinMember(ctx, inviteCode, p.shared)
 		} else {
-			p.members[index], err = p.joinMember(ctx, inviteCode)
+			p.members[index], err = p.joinMember(ctx, inviteCode, p.shared)
 		}
 		return err
 	}); err != nil {
@@ -133,7 +133,7 @@ func joinPopulation(ctx context.Context, cluster *localcluster.Cluster, plan *sc
 	return p, nil
 }
 
-func (p *population) joinMember(ctx context.Context, inviteCode string) (joined *member, err error) {
+func (p *population) joinMember(ctx context.Context, inviteCode string, shared *session.Shared) (joined *member, err error) {
 	joined = &member{realRounds: map[uint64]bool{}}
 	trace := &client.Trace{
 		Outcome: func(round uint64, kind string) { joined.realRounds[round] = kind != session.OutcomeRefused.String() },
@@ -150,7 +150,7 @@ func (p *population) joinMember(ctx context.Context, inviteCode string) (joined 
 		},
 	}
 	options := client.Options{Trace: trace}
-	harness.SetShared(&options, p.shared)
+	harness.SetShared(&options, shared)
 	if joined.Client, err = client.Join(ctx, options, inviteCode, "Member"); err != nil {
 		return nil, err
 	}

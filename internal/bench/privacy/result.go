@@ -31,6 +31,8 @@ type Result struct {
 	CorruptingEntryAndExit Ranking   `json:"corrupting_entry_and_exit"`
 	// Queries compares real live queries with cover.
 	Queries []ControlledSeparation `json:"queries"`
+	// Phones compares the links of phones that have messages with those of phones that have none.
+	Phones []ControlledSeparation `json:"phones"`
 	// MixReads is what corrupted answers cause for the exit to see.
 	MixReads Separation `json:"mix_reads"`
 	// Arrivals compares real submissions with cover, and Verdicts compares reports by their sender.
@@ -112,6 +114,13 @@ func (r *Result) ListViolations() []string {
 			violations = append(violations, fmt.Sprintf("the control failed: %s has an AUC of %.3f despite a leak", compared.Name, compared.Control.AUC.Value))
 		}
 	}
+	for _, compared := range r.Phones {
+		compared.Name = "a phone's " + compared.Name
+		separations = append(separations, compared.Separation)
+	}
+	if !slices.ContainsFunc(r.Phones, func(compared ControlledSeparation) bool { return compared.Control.IsSeparated }) {
+		violations = append(violations, "the controls failed: no measurement shows which phones boost")
+	}
 	for _, separation := range separations {
 		if separation.IsSeparated || separation.SampleCount == 0 {
 			violations = append(violations, fmt.Sprintf("%s has an AUC of %.3f in %d samples", separation.Name, separation.AUC.Value, separation.SampleCount))
@@ -158,6 +167,9 @@ func (r *Result) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "real and cover queries\t%s\t%d\t%v\t%v\n", compared.Name, compared.SampleCount, compared.AUC, compared.Control.AUC)
 	}
 	fmt.Fprintf(table, "the same, with the exit\t%s\t%d\t%v\n", r.MixReads.Name, r.MixReads.SampleCount, r.MixReads.AUC)
+	for _, compared := range r.Phones {
+		fmt.Fprintf(table, "busy and idle phones\t%s\t%d\t%v\t%v\n", compared.Name, compared.SampleCount, compared.AUC, compared.Control.AUC)
+	}
 	fmt.Fprintf(table, "real and cover submissions\t%s\t%d\t%v\n", r.Arrivals.Name, r.Arrivals.SampleCount, r.Arrivals.AUC)
 	for _, separation := range r.Verdicts {
 		fmt.Fprintf(table, "reports, by the sender named\t%s\t%d\t%v\n", separation.Name, separation.SampleCount, separation.AUC)
