@@ -7,14 +7,17 @@ const outputDirectory = 'assets/shared/vendor';
 const sourcePaths = {
   'preact.js': 'preact/dist/preact.mjs',
   'hooks.js': 'preact/hooks/dist/hooks.mjs',
+  'qr_decode.js': 'qr/decode.js',
+  'qr.js': 'qr/index.js',
 };
-const licensePaths = { preact: 'LICENSE' };
+const licensePaths = { preact: 'LICENSE', qr: 'LICENSE-MIT' };
 
 const readPackageFile = (path) => readFileSync(`node_modules/${path}`, 'utf8');
 
-/** An import map would need an inline script, which the Content-Security-Policy forbids. */
+/** Makes imports name the copies. An import map would need an inline script, which the Content-Security-Policy forbids. */
 function rewriteImports(source) {
-  return source.replace('from"preact"', 'from"./preact.js"').replace(/^\/\/# sourceMappingURL=.*\n?/m, '');
+  return source.replace('from"preact"', 'from"./preact.js"').replace("from './index.js'", "from './qr.js'")
+    .replace(/^\/\/# sourceMappingURL=.*\n?/m, '');
 }
 
 function formatLicense([name, path]) {

@@ -60,6 +60,27 @@ func Encode(kind Kind, version byte, payload []byte) string {
 
 // Decode returns the payload of text, which must have the given kind and version.
 func Decode(kind Kind, version byte, text string) ([]byte, error) {
+	data, err := findData(kind, text)
+	if err != nil {
+		return nil, err
+	}
+	if data[0] != version {
+		return nil, fmt.Errorf("this is %s of version %d, and this program reads version %d", descriptions[kind], data[0], version)
+	}
+	return slices.Clip(data[1:]), nil
+}
+
+// Extract returns the code of the given kind in text as Encode wrote it, whatever its version.
+func Extract(kind Kind, text string) (string, error) {
+	data, err := findData(kind, text)
+	if err != nil {
+		return "", err
+	}
+	return Encode(kind, data[0], data[1:]), nil
+}
+
+// findData returns the version and the payload of the only code of the given kind in text.
+func findData(kind Kind, text string) ([]byte, error) {
 	description := descriptions[kind]
 	if len(text) > MaxTextSize {
 		return nil, fmt.Errorf("this is not %s: it has %d bytes, and the limit is %d", description, len(text), MaxTextSize)
@@ -82,10 +103,8 @@ func Decode(kind Kind, version byte, text string) ([]byte, error) {
 		return nil, fmt.Errorf("this is %s, not %s", descriptions[candidates[len(candidates)-1].kind], description)
 	case data == nil:
 		return nil, fmt.Errorf("this is %s with a missing, extra or mistyped character: copy all of it again", description)
-	case data[0] != version:
-		return nil, fmt.Errorf("this is %s of version %d, and this program reads version %d", description, data[0], version)
 	}
-	return slices.Clip(data[1:]), nil
+	return data, nil
 }
 
 // ListKinds returns the distinct kinds of the codes in text that have a valid checksum.
@@ -108,10 +127,19 @@ type candidate struct {
 // escapePattern matches the percent-encoded punctuation and spaces around a code in a share address.
 var escapePattern = regexp.MustCompile(`%(25)*[[:xdigit:]]{2}`)
 
+// Normalize returns the characters that decoding does not ignore in the first MaxTextSize bytes of text, in lower case.
+func Normalize(text string) string {
+	return strings.Join(splitWords(text[:min(len(text), MaxTextSize)]), "")
+}
+
+func splitWords(text string) []string {
+	text = escapePattern.ReplaceAllString(text, " ")
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') })
+}
+
 // listCandidates returns the candidates in text, last first. Each starts and ends at a word boundary, and ends before the next.
 func listCandidates(text string) (candidates []candidate) {
-	text = escapePattern.ReplaceAllString(text, " ")
-	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') })
+	words := splitWords(text)
 	joined := strings.Join(words, "")
 	start, wordCount := len(joined), 0
 	for index, word := range slices.Backward(words) {

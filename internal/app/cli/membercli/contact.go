@@ -144,13 +144,19 @@ func addRequestFlags(flags *pflag.FlagSet) {
 // createLink prints a link to group, or a contact link if group is the zero value.
 func createLink(i *invocation, group client.Conversation) error {
 	link, err := i.CreateLink(client.LinkOptions{GroupID: group.ID, Label: i.getString("label"), IsSingleUse: i.getBool("single-use")})
+	if err == nil && group.ID != "" {
+		link.Code, err = i.convertToJoinLink(link)
+	}
 	if err != nil {
 		return err
 	}
 	return cli.Print(i.command, link, func(output io.Writer) {
 		if i.getBool("qr") {
-			// Upper case selects the QR code's denser alphanumeric mode.
-			qrterminal.GenerateHalfBlock(strings.ToUpper(link.Code), qrterminal.L, output)
+			content := link.Code
+			if !strings.Contains(content, "#") { // Upper case selects the denser alphanumeric mode, which has no "#".
+				content = strings.ToUpper(content)
+			}
+			qrterminal.GenerateHalfBlock(content, qrterminal.L, output)
 		}
 		fmt.Fprintln(output, link.Code)
 	})

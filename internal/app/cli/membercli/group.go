@@ -25,8 +25,9 @@ func newGroupCommand() *cobra.Command {
 			},
 		},
 		action{
-			use: "link GROUP", short: "Print a link with which others can ask to join", example: "group link \"Building 4\" --qr",
-			addFlags: addLinkFlags, run: withConversation(createGroupLink),
+			use: "link GROUP", short: "Print a link with which others can ask to join",
+			example:  "group link \"Building 4\" --qr\ngroup link \"Building 4\" --invite \"$CODE\" --app https://app.example.org",
+			addFlags: addGroupLinkFlags, run: withConversation(createGroupLink),
 		},
 		action{
 			use: "join LINK", short: "Ask to join a group", example: "group join \"$LINK\" --name building --wait", addFlags: addRequestFlags,

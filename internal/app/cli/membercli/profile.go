@@ -113,16 +113,23 @@ func newJoinCommand() *cobra.Command {
 	var name string
 	command := &cobra.Command{
 		Use:     "join CODE",
-		Short:   "Create a profile from an invite code",
+		Short:   "Create a profile from an invite code or a join link",
 		Example: "  hush join \"$CODE\" --name Organizer",
 		Args:    cobra.MinimumNArgs(1), // The shell splits a code that was pasted with spaces.
 		RunE: func(command *cobra.Command, arguments []string) error {
+			code := strings.Join(arguments, " ")
+			groupLink, err := findLinkedGroup(code)
+			if err != nil {
+				return err
+			}
 			return createProfile(command, func(options client.Options) (*client.Client, error) {
 				ctx, cancel := context.WithTimeout(command.Context(), getTimeout(command))
 				defer cancel()
 				defer cli.ExplainWait(command.ErrOrStderr(), func() string { return "the network has not answered" })()
-				member, err := client.Join(ctx, options, strings.Join(arguments, " "), name)
-				if errors.Is(err, client.ErrExists) {
+				member, err := client.Join(ctx, options, code, name)
+				if err == nil && groupLink != "" {
+					requestLinkedGroup(command, member, groupLink)
+				} else if errors.Is(err, client.ErrExists) {
 					err = fmt.Errorf("%w\npass --home with another directory for a second profile", err)
 				} else if errors.Is(err, client.ErrWrongPassphrase) {
 					err = fmt.Errorf("%w\nthis directory already holds a profile: pass --home with another directory", err)
@@ -133,6 +140,7 @@ func newJoinCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&name, "name", "", "the display name that your contacts see")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
+	addWaitFlag(command.Flags())
 	cli.AddJSONFlag(command)
 	addTimeoutFlag(command)
 	return command

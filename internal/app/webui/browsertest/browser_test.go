@@ -211,14 +211,19 @@ func (b *tab) checkScreen(name string) {
 	b.t.Helper()
 	for _, size := range [][2]int64{{phoneWidth, phoneHeight}, {desktopWidth, desktopHeight}} {
 		b.runActions(chromedp.EmulateViewport(size[0], size[1]))
-		if evaluateScript[bool](b, "[...document.querySelectorAll('html, dialog, .pane-body, .history')].some((e) => e.scrollWidth > e.clientWidth)") {
-			b.t.Errorf("screen %s scrolls horizontally at width %d", name, size[0])
-		}
+		b.checkOverflow(name, size[0])
 		for _, theme := range []string{"dark", "light"} {
 			if *screenshotDirectory != "" || *axePath != "" {
 				b.inspectTheme(fmt.Sprintf("%s-%d-%s", name, size[0], theme), theme)
 			}
 		}
+	}
+}
+
+func (b *tab) checkOverflow(name string, width int64) {
+	b.t.Helper()
+	if evaluateScript[bool](b, "[...document.querySelectorAll('html, dialog, .pane-body, .history')].some((e) => e.scrollWidth > e.clientWidth)") {
+		b.t.Errorf("screen %s scrolls horizontally at width %d", name, width)
 	}
 }
 

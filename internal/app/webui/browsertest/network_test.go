@@ -80,6 +80,9 @@ func (b *tab) joinNetwork(inviteCode, name string) {
 	b.fillField("Your name", name)
 	b.fillNewPassphrase()
 	b.clickControls("Join")
+	if evaluateScript[bool](b, "Boolean(document.querySelector('meta[name=hush-worker]'))") { // The web app then offers a backup.
+		b.waitUntil("clickControl('Later') || document.querySelector('.form-error')?.textContent")
+	}
 }
 
 func (b *tab) fillRequest(link, note string) {

@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/webui/apicall"
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/joinlink"
 )
 
 var errNotOpen = errors.New("the profile is not open")
@@ -32,6 +33,7 @@ var errorCodes = []struct {
 	{client.ErrOtherNetwork, "other_network"},
 	{client.ErrMalformedLink, "malformed_link"},
 	{session.ErrNoBrowserAccess, "no_browser_access"},
+	{joinlink.ErrMalformedAppURL, "malformed_app_url"},
 	{client.ErrUnfinishedJoin, "unfinished_join"},
 	{session.ErrJoinRefused, "invite_refused"},
 	{client.ErrWrongPassphrase, "wrong_passphrase"},

@@ -5,15 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
 	"time"
 
-	"rsc.io/qr"
-
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 // boostDuration is fixed, so that its end says nothing about the member's backlog.
@@ -50,6 +44,8 @@ type call struct {
 	IsPartial       bool                 `json:"is_partial"`
 	Lists           []string             `json:"lists"`
 	ConversationIDs []string             `json:"conversation_ids"`
+	InviteCode      string               `json:"invite_code"`
+	AppURL          string               `json:"app_url"`
 	client.LinkOptions
 }
 
@@ -65,6 +61,8 @@ var memberMethods = map[string]func(call) (any, error){
 
 	"createLink":            func(c call) (any, error) { return c.CreateLink(c.LinkOptions) },
 	"revokeLink":            func(c call) (any, error) { return nil, c.RevokeLink(c.ID) },
+	"buildJoinLink":         buildJoinLink,
+	"findLinkOwner":         findLinkOwner,
 	"encodeQRCode":          encodeQRCode,
 	"sendRequest":           withRecoveredName(sendRequest),
 	"acceptRequest":         withRecoveredName(func(c call) (any, error) { return c.AcceptRequest(c.ID, "") }),
@@ -142,34 +140,6 @@ func createBackup(c call) (any, error) {
 	var backup bytes.Buffer
 	err := c.WriteBackup(&backup, c.Passphrase)
 	return backup.Bytes(), err
-}
-
-// sendRequest takes either kind of link, so that the member need not know which one they hold.
-func sendRequest(c call) (any, error) {
-	if kinds := textcode.ListKinds(c.Link); slices.Contains(kinds, textcode.GroupLink) {
-		if slices.Contains(kinds, textcode.ContactLink) {
-			return nil, fmt.Errorf("%w: the text contains a contact link and a group link", client.ErrMalformedLink)
-		}
-		return c.JoinGroup(c.Link, c.Name, c.Text)
-	}
-	return c.AddContact(c.Link, c.Name, c.Text)
-}
-
-// encodeQRCode returns the dark modules as an SVG path.
-func encodeQRCode(c call) (any, error) {
-	code, err := qr.Encode(strings.ToUpper(c.Link), qr.L) // Upper case selects the denser alphanumeric mode.
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", client.ErrLimitExceeded, err)
-	}
-	var path strings.Builder
-	for y := range code.Size {
-		for x := range code.Size {
-			if code.Black(x, y) {
-				fmt.Fprintf(&path, "M%d %dh1v1h-1z", x, y)
-			}
-		}
-	}
-	return map[string]any{"size": code.Size, "path": path.String()}, nil
 }
 
 // previewReport returns the name and text as bytes, because a JSON string cannot hold invalid UTF-8.

@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/app/webui/apicall"
 	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/protocol/invite"
+	"hushmarket.example/hush/internal/protocol/joinlink"
 )
 
 const (
@@ -29,6 +30,8 @@ type preferences struct {
 	Language string `json:"language"`
 	Theme    string `json:"theme"`
 	IsMuted  bool   `json:"is_muted"`
+	// NeedsBackup is set from a join on a phone until the first backup.
+	NeedsBackup bool `json:"needs_backup,omitzero"`
 }
 
 type credentials struct {
@@ -95,13 +98,18 @@ func (a *API) changePassphrase(_ context.Context, given credentials) (any, error
 	return nil, client.ChangePassphrase(client.Options{Directory: a.home, Passphrase: given.Passphrase}, given.NewPassphrase)
 }
 
+// joinNetwork returns the group link of a join link, or "". A damaged join link is refused before its invite is used.
 func (a *API) joinNetwork(ctx context.Context, given credentials) (any, error) {
+	link, err := joinlink.Parse(given.InviteCode)
+	if err != nil && !errors.Is(err, joinlink.ErrAbsent) {
+		return nil, apicall.NewError("malformed_join_link", err)
+	}
 	if _, err := invite.ParseCode(given.InviteCode); err != nil {
 		return nil, apicall.NewError("malformed_invite", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
 	defer cancel()
-	return nil, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
+	return link.GroupLink, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
 		return client.Join(ctx, options, given.InviteCode, given.Name)
 	})
 }

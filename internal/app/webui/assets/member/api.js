@@ -2,7 +2,7 @@
 
 import { postJSON } from '../shared/rpc.js';
 
-/** @typedef {{language: string, theme: string, is_muted: boolean}} Preferences */
+/** @typedef {{language: string, theme: string, is_muted: boolean, needs_backup?: boolean}} Preferences */
 /** @typedef {{phase: 'new' | 'locked' | 'open', home: string, preferences: Preferences}} Session */
 /** @typedef {'text' | 'display_name' | 'group_name' | 'contact_request'} MessageKind */
 /** @typedef {'threat' | 'harassment' | 'spam' | 'other'} Category */
@@ -84,7 +84,7 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   getSession: [{}, Session],
  *   setPreferences: [Preferences, null],
- *   join: [{invite_code: string, name: string, passphrase: string}, null],
+ *   join: [{invite_code: string, name: string, passphrase: string}, string],
  *   unlock: [{passphrase: string}, null],
  *   changePassphrase: [{passphrase: string, new_passphrase: string}, null],
  *   confirmRestore: [{}, null],
@@ -96,6 +96,8 @@ import { postJSON } from '../shared/rpc.js';
  *   boost: [{}, null],
  *   createLink: [LinkOptions, Link],
  *   revokeLink: [ById, null],
+ *   buildJoinLink: [{link: string, invite_code: string, app_url: string}, string],
+ *   findLinkOwner: [{link: string}, string],
  *   encodeQRCode: [{link: string}, {size: number, path: string}],
  *   sendRequest: [{link: string, name: string, text: string}, Conversation],
  *   acceptRequest: [ById, Conversation],

@@ -4,6 +4,7 @@ import { confirmAction, renderBanner, renderButton } from '../shared/controls.js
 import { formatTime, sharedStrings } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { openBackupDialog } from './backup.js';
 import { renderOtherUnsentTexts } from './conversation.js';
 import { getConversationName } from './names.js';
 import { renderRestoreBanner } from './recovery.js';
@@ -16,7 +17,9 @@ export function renderBanners() {
   return h('div', { class: 'banners', role: 'status', 'aria-atomic': 'false' },
     state.disconnection ? renderBanner('danger', sharedStrings[state.disconnection]) : state.status && renderStatusBanner(state.status),
     Boolean(state.disconnection) && renderOtherUnsentTexts(),
-    state.overview.notices.map(renderNotice), renderRestoreBanner());
+    state.overview.notices.map(renderNotice), renderRestoreBanner(),
+    state.isLoaded && state.view === 'home' && state.session?.preferences.needs_backup &&
+      renderBanner('neutral', strings.backupReminder, renderButton(strings.saveNow, openBackupDialog, { class: 'button small' })));
 }
 
 /** @param {Status} status */

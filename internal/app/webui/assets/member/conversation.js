@@ -1,6 +1,7 @@
 // The open conversation: its header, its banners and its unsent texts.
 
 import { renderBanner, renderButton, renderIconButton } from '../shared/controls.js';
+import { renderIcon } from '../shared/icons.js';
 import { formatDuration } from '../shared/locale.js';
 import { isolateText, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
@@ -9,6 +10,7 @@ import { renderComposer } from './composer.js';
 import { openDetailsDialog } from './details.js';
 import { isDraftUnsaved } from './drafts.js';
 import { renderHistory } from './history.js';
+import { openRequestDialog } from './home.js';
 import { renderHeader } from './layout.js';
 import { openNewLinkDialog } from './links.js';
 import { getConversationName, renderConversationAvatar } from './names.js';
@@ -29,7 +31,7 @@ export function renderConversation() {
       conversation.is_admin && renderButton(strings.invite, () => openNewLinkDialog(chat.id), { class: 'button small' }),
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
     h('div', { role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation)),
-    renderHistory(chat, conversation),
+    isAwaitingAdmin(conversation) && chat.history.messages.length === 0 ? renderPendingRequest() : renderHistory(chat, conversation),
     renderUnsentTexts(listUnsentTexts(chat.id, !conversation.can_send)),
     conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
   ];
@@ -50,8 +52,10 @@ export function describeConversation(conversation) {
 }
 
 /** @param {Conversation} conversation */
-function renderConversationBanner({ id, state: conversationState, can_send, may_be_stale, own_timer_seconds, peer_timer_seconds, timer_change }) {
+function renderConversationBanner(conversation) {
+  const { id, state: conversationState, can_send, may_be_stale, own_timer_seconds, peer_timer_seconds, timer_change } = conversation;
   if (may_be_stale) return renderBanner('warning', strings.staleGroup);
+  if (isAwaitingAdmin(conversation) && conversation.last_message) return renderBanner('neutral', strings.deadLinkHint);
   if (!can_send) return null;
   if (conversationState === 'pending') return renderBanner('neutral', strings.pendingContact);
   if (!timer_change) return null;
@@ -69,6 +73,18 @@ function renderUnsharedNameBanner({ id, display_name, is_name_unshared, pending_
   if (!display_name) return renderBanner('neutral', strings.missingGroupName);
   const adoptName = () => applyChange('renameGroup', { conversation_id: id, name: display_name });
   return renderBanner('neutral', strings.unsharedGroupName(isolateText(display_name)), renderButton(strings.adoptGroupName, adoptName, { class: 'button small' }));
+}
+
+/** @param {Conversation} conversation */
+function isAwaitingAdmin({ is_group, state }) {
+  return is_group && state === 'pending';
+}
+
+/** Nobody answers a request to a revoked link, so the page cannot tell that from a slow admin. */
+function renderPendingRequest() {
+  return h('div', { class: 'empty waiting' },
+    renderIcon('clock'), h('h2', {}, strings.waitingForAdmin), h('p', {}, strings.waitingForAdminHint), h('small', {}, strings.deadLinkHint),
+    renderButton(strings.useNewLink, () => openRequestDialog(), { class: 'button small' }));
 }
 
 /** @param {Conversation} conversation */

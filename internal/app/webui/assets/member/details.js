@@ -47,7 +47,7 @@ export async function openDetailsDialog(chat) {
  * @param {Conversation} conversation
  * @param {string} safetyNumber
  */
-function renderContactSections({ id: conversation_id, can_send, is_verified, own_timer_seconds = 0 }, safetyNumber) {
+function renderContactSections({ id: conversation_id, can_send, is_verified, member = '', own_timer_seconds = 0 }, safetyNumber) {
   const timers = [...new Set([...timerOptionsSeconds, own_timer_seconds])].sort((first, second) => first - second);
   return [
     can_send && h('section', { class: 'stack compact' },
@@ -60,6 +60,7 @@ function renderContactSections({ id: conversation_id, can_send, is_verified, own
       h('small', {}, strings.safetyNumberHint),
       h('p', { class: 'evidence safety-number' }, safetyNumber.split(/\s+/).map((digits) => h('span', {}, digits))),
       renderSwitch(strings.numbersMatch, is_verified, (is_enabled) => applyChange('setVerified', { conversation_id, is_enabled }))),
+    h('section', {}, h('h3', {}, strings.memberId), renderFingerprint(member)),
   ];
 }
 

@@ -6,6 +6,7 @@ import { CallError, followStream, isTransportCode, waitMilliseconds } from '../s
 import { isolateText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { loadDrafts, saveDrafts } from './drafts.js';
+import { showOpenedLink } from './home.js';
 import { describeMember, getSenderName } from './names.js';
 import { findConversation, state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute, unloadState } from './store.js';
@@ -29,7 +30,8 @@ export async function loadSession() {
   if (state.session.phase !== 'open') return;
   await Promise.all([loadDrafts(), refreshState()]);
   void followEvents();
-  if (history.state) void restoreRoute();
+  if (history.state) await restoreRoute().catch(() => {}); // The event stream reports a lost connection.
+  showOpenedLink();
 }
 
 /** @param {unknown} error */

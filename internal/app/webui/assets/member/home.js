@@ -1,14 +1,19 @@
 // The ways to start a conversation.
 
-import { openFormDialog, renderButton, renderField } from '../shared/controls.js';
+import { InputError, openFormDialog, renderButton, renderField } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
+import { closeDialogs, renderPage } from '../shared/page.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
-import { nameAttributes } from './api.js';
+import { callMethod, nameAttributes } from './api.js';
 import { openNewLinkDialog } from './links.js';
+import { getConversationName } from './names.js';
+import { takeOpenedLink } from './opened_link.js';
+import { renderCodeField, scanCode } from './scanner.js';
 import { state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
+/** @import { FormValues } from '../shared/controls.js' */
 /** @import { IconName } from '../shared/icons.js' */
 
 export function renderHome() {
@@ -23,6 +28,7 @@ export function renderStartOptions(closeDialog) {
   /** @type {[IconName, string, string, () => Promise<void>][]} */
   const options = [
     ['link', strings.shareLink, strings.shareLinkHint, () => openNewLinkDialog()],
+    ['scan', strings.scanCode, strings.scanCodeHint, scanLink],
     ['plus', strings.useLink, strings.useLinkHint, openRequestDialog],
     ['group', strings.createGroup, strings.createGroupHint, openNewGroupDialog],
   ];
@@ -35,16 +41,39 @@ export function renderStartOptions(closeDialog) {
     { class: 'list-row card' })));
 }
 
-async function openRequestDialog() {
-  const conversation = await openFormDialog(strings.useLink, {
-    submitLabel: strings.sendRequest,
-    takesFocus: true,
-    onSubmit: (values) => applyChange('sendRequest', { link: values.getText('link'), name: values.getText('name'), text: values.getText('note') }),
-  },
-  renderField(strings.contactOrGroupLink, { name: 'link', class: 'code', rows: 3, required: true, autofocus: true, placeholder: 'hush-contact-…' }),
-  renderField(strings.requestNote, { name: 'note', rows: 2 }, strings.requestNoteHint),
-  renderField(strings.optionalNickname, nameAttributes, strings.onlyYouSeeThis));
-  if (conversation) await openConversation(conversation.id);
+/** Opening a link sends nothing: once the profile is open, the member confirms the request. */
+export function showOpenedLink() {
+  const link = state.isLoaded && takeOpenedLink();
+  if (!link) return renderPage();
+  closeDialogs();
+  void openRequestDialog(link);
+}
+
+async function scanLink() {
+  const link = await scanCode();
+  if (link) await openRequestDialog(link);
+}
+
+export async function openRequestDialog(defaultValue = '') {
+  /** @param {FormValues} values */
+  const onSubmit = async (values) => {
+    const request = { link: values.getText('link'), name: values.getText('name'), text: values.getText('note') };
+    const owner = await callMethod('findLinkOwner', request);
+    if (state.overview.blocked.includes(owner)) throw new InputError(strings.linkOwnerBlocked);
+    const contact = state.overview.conversations.find(({ member, state }) => member === owner && state === 'active');
+    return contact ? { conversation: contact, unsentRequest: request } : { conversation: await applyChange('sendRequest', request) };
+  };
+  const options = { submitLabel: strings.sendRequest, takesFocus: true, onSubmit };
+  const result = await openFormDialog(defaultValue ? strings.sendRequest : strings.useLink, options,
+    renderCodeField(strings.contactOrGroupLink, { name: 'link', defaultValue, autofocus: !defaultValue, placeholder: 'hush-contact-…' }),
+    renderField(strings.requestNote, { name: 'note', rows: 2 }, strings.requestNoteHint),
+    renderField(strings.optionalNickname, nameAttributes, strings.onlyYouSeeThis));
+  if (!result) return;
+  const { conversation, unsentRequest } = result;
+  await openConversation(conversation.id);
+  if (!unsentRequest) return;
+  await openFormDialog(strings.alreadyContactTitle, { submitLabel: strings.askAgain, onSubmit: () => applyChange('sendRequest', unsentRequest) },
+    h('p', {}, strings.alreadyContact(isolateText(getConversationName(conversation)))));
 }
 
 async function openNewGroupDialog() {

@@ -4,14 +4,18 @@ import { confirmAction, openFormDialog, renderBadge, renderButton, renderCheckbo
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
+import { isClientInPage } from '../shared/rpc.js';
 import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod, nameAttributes } from './api.js';
 import { renderPane } from './layout.js';
 import { getConversationName } from './names.js';
+import { renderCodeField } from './scanner.js';
 import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
+/** @import { FormValues } from '../shared/controls.js' */
+/** @import { Content } from '../shared/vendor/preact.js' */
 /** @import { Link } from './api.js' */
 
 const quietZoneModules = 4;
@@ -56,13 +60,39 @@ export async function openNewLinkDialog(groupId) {
 }
 
 /** @param {Link} link */
-async function showLink(link) {
-  const { size, path } = await callMethod('encodeQRCode', { link: link.code });
+function showLink(link) {
+  const joinLinkButton = link.group_id && h('div', { class: 'stack compact dialog-section' },
+    h('small', {}, strings.joinLinkOffer), renderButton(strings.makeJoinLink, () => openJoinLinkDialog(link)));
+  return showCode(link.group_id ? strings.groupLink : strings.contactLink, strings.showLinkHint, link.code, joinLinkButton);
+}
+
+/** @param {Link} link A group link. */
+async function openJoinLinkDialog(link) {
+  /** @param {FormValues} values */
+  const onSubmit = (values) => callMethod('buildJoinLink', {
+    link: link.code, invite_code: values.getText('invite'), app_url: isClientInPage ? location.origin : values.getText('app'),
+  });
+  const code = await openFormDialog(strings.makeJoinLink, { submitLabel: strings.createLink, takesFocus: true, onSubmit },
+    renderCodeField(strings.inviteCode, { name: 'invite', autofocus: true, placeholder: 'hush-invite-…' }, strings.joinLinkInviteHint),
+    !isClientInPage && renderField(strings.appAddress, { name: 'app', inputMode: 'url', placeholder: 'https://…' }, strings.appAddressHint));
+  if (code) await showCode(strings.joinLink, strings.joinLinkHint, code);
+}
+
+/**
+ * @param {string} title
+ * @param {string} hint
+ * @param {string} code
+ * @param {Content} [footer]
+ */
+async function showCode(title, hint, code, footer) {
+  const { size, path } = await callMethod('encodeQRCode', { link: code });
   const width = size + 2 * quietZoneModules;
-  const title = link.group_id ? strings.groupLink : strings.contactLink;
+  const viewBox = `${-quietZoneModules} ${-quietZoneModules} ${width} ${width}`;
+  const shareCode = () => navigator.share({ text: code }).catch(() => {}); // It rejects if the member cancels.
   await openDialog(title, () => [
-    h('p', {}, strings.showLinkHint),
-    h('svg', { class: 'qr-code', role: 'img', 'aria-label': strings.qrCode, viewBox: `${-quietZoneModules} ${-quietZoneModules} ${width} ${width}` }, h('path', { d: path })),
-    renderCopyableCode(strings.linkText, link.code),
+    h('p', {}, hint),
+    h('svg', { class: 'qr-code', role: 'img', 'aria-label': strings.qrCode, viewBox }, h('path', { d: path })),
+    renderCopyableCode(strings.linkText, code, 'share' in navigator && renderButton([renderIcon('share'), strings.share], shareCode)),
+    footer,
   ]);
 }

@@ -6,8 +6,9 @@ import { h } from '../shared/vendor/preact.js';
 import { renderBanners } from './banners.js';
 import { renderConversation } from './conversation.js';
 import { loadSession, showDisconnection } from './events.js';
-import { renderHome } from './home.js';
+import { renderHome, showOpenedLink } from './home.js';
 import { renderLinks } from './links.js';
+import { adoptLink } from './opened_link.js';
 import { renderReports } from './reports.js';
 import { renderRequests } from './requests.js';
 import { captureScroll, watchInput } from './scroll.js';
@@ -24,14 +25,16 @@ function renderContent() {
   const { session, overview, view } = state;
   const unreadCount = overview.conversations.reduce((sum, { unread_count }) => sum + unread_count, overview.request_count);
   document.title = unreadCount ? `(${unreadCount}) Hush` : 'Hush';
-  if (session && session.phase !== 'open') return renderSetup(session);
+  if (session && (session.phase !== 'open' || state.newPassphrase)) return renderSetup(session);
   return h('div', { class: 'application', 'data-view': view },
     renderBanners(),
     state.isLoaded && [renderSidebar(), h('main', { key: state.chat?.id ?? view }, views[view]())]);
 }
 
+adoptLink();
 setLanguage('');
 startPage({ renderContent, describeError, captureScroll });
 watchInput(markVisibleRead);
-addEventListener('popstate', restoreRoute);
+// A link that is opened in a running page changes only the fragment, which also causes this event.
+addEventListener('popstate', () => (adoptLink() ? showOpenedLink() : restoreRoute()));
 loadSession().catch(showDisconnection);

@@ -1,14 +1,15 @@
 // The profile, the preferences, the backup, and the only two controls that change the slot schedule.
 
-import { downloadFile, openFormDialog, renderButton, renderSelect, renderSwitch } from '../shared/controls.js';
+import { renderButton, renderSelect, renderSwitch } from '../shared/controls.js';
 import { showToast } from '../shared/page.js';
-import { postRequest } from '../shared/rpc.js';
 import { renderFingerprint, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
+import { openBackupDialog } from './backup.js';
 import { renderBlockButton } from './blocking.js';
 import { areNotificationsEnabled } from './events.js';
-import { readNewPassphrase, renderLanguageSelect, renderNameForm, renderNewPassphraseFields } from './fields.js';
+import { renderLanguageSelect, renderNameForm } from './fields.js';
+import { renderInstallButton } from './install.js';
 import { renderPane } from './layout.js';
 import { getConversationName } from './names.js';
 import { openPassphraseDialog } from './recovery.js';
@@ -27,7 +28,8 @@ export function renderSettings() {
       h('div', { class: 'columns' },
         renderLanguageSelect(),
         renderSelect(strings.theme, session?.preferences.theme || 'system', Object.entries(strings.themes), (theme) => savePreferences({ theme }))),
-      'Notification' in window && renderSwitch(strings.notifications, areNotificationsEnabled(), setNotifications, strings.notificationsHint)),
+      'Notification' in window && renderSwitch(strings.notifications, areNotificationsEnabled(), setNotifications, strings.notificationsHint),
+      renderInstallButton()),
     renderSection(strings.backup, h('p', {}, strings.backupHint),
       h('div', { class: 'row wrap' }, renderButton(strings.saveBackup, openBackupDialog), renderButton(strings.changePassphrase, openPassphraseDialog))),
     renderSection(strings.speedAndData,
@@ -59,12 +61,4 @@ function renderBlockedMember(member) {
 async function setNotifications(isEnabled) {
   if (isEnabled && (await Notification.requestPermission()) !== 'granted') showToast(strings.notificationsDenied);
   await savePreferences({ is_muted: !isEnabled });
-}
-
-async function openBackupDialog() {
-  const backup = await openFormDialog(strings.saveBackup, {
-    submitLabel: strings.save,
-    onSubmit: async (values) => (await postRequest('createBackup', JSON.stringify({ passphrase: readNewPassphrase(values) }))).blob(),
-  }, renderNewPassphraseFields());
-  if (backup) downloadFile(`hush-${new Date().toISOString().slice(0, 10)}.backup`, backup);
 }

@@ -25,6 +25,8 @@ export const state = {
   status: /** @type {Status | null} */ (null),
   /** Why the page has no connection to the hush process. */
   disconnection: /** @type {'' | import('../shared/transport.js').TransportCode} */ (''),
+  /** The passphrase of a profile that has just joined. It is kept only while the page offers the first backup. */
+  newPassphrase: '',
   isLoaded: false,
   overview: createEmptyOverview(),
   view: /** @type {View} */ ('home'),

@@ -236,13 +236,14 @@ export function confirmAction(label, consequence, action, subject) {
 /**
  * @param {string} label
  * @param {string} code
+ * @param {Content} [otherButton]
  */
-export function renderCopyableCode(label, code) {
+export function renderCopyableCode(label, code, otherButton) {
   const selectCode = (/** @type {Event} */ event) => /** @type {HTMLTextAreaElement} */ (event.target).select();
   const copyCode = () => navigator.clipboard.writeText(code).then(() => showToast(sharedStrings.copied));
   return [
     renderField(label, { class: 'code', rows: 3, readOnly: true, value: code, onFocus: selectCode }),
-    renderButton(sharedStrings.copy, copyCode, { class: 'button primary', autofocus: true }),
+    h('div', { class: 'row equal' }, renderButton(sharedStrings.copy, copyCode, { class: 'button primary', autofocus: true }), otherButton),
   ];
 }
 

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"fmt"
+
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/invite"
+	"hushmarket.example/hush/internal/protocol/joinlink"
+	"hushmarket.example/hush/internal/protocol/textcode"
+)
+
+// BuildJoinLink combines an invite code of this network and a group link into one link for newcomers, which [Join] and
+// [Client.JoinGroup] both accept. With the web app's address as appURL, the link opens that app. Nothing is stored.
+func (c *Client) BuildJoinLink(inviteCode, groupLink, appURL string) (string, error) {
+	link, err := joinlink.New(inviteCode, groupLink)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", ErrMalformedLink, err)
+	}
+	if code, _ := invite.ParseCode(link.InviteCode); code.NetworkID != c.network.ID {
+		return "", ErrOtherNetwork
+	}
+	return link.Encode(appURL)
+}
+
+// GetLinkOwner returns the fingerprint of the member who made a contact link.
+func (c *Client) GetLinkOwner(contactLink string) (string, error) {
+	return database.Evaluate(&c.db, func() (string, error) {
+		header, err := c.links.parseLink(textcode.ContactLink, contactLink, new(contactLinkBody))
+		return franking.FormatFingerprint(header.MemberKey), err
+	})
+}

@@ -1,0 +1,90 @@
+package memberapi
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"rsc.io/qr/coding"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/webui/apicall"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/invite"
+	"hushmarket.example/hush/internal/protocol/joinlink"
+	"hushmarket.example/hush/internal/protocol/textcode"
+)
+
+// sendRequest takes any kind of link, so that the member need not know which one they hold.
+func sendRequest(c call) (any, error) {
+	if _, err := joinlink.Parse(c.Link); err != nil && !errors.Is(err, joinlink.ErrAbsent) {
+		return nil, apicall.NewError("malformed_join_link", err)
+	}
+	if kinds := textcode.ListKinds(c.Link); slices.Contains(kinds, textcode.GroupLink) {
+		if slices.Contains(kinds, textcode.ContactLink) {
+			return nil, fmt.Errorf("%w: the text contains a contact link and a group link", client.ErrMalformedLink)
+		}
+		return c.JoinGroup(c.Link, c.Name, c.Text)
+	}
+	return c.AddContact(c.Link, c.Name, c.Text)
+}
+
+// findLinkOwner returns the fingerprint in a contact link, or "" for any other text, whose fault sendRequest names.
+func findLinkOwner(c call) (any, error) {
+	if owner, err := c.GetLinkOwner(c.Link); err == nil {
+		return owner, nil
+	}
+	return "", nil
+}
+
+func buildJoinLink(c call) (any, error) {
+	code, err := invite.ParseCode(c.InviteCode)
+	if err != nil {
+		return nil, apicall.NewError("malformed_invite", err)
+	}
+	if strings.TrimSpace(c.AppURL) != "" && len(code.WebSocketURLs) == 0 {
+		return nil, session.ErrNoBrowserAccess
+	}
+	return c.BuildJoinLink(c.InviteCode, c.Link, c.AppURL)
+}
+
+// encodeQRCode returns the dark modules as an SVG path.
+func encodeQRCode(c call) (any, error) {
+	code, err := buildQRCode(c.Link)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrLimitExceeded, err)
+	}
+	var path strings.Builder
+	for y := range code.Size {
+		for x := range code.Size {
+			if code.Black(x, y) {
+				fmt.Fprintf(&path, "M%d %dh1v1h-1z", x, y)
+			}
+		}
+	}
+	return map[string]any{"size": code.Size, "path": path.String()}, nil
+}
+
+// buildQRCode puts the codes, which follow any "#", in upper case. That allows the denser alphanumeric mode, which a URL does not.
+func buildQRCode(link string) (*coding.Code, error) {
+	index := strings.IndexByte(link, '#') + 1
+	segments := []coding.Encoding{coding.Alpha(strings.ToUpper(link[index:]))}
+	if index > 0 {
+		segments = slices.Insert(segments, 0, coding.Encoding(coding.String(link[:index])))
+	}
+	for version := coding.Version(coding.MinVersion); version <= coding.MaxVersion; version++ {
+		bitCount := 0
+		for _, segment := range segments {
+			bitCount += segment.Bits(version)
+		}
+		if bitCount <= 8*version.DataBytes(coding.L) {
+			plan, err := coding.NewPlan(version, coding.L, 0)
+			if err != nil {
+				return nil, err
+			}
+			return plan.Encode(segments...)
+		}
+	}
+	return nil, fmt.Errorf("a link of %d bytes exceeds a QR code", len(link))
+}
