@@ -11,7 +11,9 @@ gRPC has no hook before it buffers a message, so the connection counts each call
 
 **Connections and calls** were first left without a limit, although each holds buffers. Each node and each operator now has one for its connections, its calls and its replication streams.
 The honest maximum is computed, not measured: a node keeps 64 idle connections to another, and uses a few for each stage of three rounds. The limit is 1,024.
-The bytes of a replication stream are still not charged, because the charge closes the connection, and an overloaded group would reach it. Each stream holds one message and its window, and only the node's own operator can open one.
+
+**Replication streams** were then bounded only by count, which allowed 512 times a window of 8 MiB and a message of 64 MiB. Their bytes are now charged until the handler has received them, to a third budget of 384 MiB.
+That is above what flow control lets honest peers send to three stalled groups, so overload closes no connection.
 
 **Cost.** A node that exhausts the limit also fails its own operator's other calls to that server. Speed was not measured.
 

@@ -15,7 +15,10 @@ const (
 	readBufferSize       = 64 << 10
 	writeBufferSize      = 128 << 10
 	// maxRequestMemory bounds the bytes of one operator's unfinished gRPC requests, and separately of its large bulk requests.
-	maxRequestMemory  = 2 * maxMessageSize
+	maxRequestMemory = 2 * maxMessageSize
+	// maxStreamMemory bounds what one operator has sent on client streams and their handlers have not received. It holds a
+	// full window and the largest Raft message from each of the four peers of three groups, and a snapshot's window for each group.
+	maxStreamMemory   = 384 << 20
 	maxHeaderListSize = 16 << 10
 	// maxIdleConnCount bounds the unused bulk connections to one node.
 	maxIdleConnCount = 64

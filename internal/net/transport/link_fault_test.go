@@ -46,13 +46,18 @@ func (s mtuSocket) Write(data []byte) (int, error) {
 
 // simulateLink runs test in virtual time, with the pool of hop1-2 connected in memory to hop1-1, which serves handler.
 func simulateLink(t *testing.T, handler transport.BulkHandler, test func(*testing.T, *transport.Pool, *mtuListener)) {
+	simulateServer(t, func(server *transport.Server) { server.RegisterBulkHandler(handler, directory.Entry) }, test)
+}
+
+// simulateServer is simulateLink for the services that register adds.
+func simulateServer(t *testing.T, register func(*transport.Server), test func(*testing.T, *transport.Pool, *mtuListener)) {
 	cluster := startEchoNetwork(t)
 	cluster.StopNode("hop1-1") // Only the topology and the identity keys are used.
 	synctest.Test(t, func(t *testing.T) {
 		certificate, err := identitytls.IssueCertificate(cluster.IdentityKeys[directory.Entry], "hop1-1")
 		testutil.RequireNoError(t, err)
 		server, listener := transport.NewServer(cluster.Store, certificate), &mtuListener{Listener: bufconn.Listen(32 << 10)}
-		server.RegisterBulkHandler(handler, directory.Entry)
+		register(server)
 		serveErrors := make(chan error, 1)
 		go func() { serveErrors <- server.Serve(t.Context(), listener) }()
 		t.Cleanup(func() { testutil.RequireNoError(t, <-serveErrors) })

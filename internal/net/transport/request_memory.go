@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"net"
 	"sync"
 
@@ -11,19 +12,20 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-var errRequestMemory = status.Errorf(codes.ResourceExhausted, "the unfinished requests of the caller's operator exceed %d bytes", maxRequestMemory)
+var errRequestMemory = status.Error(codes.ResourceExhausted, "the unfinished requests of the caller's operator exceed its memory budget")
 
 // memoryBudgets bounds the bytes of unfinished requests by operator, since an operator can list any number of nodes.
 type memoryBudgets map[directory.Operator]*semaphore.Weighted
 
-func newMemoryBudgets() memoryBudgets {
+func newMemoryBudgets(size int64) memoryBudgets {
 	budgets := memoryBudgets{}
 	for _, operator := range directory.Operators {
-		budgets[operator] = semaphore.NewWeighted(maxRequestMemory)
+		budgets[operator] = semaphore.NewWeighted(size)
 	}
 	return budgets
 }
@@ -31,11 +33,11 @@ func newMemoryBudgets() memoryBudgets {
 // meteredCredentials makes each gRPC connection a meteredConn.
 type meteredCredentials struct {
 	credentials.TransportCredentials
-	budgets memoryBudgets
 }
 
-// Numbers fixed by HTTP/2.
+// Numbers fixed by HTTP/2 and gRPC.
 const (
+	grpcHeaderSize   = 5
 	http2PrefaceSize = 24
 	http2HeaderSize  = 9
 	http2TypeData    = 0
@@ -46,15 +48,13 @@ func (c meteredCredentials) ServerHandshake(socket net.Conn) (net.Conn, credenti
 	if err != nil {
 		return nil, nil, err
 	}
-	operator, _ := parseCaller(authInfo)
-	return &meteredConn{Conn: conn, budget: c.budgets[operator], unreadSize: http2PrefaceSize, streamSizes: map[uint32]int64{}}, authInfo, nil
+	return &meteredConn{Conn: conn, unreadSize: http2PrefaceSize, charges: map[uint32]*callCharge{}}, authInfo, nil
 }
 
-// meteredConn charges budget for the DATA frames of metered calls, and fails once that is exhausted. gRPC buffers a
+// meteredConn charges each call's budget for its DATA frames, and fails once that is exhausted. gRPC buffers a
 // whole request before it calls any hook, and limits only single messages.
 type meteredConn struct {
 	net.Conn
-	budget *semaphore.Weighted
 
 	// These describe the newest frame. Only the reading goroutine uses them.
 	header                 [http2HeaderSize]byte
@@ -62,8 +62,31 @@ type meteredConn struct {
 	streamID               uint32
 
 	mutex sync.Mutex
-	// streamSizes holds the charged bytes of each unfinished metered call.
-	streamSizes map[uint32]int64
+	// charges holds the unfinished calls, by stream ID.
+	charges map[uint32]*callCharge
+}
+
+// callCharge is what one call has taken from budget. conn.mutex guards size.
+type callCharge struct {
+	conn   *meteredConn
+	budget *semaphore.Weighted
+	size   int64
+}
+
+type callChargeKey struct{}
+
+// releaseBytes returns at most size bytes to the budget.
+func (c *callCharge) releaseBytes(size int64) {
+	c.conn.mutex.Lock()
+	defer c.conn.mutex.Unlock()
+	size = min(size, c.size)
+	c.size -= size
+	c.budget.Release(size)
+}
+
+// releaseMessage ends the charge for a message that the handler of a client stream has received.
+func releaseMessage(ctx context.Context, message proto.Message) {
+	ctx.Value(callChargeKey{}).(*callCharge).releaseBytes(grpcHeaderSize + int64(proto.Size(message)))
 }
 
 // meteredAddress leads from a call's context to its connection.
@@ -92,28 +115,30 @@ func (c *meteredConn) admitFrame() bool {
 	c.headerSize, c.unreadSize, c.streamID = 0, int(binary.BigEndian.Uint32(c.header[:])>>8), binary.BigEndian.Uint32(c.header[5:])&^(1<<31)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, isMetered := c.streamSizes[c.streamID]; isMetered && c.header[3] == http2TypeData {
-		if !c.budget.TryAcquire(int64(c.unreadSize)) {
+	if charge := c.charges[c.streamID]; charge != nil && c.header[3] == http2TypeData {
+		if !charge.budget.TryAcquire(int64(c.unreadSize)) {
 			return false
 		}
-		c.streamSizes[c.streamID] += int64(c.unreadSize)
+		charge.size += int64(c.unreadSize)
 	}
 	return true
 }
 
-// meterCall charges for the request of the call with ctx, until ctx ends. It must run in the tap handle, which gRPC
-// calls on the reading goroutine. Without a read buffer, the newest frame is then the call's.
-func meterCall(ctx context.Context) {
+// meterCall charges budget for the requests of the call with ctx, until ctx ends or releaseMessage gets the returned context.
+// It must run in the tap handle, which gRPC calls on the reading goroutine. Without a read buffer, the newest frame is then the call's.
+func meterCall(ctx context.Context, budget *semaphore.Weighted, releaseSlot func()) context.Context {
 	caller, _ := peer.FromContext(ctx)
 	c := caller.Addr.(meteredAddress).conn
-	streamID := c.streamID
+	streamID, charge := c.streamID, &callCharge{conn: c, budget: budget}
 	c.mutex.Lock()
-	c.streamSizes[streamID] = 0
+	c.charges[streamID] = charge
 	c.mutex.Unlock()
 	context.AfterFunc(ctx, func() {
 		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.budget.Release(c.streamSizes[streamID])
-		delete(c.streamSizes, streamID)
+		delete(c.charges, streamID)
+		c.mutex.Unlock()
+		charge.releaseBytes(math.MaxInt64)
+		releaseSlot()
 	})
+	return context.WithValue(ctx, callChargeKey{}, charge)
 }

@@ -7,10 +7,13 @@ import (
 	"testing/synctest"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -69,6 +72,48 @@ func TestGRPCRequestMemoryIsBoundedAndReleased(t *testing.T) {
 		for range memoryLimit/requestSize + 1 {
 			_, err := client.Check(t.Context(), request, grpc.WaitForReady(true))
 			testutil.RequireNoError(t, err)
+		}
+	})
+}
+
+func TestClientStreamMemoryIsBoundedAndReleased(t *testing.T) {
+	// A stalled handler leaves a stream's whole window unread, and a node may open 64 streams.
+	const streamMemoryLimit, windowSize, messageSize = 384 << 20, 8 << 20, 1 << 20
+	var receivedCount atomic.Int32
+	service := &grpc.ServiceDesc{ServiceName: "test.Sink", HandlerType: (*any)(nil), Streams: []grpc.StreamDesc{
+		{StreamName: "Consume", ClientStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
+			for stream.RecvMsg(new(wrapperspb.BytesValue)) == nil {
+				receivedCount.Add(1)
+			}
+			return nil
+		}},
+		{StreamName: "Stall", ClientStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
+			<-stream.Context().Done()
+			return nil
+		}},
+	}}
+	register := func(server *transport.Server) {
+		server.AllowCallers(directory.Entry).RegisterService(service, struct{}{})
+	}
+	simulateServer(t, register, func(t *testing.T, pool *transport.Pool, _ *mtuListener) {
+		connection, message := testutil.RequireValue(pool.Dial("hop1-1")), wrapperspb.Bytes(make([]byte, messageSize-100))
+		sendMessages := func(name string, count int) grpc.ClientStream {
+			stream := testutil.RequireValue(connection.NewStream(t.Context(), &service.Streams[0], "/test.Sink/"+name, grpc.WaitForReady(true)))
+			for ; count > 0 && stream.SendMsg(message) == nil; count-- {
+			}
+			synctest.Wait()
+			return stream
+		}
+		first, heldSize := sendMessages("Stall", 0), 0
+		for ; heldSize <= streamMemoryLimit && connection.(*grpc.ClientConn).GetState() == connectivity.Ready; heldSize += windowSize {
+			sendMessages("Stall", windowSize/messageSize)
+		}
+		if heldSize <= streamMemoryLimit || first.SendMsg(message) == nil {
+			t.Fatalf("the streams were sent %d bytes, expected the connection to close just above %d", heldSize, streamMemoryLimit)
+		}
+		const messageCount = streamMemoryLimit/messageSize + 1
+		if sendMessages("Consume", messageCount); receivedCount.Load() != messageCount {
+			t.Errorf("the handler received %d of %d successive messages", receivedCount.Load(), messageCount)
 		}
 	})
 }

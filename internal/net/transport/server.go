@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/net/identitytls"
@@ -34,8 +35,9 @@ type Server struct {
 	callers map[string][]directory.Operator
 	// unlistedLimiters has an entry for each service that unlisted nodes may call, with a limiter for each operator.
 	unlistedLimiters map[string]map[directory.Operator]*rate.Limiter
-	bulkBudgets      memoryBudgets
-	// isClientStream has the full method names whose calls are not metered: one call carries any number of messages.
+	// Bulk requests, gRPC requests and client streams have separate budgets.
+	bulkBudgets, callBudgets, streamBudgets memoryBudgets
+	// isClientStream has the full method names whose calls carry any number of messages.
 	isClientStream                    map[string]bool
 	connections, calls, clientStreams *callerLimiter
 }
@@ -45,14 +47,15 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	bulkContext, stopBulk := context.WithCancel(context.Background())
 	s := &Server{store: store, health: health.NewServer(), stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
 	s.unlistedLimiters = map[string]map[directory.Operator]*rate.Limiter{}
-	s.bulkBudgets, s.isClientStream = newMemoryBudgets(), map[string]bool{}
+	s.bulkBudgets, s.callBudgets = newMemoryBudgets(maxRequestMemory), newMemoryBudgets(maxRequestMemory)
+	s.streamBudgets, s.isClientStream = newMemoryBudgets(maxStreamMemory), map[string]bool{}
 	s.connections = newCallerLimiter("connections", maxNodeConnectionCount, maxOperatorConnectionCount)
 	s.calls = newCallerLimiter("calls", maxNodeCallCount, maxOperatorCallCount)
 	s.clientStreams = newCallerLimiter("client streams", maxNodeClientStreamCount, maxOperatorClientStreamCount)
 	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
 	gated := gatedCredentials{newCredentials(identitytls.NewMutualTLSConfig(store.Network, certificate, bulkProtocol)), connlimit.NewGate(unauthenticatedLimits), s}
 	s.server = grpc.NewServer(
-		grpc.Creds(meteredCredentials{dispatchingCredentials{gated, serveBulk}, newMemoryBudgets()}),
+		grpc.Creds(meteredCredentials{dispatchingCredentials{gated, serveBulk}}),
 		grpc.MaxHeaderListSize(maxHeaderListSize),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxConcurrentStreams(maxStreamCount),
@@ -65,11 +68,11 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		// Unlike an interceptor, this runs before a request is received.
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-			return ctx, s.admitCall(ctx, info.FullMethodName)
+			return s.admitCall(ctx, info.FullMethodName)
 		}),
-		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 			operator, nodeName := GetCaller(stream.Context())
-			return handler(service, revocableStream{stream, s, operator, nodeName})
+			return handler(service, revocableStream{stream, s, operator, nodeName, info.IsClientStream})
 		}),
 	)
 	grpc_health_v1.RegisterHealthServer(s.AllowCallers(directory.Operators...), paddingHealthServer{s.health})
@@ -140,22 +143,20 @@ func parseServiceName(method string) string {
 }
 
 // admitCall authorizes a gRPC call, and charges its caller for it until ctx ends.
-func (s *Server) admitCall(ctx context.Context, method string) error {
+func (s *Server) admitCall(ctx context.Context, method string) (context.Context, error) {
 	if err := s.authorizeCall(ctx, method); err != nil {
-		return err
+		return ctx, err
 	}
-	limiter := s.calls
+	limiter, budgets := s.calls, s.callBudgets
 	if s.isClientStream[method] {
-		limiter = s.clientStreams
+		limiter, budgets = s.clientStreams, s.streamBudgets
 	}
-	release, err := limiter.acquireSlot(GetCaller(ctx))
+	operator, nodeName := GetCaller(ctx)
+	release, err := limiter.acquireSlot(operator, nodeName)
 	if err != nil {
-		return err
+		return ctx, err
 	}
-	if context.AfterFunc(ctx, release); limiter == s.calls {
-		meterCall(ctx)
-	}
-	return nil
+	return meterCall(ctx, budgets[operator], release), nil
 }
 
 func (s *Server) authorizeCall(ctx context.Context, method string) error {
@@ -186,14 +187,18 @@ func (s *Server) checkMembership(operator directory.Operator, nodeName string) e
 // its roles until its removal is committed, so over its open streams it would remain a Raft leader.
 type revocableStream struct {
 	grpc.ServerStream
-	server   *Server
-	operator directory.Operator
-	nodeName string
+	server         *Server
+	operator       directory.Operator
+	nodeName       string
+	isClientStream bool
 }
 
 func (r revocableStream) RecvMsg(message any) error {
 	if err := r.ServerStream.RecvMsg(message); err != nil {
 		return err
+	}
+	if r.isClientStream {
+		releaseMessage(r.Context(), message.(proto.Message))
 	}
 	return r.server.checkMembership(r.operator, r.nodeName)
 }
