@@ -13,6 +13,8 @@
 | The dial and the handshake shared 10 s | The dial has 10 s for each of its round trips, and the handshake 15 s |
 | A one-shot command had 10 s | 10 s, plus four times the wait for its first received byte |
 
+**Live reads** work at a round trip of 1.2 s. An offer expires after 2 s, so at 2.5 s a member connected, and cost four hops their shares, although no query could arrive in time. Such a member now does not connect (`TestLiveReadsOverSlowLinks`).
+
 **Cost.** If every replica accepts connections and stays silent, the client reports `offline` 5 s later, and a one-shot command waits 15 s.
 
 **Test.** `session.TestSlowLinkSubmitsOnItsFirstConnection`, from 0.1 to 5 s, and `membercli.TestOneShotTimeoutFollowsTheLink`. Before, the client dialed 9 times at a round trip of 1 s.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"hushmarket.example/hush/internal/client/liverows"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -78,6 +79,12 @@ func (l *Live) estimateRound() uint64 {
 	return l.member.network.RoundAt(now)
 }
 
+func (l *Live) measureRoundTrip() time.Duration {
+	l.clock.mutex.Lock()
+	defer l.clock.mutex.Unlock()
+	return l.clock.clock.estimateRoundTrip()
+}
+
 // dialFront tries failedAddress last.
 func (l *Live) dialFront(ctx context.Context, addresses []string, failedAddress string) (*connection, error) {
 	if len(addresses) == 0 {
@@ -91,6 +98,9 @@ func (l *Live) dialFront(ctx context.Context, addresses []string, failedAddress 
 // connectFront returns once it has a connection, whose failure calls it again, or ctx ends.
 func (l *Live) connectFront(ctx context.Context, failedAddress string, retries backoff) {
 	for retries.waitForRetry(ctx) == nil {
+		if l.measureRoundTrip() >= l.member.network.RoundInterval+live.QueryTimeout {
+			continue // Every query would arrive after its offer has expired. The mix reads instead.
+		}
 		choice := l.chooseFronts()
 		if opened, err := l.dialFront(ctx, choice.addresses, failedAddress); err == nil {
 			l.serveFront(ctx, opened, choice.bucketBits, retries)

@@ -15,6 +15,7 @@ package live
 
 import (
 	"encoding/binary"
+	"time"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 )
@@ -31,6 +32,9 @@ const (
 	MaxAddressRowCount = 64
 	// MaxWindowSegmentCount bounds the segments of a window.
 	MaxWindowSegmentCount = 32
+
+	// QueryTimeout is how much longer than a round interval an offer accepts a query.
+	QueryTimeout = 1500 * time.Millisecond
 
 	// FirstShareHop to LastShareHop compute shares from seeds. The entry gets its vector from the member.
 	FirstShareHop = directory.Entry + 1

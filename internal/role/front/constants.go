@@ -20,8 +20,6 @@ const (
 	heartbeatMargin   = 150 * time.Millisecond
 	heartbeatInterval = 100 * time.Millisecond
 
-	// queryTimeout is how much longer than a round interval an offer accepts a query.
-	queryTimeout = 1500 * time.Millisecond
 	// A query waits for others to share a pass over the table: for gatherDelay, or if that is longer, for the time over which
 	// the round's queries have arrived, divided by gatherSpreadDivisor. Under overload they arrive slowly, and each would take a pass.
 	gatherDelay         = 2 * time.Millisecond

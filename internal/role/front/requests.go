@@ -91,7 +91,7 @@ func (p *publisher) startExchanges(ctx context.Context, queried [live.MaxOfferQu
 		})
 	})
 	for _, started := range exchanges {
-		p.workers.Go(func() { started.expireAfter(ctx, p.env.Network.RoundInterval+queryTimeout) })
+		p.workers.Go(func() { started.expireAfter(ctx, p.env.Network.RoundInterval+live.QueryTimeout) })
 	}
 	return exchanges
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/live"
 )
 
 const (
@@ -71,8 +72,8 @@ func TestThrottleUsesTheCapacityFairlyAndRecoversInAFewRounds(t *testing.T) {
 		m := newThrottleModel()
 		m.runRounds(40, capacity, maxRate)
 		rate, maxDuration := m.runRounds(200, capacity, maxRate)
-		if t.Logf("capacity %v: rate %.2f, longest request %v", capacity, rate, maxDuration); rate < 0.9*min(capacity, 1) || maxDuration > queryTimeout {
-			t.Errorf("capacity %v: the rate is %.2f and the longest request %v, expected 90%% of the capacity within %v", capacity, rate, maxDuration, queryTimeout)
+		if t.Logf("capacity %v: rate %.2f, longest request %v", capacity, rate, maxDuration); rate < 0.9*min(capacity, 1) || maxDuration > live.QueryTimeout {
+			t.Errorf("capacity %v: the rate is %.2f and the longest request %v, expected 90%% of the capacity within %v", capacity, rate, maxDuration, live.QueryTimeout)
 		}
 		if least, most := slices.Min(m.queryCounts), slices.Max(m.queryCounts); most-least > maxOwedCount {
 			t.Errorf("capacity %v: sessions have %d to %d queries", capacity, least, most)
