@@ -84,6 +84,11 @@ func (t Task) runsInLane(plan *hushpb.RoundPlan) bool {
 	return GetClass(plan) != onion.ClassWrite && t.Operator == directory.Entry && !t.runsOnWorker()
 }
 
+// isLostLane reports whether err, from a fetch of t, means that a lane's onions are gone: its node is unreachable or has restarted.
+func (t Task) isLostLane(plan *hushpb.RoundPlan, err error) bool {
+	return t.Stage == Peel && t.runsInLane(plan) && status.Code(err) == codes.Aborted
+}
+
 // failIfIsolated returns a context that ends with the cause errLaneLost once a hedged call under it reaches no node.
 func failIfIsolated(ctx context.Context) (_ context.Context, release func()) {
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -36,7 +36,7 @@ func (e *Engine) Fetch(ctx context.Context, plan *hushpb.RoundPlan, task Task, s
 }
 
 // FetchAll fetches the same part of several tasks of one operator concurrently, and returns them in the order of tasks.
-// It asks the nodes in preferredNames first, for the tasks that they can run.
+// It asks the nodes in preferredNames first, for the tasks that they can run. The Peel task of a lost lane yields the zero Part.
 func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []Task, selector *hushpb.Selector, preferredNames ...string) ([]Part, error) {
 	sources, collectors := make([]source, len(tasks)), make([]collector, len(tasks))
 	for index, task := range tasks {
@@ -76,6 +76,9 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 			endInputWait()
 		}}
 		err := e.fetchPart(ctx, placed, sources[index], countStripes(len(sources)), gate, gates.copying, target)
+		if collected, isCollector := target.sink.(*collector); isCollector && sources[index].task.isLostLane(plan, err) {
+			*collected, err = collector{}, nil
+		}
 		if gates.completePart() && err == nil {
 			e.recordInputTime(ctx, plan.Round)
 		}

@@ -158,7 +158,7 @@ func TestNodeFailuresDuringAReadRound(t *testing.T) {
 	}
 }
 
-func TestLostLaneFailsItsRoundWithoutATimeout(t *testing.T) {
+func TestLostLaneIsLeftOutOfItsRound(t *testing.T) {
 	t.Parallel()
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 250, 600_000
@@ -182,7 +182,7 @@ func TestLostLaneFailsItsRoundWithoutATimeout(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: buildRoles, ReplicatedOperators: replicated, Parameters: parameters})
 	cluster.WaitReady()
 	survivor := newMember(t, cluster, 1).connectNode("hop1-2")
-	nodetest.WaitUntil(t, "a round fails with its other lane", func() bool {
+	nodetest.WaitUntil(t, "a round is answered without its other lane", func() bool {
 		lost := newMember(t, cluster, 1).connectNode("hop1-3")
 		survivor.readPages(onion.Operation{})
 		round := survivor.getCurrentRound() + 2
@@ -192,9 +192,13 @@ func TestLostLaneFailsItsRoundWithoutATimeout(t *testing.T) {
 		nodetest.WaitUntil(t, "the other lane is sealed or refused", func() bool {
 			return len(isPeeling) > 0 || cluster.GetMetric("hop1-3", "hush_read_lane_submissions_total", "") > 0
 		})
+		wasPlanned := len(isPeeling) > 0
 		cluster.StopNode("hop1-3")
-		outcome, _ := survivor.takePages(round, reads)
+		outcome, pages := survivor.takePages(round, reads)
 		if outcome == hushpb.LaneReplies_OUTCOME_FAILED {
+			t.Fatalf("round %d failed for the surviving lane", round)
+		}
+		if wasPlanned && len(pages) == 1 {
 			return true
 		}
 		for range len(isPeeling) {

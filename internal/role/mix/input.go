@@ -45,15 +45,36 @@ func (p *pipeline) processInput(ctx context.Context, plan *hushpb.RoundPlan, sta
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	input := &boundInput{processor: processor, bindDigest: func(digest [sha256.Size]byte) error {
-		if stage == dataflow.Peel && p.env.Operator == directory.Entry && p.class == onion.ClassWrite {
-			return nil // The seal is this binding: the shard has committed the lane and its plan, and seals a round only once.
-		}
 		return p.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest)
 	}}
+	if stage == dataflow.Peel && p.env.Operator == directory.Entry {
+		// In the write class the seal is this binding: the shard has committed the lane and its plan, and seals a round only once.
+		// In the others, the digest travels to bindLanes in the manifest.
+		input.bindDigest = func(digest [sha256.Size]byte) error {
+			count := input.manifests[0].ElementCount
+			input.manifests[0] = &hushpb.Manifest{InputCount: count, OutputCount: count, Digest: digest[:]}
+			return nil
+		}
+	}
 	if err := p.engine.StreamInput(ctx, plan, stage, partition, input); err != nil {
 		return nil, err
 	}
 	return input.manifests, input.finishBinding()
+}
+
+// bindsLanes reports whether the Shuffle tasks, and not the Peel tasks, bind this hop's input.
+func (p *pipeline) bindsLanes() bool {
+	return p.env.Operator == directory.Entry && p.class != onion.ClassWrite
+}
+
+// bindLanes binds the inputs of the Peel tasks that yielded parts. No Peel output leaves the operator, so binding
+// this late is safe, and it lets the round continue without a lost lane, whose part has no manifest.
+func (p *pipeline) bindLanes(ctx context.Context, plan *hushpb.RoundPlan, partition uint32, parts []dataflow.Part) error {
+	laneDigests := make([]byte, len(parts)*sha256.Size)
+	for index, part := range parts {
+		copy(laneDigests[index*sha256.Size:][:sha256.Size], part.Manifest.GetUpstream().GetDigest())
+	}
+	return p.bindInput(ctx, plan, false, partition, sha256.Sum256(laneDigests))
 }
 
 func (b *boundInput) ConsumePartCount(partCount int) {

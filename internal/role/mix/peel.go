@@ -102,9 +102,7 @@ func (p *pipeline) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partitio
 		return nil, err
 	}
 	manifest := task.routeOutputs()
-	if p.env.Operator != directory.Entry {
-		manifest.Upstream = upstream[0] // Each Shuffle task's first slice has its counts.
-	}
+	manifest.Upstream = upstream[0] // Each Shuffle task's first slice has its counts.
 	p.onionCount.Add(float64(manifest.InputCount))
 	p.droppedCount.WithLabelValues("invalid").Add(float64(manifest.DroppedCount))
 	return task, nil

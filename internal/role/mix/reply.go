@@ -95,7 +95,13 @@ func (p *pipeline) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partitio
 	if err != nil {
 		return nil, err
 	}
-	return forward.(*peelTask).wrapReplies(partition, parts), nil
+	peeled := forward.(*peelTask)
+	for index, sent := range peeled.Output.(dataflow.Parts) {
+		if len(parts[index].Elements) != len(sent.Elements) {
+			return nil, status.Errorf(codes.Aborted, "partition %d was mixed without input partition %d", index, partition)
+		}
+	}
+	return peeled.wrapReplies(partition, parts), nil
 }
 
 // waitForForwardPass follows a Peel task. It keeps the P² requests for replies out of this hop's forward transfers.

@@ -45,11 +45,18 @@ func (p *pipeline) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, parti
 	}
 	task, duplicateCount := shuffleParts(parts, plan.PartitionCount)
 	p.droppedCount.WithLabelValues("duplicate").Add(float64(duplicateCount))
-	// Each Peel task's counts go into exactly one output partition's manifest.
 	manifest := &hushpb.Manifest{OutputCount: uint32(len(task.order)), DroppedCount: uint32(duplicateCount)}
-	for index := int(partition); index < len(parts); index += int(plan.PartitionCount) {
-		manifest.InputCount += parts[index].Manifest.InputCount
-		manifest.DroppedCount += parts[index].Manifest.DroppedCount
+	if p.bindsLanes() {
+		if err := p.bindLanes(ctx, plan, partition, parts); err != nil {
+			return nil, err
+		}
+		manifest.InputCount = uint32(len(task.origins)) // A lane may have reached only some of the partitions.
+	} else {
+		// Each Peel task's counts go into exactly one output partition's manifest.
+		for index := int(partition); index < len(parts); index += int(plan.PartitionCount) {
+			manifest.InputCount += parts[index].Manifest.InputCount
+			manifest.DroppedCount += parts[index].Manifest.DroppedCount
+		}
 	}
 	// The masks cancel in the sum over all partitions. Unmasked, the count would tell the next hop
 	// which partition holds an onion that the previous hop has copied.
