@@ -161,8 +161,8 @@ func TestRemovedAdminCannotUseATrailerOfALostRound(t *testing.T) {
 	s.runOnly(s.members...)
 	post := poster.sendText(id, "20 days after the removal")
 	s.runOnly(s.members...)
-	expectGroupIssue(t, "a removed admin can undo its removal with a hidden change of a lost round",
-		slices.Contains(dishonest.listTexts(id), post.Text), false)
+	expectEqual(t, "the removed admin has the post", slices.Contains(dishonest.listTexts(id), post.Text), false)
+	s.expectOneGroup(id, "Honest* Poster", honest, poster)
 }
 
 // The admin writes its change on the fork channel, without a trailer, and claims the round of an earlier interruption.
@@ -178,8 +178,8 @@ func TestAdminCannotBackdateARemovalWithoutATrailer(t *testing.T) {
 	s.runOnly(dishonest)
 	s.runOnly(absent)
 	s.expectRoster(id, "Absent Dishonest*", absent)
-	expectEqual(t, "gaps", absent.formatGaps(id), "restored")
-	expectGroupIssue(t, "after an interruption, an admin can backdate a change to it", len(absent.listTexts(id)), 1)
+	expectEqual(t, "gaps", absent.formatGaps(id), "")
+	s.expectTexts(absent, id, post.Text)
 }
 
 // The member returns with the same author key, so its departure still has a valid signature.
@@ -222,8 +222,7 @@ func TestRemovedAdminCannotPrecedeARenewedRemoval(t *testing.T) {
 		post := poster.sendText(id, "after the removal")
 		s.runRounds(40)
 		if isListed := poster.getGroup(id).hasMember(dishonest.profile.MemberKey); hasRival {
-			expectGroupIssue(t, "a removed admin can move a member who was away for over 30 days to its own branch",
-				isListed && poster.getState(post) == MessageDelivered, false)
+			expectEqual(t, "the post is on the removed admin's branch", isListed && poster.getState(post) == MessageDelivered, false)
 		} else {
 			expectEqual(t, "the removed admin is listed", isListed, false)
 		}

@@ -51,6 +51,9 @@ func (c *groupChanges) applyVersion(conversation *conversationRecord, next *grou
 		c.insertRosterEvents(conversation, c.authors.describeEntry(conversation, next.Author), round, round, previous)
 	}
 	hasAddition := c.applyRosterChanges(conversation, previous)
+	if len(next.Change.Departures) > 0 {
+		c.notices.removeNotice(NoticeGroupWithoutAdmin, conversation.ID)
+	}
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		return slices.ContainsFunc(next.Change.RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
 	})

@@ -45,6 +45,8 @@ type splitRecord struct {
 	MayBeStale            bool
 	// IsUnconfirmed is set from an absence of over directory.MessageLifetime: see group_confirmation.go.
 	IsUnconfirmed, IsWaitNotified bool `cbor:",omitzero"`
+	// IsContested means that the member has read rival changes after that absence. It has effect only with IsUnconfirmed.
+	IsContested bool `cbor:",omitzero"`
 	// PreviousKeyID is set if this member could not derive the current version's key. Its checks then name the previous one.
 	PreviousKeyID identifier `cbor:",omitzero"`
 	// Divergence is the newest refusal that set MayBeStale, or nil.
@@ -97,6 +99,7 @@ func (c *groupChecks) recordGap(conversation *conversationRecord, firstRound, la
 	c.db.SaveRecord(conversation)
 	if firstRound < c.clock.getFirstLiveRound(lastRound) {
 		g.MayBeStale, g.IsCheckDue, g.IsUnconfirmed, g.IsWaitNotified = true, true, true, false
+		g.IsContested = false
 		c.forks.watchRenewals(conversation, lastRound)
 		c.conversations.saveConversation(conversation)
 	}
@@ -151,6 +154,9 @@ func (c *groupChecks) checkVersion(conversation *conversationRecord) {
 		c.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount) || c.outbox.hasEntry(conversation, routeFork) {
 		return
 	}
+	if !c.groupOrder.canTrustAdmins(conversation) { // A removed admin would answer with its own snapshot.
+		return
+	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.clock.BroadcastRound, g.GapRound), 0, false, false
 	c.intents.sendChecks(conversation)
 	c.db.SaveRecord(conversation)
@@ -198,7 +204,7 @@ func (c *groupChecks) maintainGroups() {
 		c.announcer.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
 		c.reconcileConfirmation(conversation)
-		if g := conversation.Group; len(g.Intents) > 0 || c.intents.lacksDeparture(conversation) ||
+		if g := conversation.Group; len(g.Intents) > 0 || c.intents.lacksDeparture(conversation) || c.intents.needsSuccession(conversation) ||
 			((len(g.Departed) > 0 || !g.Reproposal.IsEmpty()) && g.ProposalID.isZero() || !g.state.IsGuarded()) && c.profile.isAdmin(conversation) {
 			c.intents.reconcileGroup(conversation)
 		}

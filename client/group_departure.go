@@ -6,6 +6,7 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -14,6 +15,8 @@ import (
 type departureRecord struct {
 	// DepartureRound stored this member's departure on the current version's channel, or is 0.
 	DepartureRound uint64 `cbor:",omitzero"`
+	// SuccessionRound stored this member's newest proposal to become the admin of a group without one, or is 0.
+	SuccessionRound uint64 `cbor:",omitzero"`
 	// IsDeleted hides a group that this member deleted while its departure was incomplete, or could still be lost.
 	IsDeleted bool `cbor:",omitzero"`
 }
@@ -51,7 +54,12 @@ func (gi *groupIntents) lacksDeparture(conversation *conversationRecord) bool {
 // recordDeparture takes a finished entry of the group.
 func (gi *groupIntents) recordDeparture(conversation *conversationRecord, entry *outboxEntry) {
 	if g := conversation.Group; entry.Route.Kind == routeChange && entry.isStored() && g.state != nil && g.state.IsGuarded() && entry.Route.Key == g.state.Key {
-		g.DepartureRound = entry.getCompletionRound()
+		payload, _ := hushpb.Unmarshal[hushpb.Payload](newSentEnvelope(entry).joinFragments()[group.PostHeaderSize:])
+		if payload.GetGroupChange() != nil {
+			g.SuccessionRound = entry.getCompletionRound()
+		} else {
+			g.DepartureRound = entry.getCompletionRound()
+		}
 		gi.db.SaveRecord(conversation)
 	}
 }
@@ -91,6 +99,35 @@ func (o *outbox) announceMembershipEnd(conversation *conversationRecord, round u
 			statement := o.newFinalStatement(conversation, retained.Key, round)
 			database.PutTransient(&o.db, statement.buildKey(), max(round, o.clock.getCurrentRound()), statement)
 			o.resendEnvelope(statement)
+		}
+	}
+}
+
+// mayHaveRefusedPost reports whether this member has posted since a loss whose changes may yet be retransmitted.
+// A brief loss is almost always an abort, so it counts only within its retransmissionWindow.
+func (f *groupForks) mayHaveRefusedPost(conversation *conversationRecord) bool {
+	envelopes := f.outbox.listSentEnvelopes(conversation)
+	return slices.ContainsFunc(f.listRecentLosses(), func(lost group.RoundRange) bool {
+		isOpen := f.isLongLoss(lost) || f.clock.getCurrentRound() <= lost.LastRound+f.network.CountRounds(retransmissionWindow)
+		return isOpen && slices.ContainsFunc(envelopes, func(sent *database.Transient[sentEnvelope]) bool {
+			return sent.Value.Route.Kind == routePost && sent.Round > lost.LastRound && f.outbox.messages.hasText(&sent.Value)
+		})
+	})
+}
+
+// hasText reports whether sent is the envelope of a text that the history shows.
+func (t *messageTable) hasText(sent *sentEnvelope) bool {
+	message := t.findMessage(deriveIdentifier(sent.joinFragments()))
+	return message != nil && message.Content.Kind == franking.KindText
+}
+
+// holdRefusedPosts takes the versions of a member who has left. A change that it has read only since may forbid its last posts.
+func (re *groupResender) holdRefusedPosts(conversation *conversationRecord, resolution *group.Resolution) {
+	self := group.Member{MemberKey: re.profile.MemberKey, AuthorKey: conversation.Group.getAuthorKeyPair().Public}
+	for _, sent := range re.listPostsAfter(conversation, resolution.Chain[0].Round) {
+		round := sent.getOriginalRound()
+		if round > resolution.Chain[0].Round && resolution.ListVersionsSince(round)[0].FindRole(self) < group.RolePoster {
+			re.holdPost(sent)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-// A change expires like any record, and its version's channel then looks current. So admins renew their group's
+// A change expires like any record, and its version's channel then looks current. So members renew their group's
 // changes as repetitions (group_repeat.go), which a member reads after an absence of over directory.MessageLifetime.
 
 const (
@@ -24,7 +24,7 @@ func (c *groupChecks) renewChanges() {
 	round := c.clock.getCurrentRound()
 	for _, conversation := range scanByID(c.conversations.byID) {
 		g := conversation.Group
-		if g == nil || !c.profile.isAdmin(conversation) || !c.announcer.isEagerAnnouncer(conversation) {
+		if g == nil || !c.isRenewer(conversation) {
 			continue
 		}
 		changes := slices.DeleteFunc(c.outbox.listSentEnvelopes(conversation), func(sent *database.Transient[sentEnvelope]) bool {
@@ -56,6 +56,17 @@ func (c *groupChecks) renewChanges() {
 	}
 }
 
+// isRenewer reports whether this member is among the first maxEagerGroupSize admins or members of the roster. Those have the
+// oldest changes. One whose version is contested would spread a rival.
+func (c *groupChecks) isRenewer(conversation *conversationRecord) bool {
+	g := conversation.Group
+	if conversation.State != ConversationActive || g.IsContested && g.IsUnconfirmed {
+		return false
+	}
+	isSelf := func(member group.Member) bool { return member.MemberKey == c.profile.MemberKey }
+	return slices.IndexFunc(g.state.Roster, isSelf) < maxEagerGroupSize || c.announcer.isEagerAnnouncer(conversation)
+}
+
 // isDiscarded reports whether sent repeats a change that is not on the chain.
 func (c *groupChecks) isDiscarded(conversation *conversationRecord, sent *sentEnvelope) bool {
 	envelope, _ := sent.parseRepetition()
@@ -76,9 +87,27 @@ func (f *groupForks) enqueueRenewals(conversation *conversationRecord) {
 	}
 }
 
+// hasRecentReturn reports whether an absence of over directory.MessageLifetime has ended within that time.
+func (c *roundClock) hasRecentReturn(g *groupRecord) bool {
+	return g.ReturnRound != 0 && !c.isExpired(g.ReturnRound)
+}
+
 // mayLackExpiredChange reports whether a change of g's current version may have expired during a recent absence.
 func (c *roundClock) mayLackExpiredChange(g *groupRecord) bool {
-	return g.ReturnRound != 0 && !c.isExpired(g.ReturnRound) && g.VersionRound < c.getFirstLiveRound(max(g.ReturnRound, c.getCurrentRound()))
+	return c.hasRecentReturn(g) && g.VersionRound < c.getFirstLiveRound(max(g.ReturnRound, c.getCurrentRound()))
+}
+
+// needsRenewals reports whether the first change of version may have expired during a recent absence. That still holds once
+// the member has read a successor, which may be the rival of a removed admin.
+func (c *roundClock) needsRenewals(g *groupRecord, version *group.Version) bool {
+	switch firstLiveRound, successor := c.getFirstLiveRound(g.ReturnRound), version.GetSuccessor(); {
+	case g.state == nil || !c.hasRecentReturn(g) || version.IsDiscarded || version.RemovesSelf:
+		return false
+	case version.Key == g.state.Key:
+		return c.mayLackExpiredChange(g)
+	default:
+		return version.Round < firstLiveRound && (successor == nil || successor.StoredRound >= firstLiveRound)
+	}
 }
 
 // watchRenewals follows an absence that ended in returnRound, and whose first records have expired.

@@ -106,12 +106,15 @@ func (f *groupForks) recordLoss(lost roundRange) {
 func (f *groupForks) listRecentLosses() (recent group.Losses) {
 	losses := f.loadLosses()
 	for index, lost := range losses {
-		isLong := lost.LastRound-lost.FirstRound+1 >= f.network.CountRoundsCeil(minInterruption)
-		if !f.clock.isExpired(lost.LastRound) && (isLong || index >= len(losses)-briefLossCount) {
+		if !f.clock.isExpired(lost.LastRound) && (f.isLongLoss(lost) || index >= len(losses)-briefLossCount) {
 			recent = append(recent, lost)
 		}
 	}
 	return recent
+}
+
+func (f *groupForks) isLongLoss(lost group.RoundRange) bool {
+	return lost.LastRound-lost.FirstRound+1 >= f.network.CountRoundsCeil(minInterruption)
 }
 
 // mapReaders returns the group's readers of the broadcast index, by channel.
@@ -132,14 +135,17 @@ func (f *groupForks) updateRetainedChannels(conversation *conversationRecord, pr
 		return
 	}
 	g.RetainedChannels = resolution.ListRetainedChannels(f.listRecentLosses(), f.network.CountRoundsCeil(maxGroupLag))
-	if g.state == nil { // A removed member reads only whether its removal is discarded.
+	if g.state == nil { // A former member reads only the changes that discard its removal, or that forbid its last posts.
 		g.RetainedChannels = slices.DeleteFunc(g.RetainedChannels, func(retained group.RetainedChannel) bool {
 			return retained.Kind != group.ChannelFork
 		})
-	} else if forkKey := group.DeriveForkKey(g.state.Key); f.clock.mayLackExpiredChange(g) {
-		g.RetainedChannels = slices.DeleteFunc(g.RetainedChannels, func(retained group.RetainedChannel) bool { return retained.Key == forkKey })
-		renewals := group.RetainedChannel{Kind: group.ChannelFork, Key: forkKey, FirstRound: f.clock.getFirstLiveRound(g.ReturnRound)}
-		g.RetainedChannels = append(g.RetainedChannels, renewals)
+	}
+	for _, version := range resolution.Chain {
+		if f.clock.needsRenewals(g, version) {
+			key, firstRound := group.DeriveForkKey(version.Key), f.clock.getFirstLiveRound(g.ReturnRound)
+			g.RetainedChannels = slices.DeleteFunc(g.RetainedChannels, func(retained group.RetainedChannel) bool { return retained.Key == key })
+			g.RetainedChannels = append(g.RetainedChannels, group.RetainedChannel{Kind: group.ChannelFork, Key: key, FirstRound: firstRound})
+		}
 	}
 	f.db.SaveRecord(conversation)
 	f.readers.updateReaders(conversation)

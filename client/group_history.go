@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
@@ -19,6 +20,9 @@ const (
 	maxDiscardedCount = 32
 	// maxCopyCount bounds the stored copies of one version's changes. Beyond it, only a trailer of an earlier lost round counts.
 	maxCopyCount = 64
+	// retransmissionWindow is the time after a loss in which a retransmission gives a change the round of its trailer.
+	// A shorter one needs a witness to be online sooner, and a longer one lets an admin withhold a hidden change for longer.
+	retransmissionWindow = 24 * time.Hour
 )
 
 type groupRoot struct {
@@ -64,6 +68,7 @@ func (e *environment) resolveChanges(
 	return group.ResolveState(group.History{
 		GroupID: conversation.ID[:], MemberKey: e.profile.MemberKey, AuthorSeed: conversation.Group.AuthorSeed,
 		Root: root, RootRound: round, Changes: changes, Losses: e.loadLosses(),
+		WindowRoundCount: e.network.CountRounds(retransmissionWindow),
 	})
 }
 

@@ -111,7 +111,9 @@ func (gi *groupIntents) reconcileGroup(conversation *conversationRecord) {
 		return
 	}
 	if !gi.profile.isAdmin(conversation) {
-		gi.versions.dropAdminState(conversation)
+		if gi.versions.dropAdminState(conversation); gi.needsSuccession(conversation) {
+			gi.proposeSuccession(conversation)
+		}
 	} else if g.ProposalID.isZero() {
 		gi.sendGroupName(conversation)
 		gi.sendRepeatedWelcomes(conversation)

@@ -287,6 +287,9 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		return false
 	}
 	previous, firstRequestRound := g.state, cmp.Or(g.listJoinings()[0].RequestRound, joining.Round)
+	if !joining.isCheck() { // The member has chosen this admin.
+		j.forks.confirmVersion(conversation)
+	}
 	if previous != nil && previous.Key == state.Key {
 		return true
 	}
@@ -307,6 +310,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
 	j.forks.confirmVersion(conversation)
+	g.IsContested = false
 	g.MayBeStale, g.Divergence, g.WelcomerKey, g.WelcomeRound = false, nil, joining.AdminKey, joining.WelcomeRound
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		member, _ := previous.FindMember(memberKey)
@@ -367,6 +371,8 @@ func (j *groupJoins) applyCheckRefusal(conversation *conversationRecord, joining
 	g := conversation.Group
 	switch admin, _ := g.state.FindMember(joining.AdminKey); {
 	case !admin.IsAdmin:
+	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_CURRENT && joining.isCheck():
+		j.changes.applyConfirmation(conversation)
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_CURRENT:
 		j.forks.confirmVersion(conversation)
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED:

@@ -167,7 +167,7 @@ func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntr
 	}
 	g := conversation.Group
 	followsAddition := func(i intent) bool { return i.Sequence != 0 && !entry.MessageID.isZero() && !i.precedesAddition(entry) }
-	if entry.isGroupText() && o.isVersionUnconfirmed(g) || slices.ContainsFunc(g.Intents, followsAddition) {
+	if entry.isGroupText() && (o.isVersionUnconfirmed(g) || !o.canTrustAdmins(conversation)) || slices.ContainsFunc(g.Intents, followsAddition) {
 		return false
 	}
 	return !g.AwaitsAnnouncement || entry.IsAnnouncement

@@ -90,7 +90,8 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 	case payload.GetResentPost() != nil:
 		return p.receiveResentPost(conversation, key, envelope, payload.GetResentPost())
 	case payload.GetGroupChange() != nil:
-		if key == state.GetChangeKey() && (isCurrent || g.findRetainedChannel(key) != nil) {
+		isSuccession := !author.IsAdmin && len(payload.GetGroupChange().Departures) > 0
+		if (key == state.GetChangeKey() || isSuccession) && (isCurrent || g.findRetainedChannel(key) != nil) {
 			p.changes.receiveChange(conversation, state, envelope)
 		}
 		return false // A member who adopts that version again must read the change again.
@@ -122,7 +123,7 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 // A discarded change counts for maxGroupLag, because an author who had applied it has marked such a post as failed.
 func (p *groupPosts) findLateRole(conversation *conversationRecord, author group.Member, round uint64) group.Role {
 	resolution := p.resolveGroup(conversation)
-	role := resolution.ListVersionsSince(round)[0].FindRole(author)
+	role := resolution.FindRoleInRound(author, round)
 	for _, version := range resolution.Discarded {
 		isRecent := version.StoredRound < round && round <= version.StoredRound+p.network.CountRoundsCeil(maxGroupLag)
 		if isRecent && version.Round == version.StoredRound && version.FindRole(author) < version.Parent.FindRole(author) {
@@ -181,7 +182,7 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 		}
 		p.db.SaveRecord(conversation)
 		if post.author.IsAdmin {
-			p.forks.confirmVersion(conversation)
+			p.changes.applyConfirmation(conversation)
 		}
 		if g.MayBeStale && g.isVersionConfirmed(post) && !p.isVersionUnconfirmed(g) {
 			g.MayBeStale, g.Divergence = false, nil

@@ -62,7 +62,7 @@ type groupRecord struct {
 type retiredChannel struct {
 	Key       channel.Key
 	LastRound uint64
-	// OriginalRound is the successor's group.Version.Round.
+	// OriginalRound is the successor's group.Version.EnforcedRound.
 	OriginalRound uint64 `cbor:",omitzero"`
 
 	// state is the channel's version, and successor the next. Both are nil if they were not stored.

@@ -18,8 +18,8 @@ func (o *groupOrder) awaitsRepetition(conversation *conversationRecord, round, m
 	if len(conversation.Group.RetainedChannels) == 0 {
 		return false
 	}
-	if o.clock.mayLackExpiredChange(conversation.Group) { // Each day's probe counts as a record.
-		maxPendingCount = maxCatchUpBacklogCount
+	if o.clock.hasRecentReturn(conversation.Group) { // Each day's probe counts as a record.
+		maxPendingCount = max(maxPendingCount, maxCatchUpBacklogCount)
 	}
 	return slices.ContainsFunc(o.readers.pending, func(r *reader) bool {
 		return r.ownerID == conversation.ID && r.kind == channelFork && r.hasPendingRecord(round) && r.countPending() <= maxPendingCount

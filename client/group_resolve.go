@@ -41,10 +41,11 @@ func (c *groupChanges) receiveForkRecord(conversation *conversationRecord, key c
 	claimedRound := min(max(retransmission.Round, parent.Round+1), round)
 	if payload.GetGroupChange() != nil {
 		// A false claim must not hide the posts from before the loss.
-		if !c.loadLosses().ContainsRound(claimedRound) && !c.clock.mayLackExpiredChange(g) {
-			claimedRound = max(claimedRound, retained.FirstRound-1)
+		copied := group.Change{StoredRound: round, Round: claimedRound, IsRetransmitted: true, IsRenewal: c.clock.needsRenewals(g, parent)}
+		if !c.loadLosses().ContainsRound(claimedRound) && !copied.IsRenewal {
+			copied.Round = max(claimedRound, retained.FirstRound-1)
 		}
-		c.addChange(conversation, parent.State, retransmission, group.Change{StoredRound: round, Round: claimedRound, IsRetransmitted: true})
+		c.addChange(conversation, parent.State, retransmission, copied)
 	} else if (payload.GetGroupLeave() || payload.GetHasLeft()) && g.state != nil && g.Removal == nil {
 		original := *envelope
 		original.id, original.data = deriveIdentifier(retransmission.Envelope), retransmission.Envelope
@@ -58,6 +59,7 @@ func (c *groupChanges) receiveForkRecord(conversation *conversationRecord, key c
 func (c *groupChanges) addChange(conversation *conversationRecord, parent *group.State, record group.Retransmission, copied group.Change) {
 	g := conversation.Group
 	copied.ForkKey, copied.Envelope = group.DeriveForkKey(parent.Key), record.Envelope
+	copied.IsSuccession = c.verifySuccession(conversation, parent, record.Envelope)
 	child := c.resolveChanges(conversation, parent, g.VersionRound, copied).Chain[0].GetSuccessor()
 	if child == nil || g.isReadingBacklog() {
 		return
@@ -123,7 +125,9 @@ func (c *groupChanges) followResolution(conversation *conversationRecord) {
 	}
 	readers, previous := c.forks.mapReaders(conversation), g.Reproposal
 	g.Reproposal = group.Reproposal{} // It is for the tip only.
-	if g.state == nil {
+	if g.state == nil && conversation.State == ConversationLeft {
+		c.resender.holdRefusedPosts(conversation, resolution)
+	} else if g.state == nil {
 		c.revertRemoval(conversation, resolution)
 	} else if current := resolution.FindVersion(g.state.Key); current.IsDiscarded {
 		c.switchBranch(conversation, resolution, current)
@@ -134,6 +138,9 @@ func (c *groupChanges) followResolution(conversation *conversationRecord) {
 	c.forks.updateRetainedChannels(conversation, readers)
 	if g = conversation.Group; g.state == nil || g.Removal != nil {
 		return
+	}
+	if resolution.IsContested() {
+		c.forks.contestVersion(conversation)
 	}
 	if g.Reproposal = resolution.FindReproposal(); !g.Reproposal.IsEmpty() || !previous.IsEmpty() {
 		c.intents.replaceProposal(conversation)
@@ -268,7 +275,7 @@ func (c *composer) sendAbandonment(conversation *conversationRecord, key channel
 	c.outbox.enqueueEnvelope(conversation, route{Kind: routeAbandoned, Key: key}, envelope, nil)
 }
 
-// sweepHistories erases the expired keys of each group, and all its versions 30 days after this member's removal.
+// sweepHistories erases the expired keys of each group, and all its versions 30 days after this member's removal or departure.
 func (c *groupChanges) sweepHistories() {
 	for _, conversation := range scanByID(c.forks.conversations.byID) {
 		if conversation.Group == nil {

@@ -231,20 +231,6 @@ func TestMembersAreToldOfADelayedRemoval(t *testing.T) {
 	s.expectTexts(absent, id, "read by the removed member")
 }
 
-func TestMemberIsToldThatTheLastAdminsHaveLeft(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Member")
-	first, second, m, backupRound := s.members[0], s.members[1], s.members[2], s.round
-	testutil.PanicOnError(first.LeaveGroup(id))
-	s.runOnly(first)
-	s.restoreServers(backupRound)
-	testutil.PanicOnError(second.LeaveGroup(id))
-	s.runOnly(second)
-	s.runOnly(first)
-	s.runOnly(m)
-	expectEqual(t, "roster", m.describeRoster(id), "Member")
-	expectEqual(t, "notice", m.hasNoticeKind(NoticeGroupWithoutAdmin), true)
-}
-
 func TestSupersededKeysAreErasedAfter30Days(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
 	admin, m := s.members[0], s.members[1]

@@ -75,7 +75,7 @@ func (v *groupVersions) moveToVersion(conversation *conversationRecord, state *g
 func (v *groupVersions) retireVersion(conversation *conversationRecord, successor *group.Version) {
 	g := conversation.Group
 	lastRound := successor.StoredRound + v.network.CountRoundsCeil(maxGroupLag)
-	g.Retired = append(g.Retired, retiredChannel{g.state.Key, lastRound, successor.Round, g.state, successor.State})
+	g.Retired = append(g.Retired, retiredChannel{g.state.Key, lastRound, successor.EnforcedRound, g.state, successor.State})
 	v.db.PutValue(buildRetiredKey(conversation, g.state.Key), retiredStates{g.state.EncodeSnapshot(), successor.EncodeSnapshot()})
 	v.db.PutValue(buildVersionKey(conversation, deriveKeyID(g.state.Key)), successor.Round)
 }
@@ -117,7 +117,8 @@ func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord)
 }
 
 // closeGroup stops all reading and writing but the answers to requests, and erases the group's keys. A member who has read
-// its removal keeps the history, because a lost change can still discard that removal.
+// its removal keeps the history, because a lost change can still discard that removal. So does one who has left, if a lost
+// change can still forbid one of its posts.
 func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
 	g, readers := conversation.Group, v.forks.mapReaders(conversation)
 	closed := &groupRecord{AuthorSeed: g.AuthorSeed, VersionRound: g.VersionRound, Intents: g.Intents, NameRound: g.NameRound}
@@ -132,7 +133,10 @@ func (v *groupVersions) closeGroup(conversation *conversationRecord, state Conve
 	} else if g.state != nil {
 		v.outbox.sendWithdrawals(conversation, slices.Concat(g.OpenRequests, g.listJoinings()))
 	}
-	if state != ConversationRemoved || g.Removal == nil {
+	hasUnsettledPost := state == ConversationLeft && g.state != nil && !g.IsDeleted && v.forks.mayHaveRefusedPost(conversation)
+	if hasUnsettledPost {
+		closed.VersionRound = v.clock.getCurrentRound()
+	} else if state != ConversationRemoved || g.Removal == nil {
 		v.eraseHistory(conversation)
 	}
 	conversation.State, conversation.Group = state, closed

@@ -53,8 +53,8 @@ func TestCopiedFilesKeepTheOrderOfPostsAfterReadingTheLog(t *testing.T) {
 	}))
 }
 
-// B completes its departure, and erases the group's keys, before A retransmits the lost removal that precedes B's post.
-// Readers refuse the post and mark a gap. B should show it as held.
+// B completes its departure before A retransmits the lost removal that precedes B's post.
+// Readers refuse the post and mark a gap. B shows it as held.
 func TestPostBetweenALostRemovalAndADepartureIsNotDelivered(t *testing.T) {
 	t.Parallel()
 	const a, b, c, d = 0, 1, 2, 3
@@ -64,7 +64,7 @@ func TestPostBetweenALostRemovalAndADepartureIsNotDelivered(t *testing.T) {
 		{"toggleOffline", b, a, 0}, {"toggleOffline", a, b, 0}, {"toggleOffline", d, a, 0}, {kind: "rollBackServers"},
 		{"post", b, a, 0}, {kind: "run", parameter: 4},
 	})
-	testutil.ExpectFailure(t, "a post stays delivered if its author leaves before it reads its lost removal", checkErr)
+	testutil.RequireNoError(t, checkErr)
 	for _, reader := range []int{a, c, d} {
 		expectEqual(t, "the reader has a gap at the post", w.oracle.hasGap(w.members[reader], w.oracle.messages[0]), true)
 	}

@@ -14,7 +14,9 @@ Most schedules need a retained fork channel. Two consecutive rounds that do not 
 
 Judging every unproven effect from the fork point was not enough: a cancelled addition never reaches the chain, so it would look pending.
 
-## Open, as expected failures
+## Open at the time
+
+[The window of a loss](group-finality.md) has since closed all three.
 
 | Test | Why the rule allows it | Possible remedy |
 | --- | --- | --- |

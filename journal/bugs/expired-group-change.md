@@ -24,3 +24,9 @@ The bound of 32 changes was [removed later](over-32-expired-changes.md).
 **Later.** After over 30 days away, a member's texts wait for an admin's confirmation, so the removed member gets none: `TestReturningMemberSendsNoPostToARemovedMember`.
 The member can still show a post of a removed member who overrides that wait. It has the same records as in a quiet group without a removal, and withholding every post there would lose honest ones at their expiry.
 `TestExpiredRemovalHoldsWhileNoAdminRenewsIt` remains an expected failure, and the member gets a `removal_delayed` notice once it learns of the removal.
+
+**Later still.** Members renew changes too (`TestAnyMemberRenewsARemoval`): all of a group of up to 16, and otherwise the first 16 beside the admins. All 1,000 would each write every change, and store all of them permanently.
+
+What remains is impossible. In execution 1, the admin removes Dan, no reader of that is online again, and on day 33 Dan posts. In execution 2 the admin does nothing, and Dan posts.
+The change has expired, so on day 33 every mailbox and every online member has the same state in both. A reader must show the post in 2, or lose it at its expiry, and so shows it in 1.
+The chat is marked `may_be_stale` meanwhile, and the reader's own texts wait.

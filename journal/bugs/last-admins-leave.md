@@ -1,4 +1,4 @@
-# A group listed a departed member as its only admin (open)
+# A group listed a departed member as its only admin
 
 **Found by** new seeds of [the model checker](../model-checker.md), `groupRollbacks/6100162` and `6100332`, and shown only in the simulation.
 
@@ -24,3 +24,10 @@ No fix is compatible with released members. Both leavers may stay offline perman
 
 **Later.** The roster now drops both admins, and members get a `group_without_admin` notice: `TestMemberIsToldThatTheLastAdminsHaveLeft`.
 [Certified rounds](../group-resolution.md) do not give the group an admin. Each departure is valid, and both leavers may stay offline. Promoting a member automatically would give the role to someone whom no admin chose.
+
+**Fixed.** The entry now refuses earlier releases, so a new rule is possible. Readers promote nobody by themselves: the first remaining member writes an ordinary change that carries the signed departures,
+so every member applies the same change in the same order. Letting any member claim the role was rejected, because a dishonest client would win that race.
+
+The model's test had passed only by timing: the second admin read the retransmission before it left. `TestFirstMemberSucceedsTheLastAdmins` completes each departure alone, for four kinds of loss and either branch,
+and replaces the test of the notice. `TestMemberCannotSucceedWithAReplayedDeparture` covers a departure from an earlier membership.
+The group still has no admin while its first member stays offline.

@@ -26,7 +26,7 @@ func newTestHistory() History {
 	for index := range byte(5) {
 		roster = append(roster, newTestMember(index, index < 3))
 	}
-	return History{GroupID: []byte("group"), Root: NewState(roster...), RootRound: testRootRound}
+	return History{GroupID: []byte("group"), Root: NewState(roster...), RootRound: testRootRound, WindowRoundCount: 20}
 }
 
 func (h History) resolveAs(index byte) *Resolution {

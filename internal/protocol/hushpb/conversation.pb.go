@@ -1141,7 +1141,9 @@ type GroupChange struct {
 	// Those of the next version that base_version lacks.
 	Subgroups []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
 	// 8 bytes of a MAC under the key of base_version, whose number another branch may have too. Earlier releases omit it.
-	BaseId        []byte `protobuf:"bytes,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	BaseId []byte `protobuf:"bytes,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	// Set only if every admin has left, and the first remaining member promotes itself: the signed departure of each removed member.
+	Departures    [][]byte `protobuf:"bytes,13,rep,name=departures,proto3" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1237,13 @@ func (x *GroupChange) GetSubgroups() []*Subgroup {
 func (x *GroupChange) GetBaseId() []byte {
 	if x != nil {
 		return x.BaseId
+	}
+	return nil
+}
+
+func (x *GroupChange) GetDepartures() [][]byte {
+	if x != nil {
+		return x.Departures
 	}
 	return nil
 }
@@ -1338,7 +1347,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\xd8\x02\n" +
+	"creatorKey\"\xf8\x02\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1349,7 +1358,10 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x05guard\x18\n" +
 	" \x01(\fR\x05guard\x12/\n" +
 	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\x12\x17\n" +
-	"\abase_id\x18\f \x01(\fR\x06baseId*\x99\x01\n" +
+	"\abase_id\x18\f \x01(\fR\x06baseId\x12\x1e\n" +
+	"\n" +
+	"departures\x18\r \x03(\fR\n" +
+	"departures*\x99\x01\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +
