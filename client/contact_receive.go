@@ -20,6 +20,9 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 	if d.profile.isBlockedEnvelope(contact, envelope) {
 		return false
 	}
+	if envelope.isAhead && !ratchet.IsAnswered(envelope.data) && !ratchet.IsInitial(envelope.data) {
+		return false
+	}
 	switch envelope.data[0] {
 	case typeResendRequest:
 		return d.resender.answerResendRequest(conversation, envelope)
@@ -35,6 +38,9 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 		preKeys = append(preKeys, link.PreKey)
 	}
 	decryption, err := contact.Sessions.Decrypt(d.profile.getParties(contact), preKeys, envelope.data)
+	if envelope.isAhead && (err != nil || !canOvertakeBacklog(contact.Sessions, decryption)) {
+		return false
+	}
 	if err != nil && envelope.head.Round < contact.PeerFirstRound {
 		// The contact has since deleted the conversation in which it wrote this.
 		d.contacts.timeline.addGap(conversation, gapRecord{GapLost, envelope.head.Round, envelope.head.Round})

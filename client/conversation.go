@@ -30,6 +30,8 @@ type conversationRecord struct {
 	Group   *groupRecord
 
 	servedRound uint64
+	// isBehind is set by readerTable.
+	isBehind bool
 }
 
 func (r *conversationRecord) GetKey() []byte { return tableConversations.buildKey(r.ID[:]) }

@@ -84,7 +84,7 @@ func (v *conversationViews) presentConversation(stored *conversationRecord) Conv
 		ID: stored.ID.String(), IsGroup: stored.Group != nil, State: stored.State, Name: stored.Name,
 		DisplayName: stored.DisplayName, DisplayNameID: stored.DisplayNameID.String(), UnreadCount: stored.UnreadCount,
 		UpdatedAt: time.UnixMilli(stored.UpdatedMs), IsPinned: stored.IsPinned, CanSend: v.profile.checkCanSend(stored) == nil,
-		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.countHeldTexts(stored.ID),
+		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.countHeldTexts(stored.ID), IsBehind: stored.isBehind,
 	}
 	if contact := stored.Contact; contact != nil {
 		conversation.Member, conversation.IsVerified = franking.FormatFingerprint(contact.MemberKey), contact.IsVerified

@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
-	"hushmarket.example/hush/onion"
 )
 
 func TestEmptyNameCannotHideARename(t *testing.T) {
@@ -92,7 +90,7 @@ func TestWithheldStateCannotRevealOlderTexts(t *testing.T) {
 		s, victim, sender, id := newContactPair(t)
 		conversation := sender.conversations.byID[parseIdentifier(id)]
 		conversation.State = ConversationPending // It writes to the daily mailbox, which a probe reads.
-		s.alterSlot = func(_ *member, slot *session.Slot) { slot.Operation.Hint = [onion.HintSize]byte{} }
+		s.alterSlot = omitAnnouncement
 		sender.sendText(id, "threat")
 		s.runUntilIdle()
 		s.alterSlot, conversation.State = nil, ConversationActive

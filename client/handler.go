@@ -72,20 +72,26 @@ func (h sessionHandler) HandleDecision(decision *hushpb.Decision) error {
 
 func (h sessionHandler) HandleIndex(index session.Index) error {
 	return h.db.Run(func() error {
-		if h.trace.Index != nil {
-			h.trace.Index(index.LastRound)
-		}
-		if index.IsBroadcast {
-			h.index.applyBroadcastIndex(index)
-		} else {
-			if h.connection.status.State == session.StateOnline {
-				h.outbox.discardAbortedAttempts(index, max(h.connection.firstOnlineRound, h.clock.IndexRound+1))
-			}
-			h.outbox.markUncommittedAttempts(index)
-			h.index.applyBucketIndex(index)
+		for _, next := range h.index.takeBatch(index) {
+			h.applyIndex(next)
 		}
 		return nil
 	})
+}
+
+func (h sessionHandler) applyIndex(index session.Index) {
+	if h.trace.Index != nil {
+		h.trace.Index(index.LastRound)
+	}
+	if index.IsBroadcast {
+		h.index.applyBroadcastIndex(index)
+		return
+	}
+	if h.connection.status.State == session.StateOnline {
+		h.outbox.discardAbortedAttempts(index, max(h.connection.firstOnlineRound, h.clock.IndexRound+1))
+	}
+	h.outbox.markUncommittedAttempts(index)
+	h.index.applyBucketIndex(index)
 }
 
 func (h sessionHandler) HandleMembership(membership session.Membership) error {

@@ -9,12 +9,15 @@ import (
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 const (
 	// progressSaveInterval bounds the time whose indexes are downloaded again after a crash.
 	progressSaveInterval = 256 * time.Second
+	// maxBatchSize digests are those of a day. A longer transaction would delay the filling of slots.
+	maxBatchSize = 144
 	// backgroundProbeInterval is the least time between probes of all broadcast channels in the background.
 	backgroundProbeInterval = 10 * time.Minute
 )
@@ -36,6 +39,19 @@ type indexFollower struct {
 
 	// receivedIndexRound ends the newest index of the member's bucket. After a crash, it may be below progressRecord.IndexRound.
 	receivedIndexRound uint64
+	// batch holds the digests that wait for the next transaction.
+	batch []session.Index
+}
+
+// takeBatch returns the indexes to apply, which end with index, or none while further digests of the absence are due.
+// A transaction for each would cost a thousand syncs of the store after a week.
+func (f *indexFollower) takeBatch(index session.Index) (batch []session.Index) {
+	f.batch = append(f.batch, index)
+	if index.Digest != nil && len(f.batch) < maxBatchSize && index.LastRound+digest.NewSpans(f.network).ShortRounds < f.connection.status.SyncRound {
+		return nil
+	}
+	batch, f.batch = f.batch, nil
+	return batch
 }
 
 func (f *indexFollower) applyBucketIndex(index session.Index) {
@@ -79,24 +95,44 @@ func (f *indexFollower) applyBucketIndex(index session.Index) {
 		f.groupChecks.maintainGroups()
 	}
 	f.versions.releaseGroupLinks()
+	if round := f.readers.lastDigestRound; round != 0 && f.readPolicy.hasReadThrough(round) {
+		f.readers.releaseIndexes()
+	}
 }
 
 func (f *indexFollower) applyBroadcastIndex(index session.Index) {
 	if f.connection.isLogOnly {
 		return // To its groups, this member is still offline.
 	}
+	if index.LastRound <= f.clock.BroadcastRound {
+		return
+	}
+	index.DropRoundsBefore(f.clock.BroadcastRound + 1)
 	if index.FirstRound > f.clock.BroadcastRound+1 {
 		f.probeBroadcastChannels(index.FirstRound - 1)
 	}
+	if index.Digest != nil {
+		f.recordGroupGaps(index.LastRound)
+	}
 	f.matchHints(index, f.clock.BroadcastRound)
 	f.clock.BroadcastRound = max(f.clock.BroadcastRound, index.LastRound)
-	f.consumer.resumeReaders()
-	f.groupChecks.maintainGroups()
+	if f.consumer.resumeReaders(); f.clock.BroadcastRound >= f.connection.status.SyncRound {
+		f.groupChecks.maintainGroups()
+	}
 }
 
 // matchHints gives the readers their hints of the rounds after previousRound.
 func (f *indexFollower) matchHints(index session.Index, previousRound uint64) {
 	readers := f.readers.selectIndex(index.IsBroadcast)
+	if f.readers.retainIndex(index); index.Digest != nil {
+		for _, r := range readers.list {
+			firstRound := max(index.FirstRound, f.readPolicy.findReaderBlockEnd(r, index.FirstRound))
+			if f.readers.matchDigest(r, index, firstRound, index.LastRound, true); r.kind == channelContact {
+				f.readers.matchDigest(r, index, firstRound, index.LastRound, false)
+			}
+		}
+		return
+	}
 	readers.matcher.PrepareIndex(len(index.Rounds))
 	for _, hints := range index.Rounds {
 		if hints.Round <= previousRound {
@@ -112,14 +148,22 @@ func (f *indexFollower) matchHints(index session.Index, previousRound uint64) {
 
 // probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes of each channel.
 func (f *indexFollower) probeBroadcastChannels(lastRound uint64) {
-	firstRound := f.clock.BroadcastRound + 1
-	for _, r := range slices.Clone(f.readers.broadcast.list) { // recordGap can change the table.
+	firstRound := max(f.clock.BroadcastRound+1, f.clock.getFirstLiveRound(f.connection.status.SyncRound))
+	for _, r := range f.readers.broadcast.list {
 		f.readers.probeChannel(r, firstRound, lastRound)
+	}
+	f.recordGroupGaps(lastRound)
+	f.clock.BroadcastRound = max(f.clock.BroadcastRound, lastRound)
+}
+
+// recordGroupGaps tells the groups that the member was away after BroadcastRound, until lastRound or the time that it came online.
+func (f *indexFollower) recordGroupGaps(lastRound uint64) {
+	firstRound, lastRound := f.clock.BroadcastRound+1, max(lastRound, f.connection.status.SyncRound)
+	for _, r := range slices.Clone(f.readers.broadcast.list) { // recordGap can change the table.
 		if r.kind == channelGroup && firstRound <= lastRound {
 			f.groupChecks.recordGap(f.conversations.byID[r.ownerID], firstRound, lastRound)
 		}
 	}
-	f.clock.BroadcastRound = max(f.clock.BroadcastRound, lastRound)
 }
 
 func (f *indexFollower) needsBackgroundProbe() bool {

@@ -200,5 +200,17 @@ func TestPostOvertakesAFloodOfItsGroup(t *testing.T) {
 	id := s.createGroup(author, reader, flooder)
 	reader.slotCount = 1
 	s.sendBacklog(flooder, id, 150)
+	testutil.RequireNoError(t, s.checkNewTextIsTimely(author, reader, id))
+}
+
+func TestPostOvertakesAFloodThatContinues(t *testing.T) {
+	s := newSimulation(t)
+	author, reader, flooder := s.addMember("Author"), s.addMember("Reader"), s.addMember("Flooder")
+	id := s.createGroup(author, reader, flooder)
+	reader.slotCount, flooder.slotCount = 1, s.network.Schedule.SlotLimit
+	for range 8 * (maxBacklogDelayRounds + 10) {
+		flooder.sendText(id, "flood")
+	}
+	s.runRounds(10)
 	testutil.ExpectFailure(t, "a flood delays a group's posts until an admin removes the flooder", s.checkNewTextIsTimely(author, reader, id))
 }

@@ -66,10 +66,10 @@ func (p *readPolicy) mayHoldTimerWithdrawal(message *messageRecord) bool {
 	})
 }
 
-// A contact's new mailbox overtakes a backlog of minOvertakenCount to maxOvertakenCount records. A shorter one
-// takes one round anyway, and the ratchet skips at most 2,000 keys.
 const (
-	minOvertakenCount = 64
+	// maxInOrderCount records are two pages. See lacksManyRecords.
+	maxInOrderCount = 6
+	// A contact's text overtakes at most maxOvertakenCount records, because the ratchet skips at most 2,000 keys.
 	maxOvertakenCount = 1500
 )
 
@@ -78,27 +78,32 @@ func (p *readPolicy) isCatchingUp() bool {
 	return p.connection.status.State == session.StateOnline && !p.hasReadThrough(p.connection.status.SyncRound)
 }
 
-// findOvertakingCursor returns the cursor of a contact's mailbox that was current when the client came online, or of a later
-// one, if its records may precede the backlog. To the conversation this is a reordering by the network, which it
-// tolerates. For a group's posts, see showNewPosts.
-func (p *readPolicy) findOvertakingCursor(r *reader) *channel.Cursor {
-	if r.kind == channelLink {
-		return r.findUncrowdedCursor()
+// readsNewestFirst reports whether r's pages are fetched from the end. An absence always selects that, so no read shows where the
+// previous one ended. Members can flood the other channels, and hide an unguarded version's changes behind posts.
+func (p *readPolicy) readsNewestFirst(r *reader) bool {
+	if !r.hasTexts() && r.kind != channelChange || r.kind == channelGroup && !r.guard.IsGuarded || r.countBuffered() >= channel.MaxBufferedCount {
+		return false
 	}
-	if r.kind != channelContact {
-		return nil
-	}
-	var backlogCount uint64
-	for _, cursor := range r.cursors {
-		if cursor.Period.LastRound < p.connection.status.SyncRound {
-			backlogCount += cursor.CountPending()
-		} else if minOvertakenCount <= backlogCount && backlogCount <= maxOvertakenCount {
-			return cursor
-		} else {
-			break
+	if r.kind == channelContact { // The records of a block are skipped from their start.
+		blocks := p.profile.getBlocks(p.conversations.byID[r.ownerID].Contact.MemberKey).Intervals
+		if len(blocks) > 0 && blocks[len(blocks)-1].EndRound > r.cursors[0].OldestRound {
+			return false
 		}
 	}
-	return nil
+	return p.lacksManyRecords(r) || slices.ContainsFunc(r.cursors, (*channel.Cursor).HasBacklog)
+}
+
+// isBehind reports whether r's conversation lacks many records, or has shown a later text than one that it lacks.
+func (p *readPolicy) isBehind(r *reader) bool {
+	return r.hasTexts() && !p.isPaused(r) && (p.lacksManyRecords(r) || r.countMissing() > 0 && r.sumCursors((*channel.Cursor).CountProcessed) > 0)
+}
+
+// lacksManyRecords reports whether r's later texts would wait for over 3 s if they were shown in order.
+func (p *readPolicy) lacksManyRecords(r *reader) bool {
+	if p.profile.DataUsage != DataLow && !slices.ContainsFunc(r.cursors, (*channel.Cursor).HasBacklog) {
+		return r.countMissing() > maxBacklogCount
+	}
+	return r.countMissing() > maxInOrderCount
 }
 
 // findNextCursor returns the cursor whose next record has arrived and may be consumed, or nil.
@@ -106,15 +111,10 @@ func (p *readPolicy) findNextCursor(r *reader) *channel.Cursor {
 	if len(r.cursors) > 0 && r.cursors[0].PeekRecord() != nil {
 		return r.cursors[0]
 	}
-	if overtaking := p.findOvertakingCursor(r); overtaking != nil && overtaking.PeekRecord() != nil {
+	if overtaking := r.findUncrowdedCursor(); overtaking != nil && overtaking.PeekRecord() != nil {
 		return overtaking
 	}
 	return nil
-}
-
-// hasNewRecord reports whether r can yield a record that was written after the client came online.
-func (p *readPolicy) hasNewRecord(r *reader) bool {
-	return r.cursors[0].OldestRound > p.connection.status.SyncRound || p.findOvertakingCursor(r) != nil
 }
 
 // isCongested reports whether several members can write r's channel, and its backlog would delay other channels.

@@ -23,11 +23,21 @@ func (s *simulation) expectValidSlots(offer session.Offer, slots session.Slots) 
 			s.t.Fatalf("FillSlots returned %d %v slots, expected at most %d", len(slots[class]), class, offer.SlotCounts[class])
 		}
 		for _, slot := range slots[class] {
-			if isRead := slot.Operation.Kind == onion.OperationRead; isRead != (class == onion.ClassRead) && (!isRead || !offer.AcceptsReads) {
+			isPage := slot.Operation.Kind == onion.OperationReadNewest
+			if isRead(slot.Operation) != (class == onion.ClassRead) && (!isRead(slot.Operation) || isPage || !offer.AcceptsReads) {
 				s.t.Fatalf("FillSlots put an operation of kind %d in a %v slot", slot.Operation.Kind, class)
 			}
 		}
 	}
+}
+
+func isRead(operation onion.Operation) bool {
+	return operation.Kind == onion.OperationRead || operation.Kind == onion.OperationReadNewest
+}
+
+func readNewestPage(records []onion.Record, pageIndex uint64, pageSize int) onion.Result {
+	end := max(len(records)-int(pageIndex)*pageSize, 0)
+	return onion.Result{Kind: onion.ResultRecords, RecordCount: getRecordCount(records), Records: records[max(end-pageSize, 0):end]}
 }
 
 func readMailbox(records []onion.Record, startIndex uint64, maxCount int) onion.Result {
@@ -50,17 +60,20 @@ func (s *simulation) servePages(m *member, slots []session.Slot, injected fault)
 	}
 	outcome, asOf := &session.Outcome{Class: onion.ClassRead, Round: s.round, Kind: session.OutcomeReplied}, s.findCommittedRound()
 	for index, slot := range slots {
-		if m.operationCount[slot.Operation.Kind]++; s.alterSlot != nil {
+		if m.operationCount[onion.OperationRead]++; s.alterSlot != nil {
 			s.alterSlot(m, &slot)
 		}
 		var result onion.Result
 		isLost := injected == faultRefused || injected == faultAborted || injected == faultRepliesLost || injected == faultFirstOnionDropped && index == 0
-		if !isLost && asOf != 0 && slot.Operation.Kind == onion.OperationRead {
+		if !isLost && asOf != 0 && isRead(slot.Operation) {
 			records := s.mailboxes[slot.Operation.Address]
 			for len(records) > 0 && records[len(records)-1].Round == s.round {
 				records = records[:len(records)-1]
 			}
-			result = readMailbox(records, slot.Operation.StartIndex, s.keys.GetLayout(onion.ClassRead).RecordsPerReply)
+			pageSize := s.keys.GetLayout(onion.ClassRead).RecordsPerReply
+			if result = readMailbox(records, slot.Operation.StartIndex, pageSize); slot.Operation.Kind == onion.OperationReadNewest {
+				result = readNewestPage(records, slot.Operation.PageIndex, pageSize)
+			}
 			result.AsOf = asOf
 		}
 		outcome.Results = append(outcome.Results, result)

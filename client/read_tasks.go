@@ -56,8 +56,10 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *reader, isCatch
 		reads.IsBulk, reads.IsUrgent = false, true
 	case s.groupOrder.isChangeExpected(r):
 		reads.IsBulk = false
-	case isCatchingUp && (r.kind == channelContact || r.kind == channelGroup) && s.readPolicy.hasNewRecord(r):
-		reads.IsBulk, reads.IsUrgent = false, true
+	case r.kind == channelChange && isCatchingUp: // The newest posts wait for it.
+		reads.IsBulk = false
+	case r.kind == channelContact && isCatchingUp && r.countMissing() > maxInOrderCount:
+		reads.IsBulk = true
 	case s.connection.isBackground && s.isActiveGroup(r):
 		reads.IsBulk = false
 	case s.connection.isBackground && (r.kind == channelCheck || r.kind == channelFork || r.kind == channelChange || r.kind == channelApproval):
@@ -91,7 +93,17 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 				continue
 			}
 		}
-		if s.readPolicy.isCongested(r, isCatchingUp) {
+		isCongested := s.readPolicy.isCongested(r, isCatchingUp)
+		if s.readPolicy.readsNewestFirst(r) {
+			spare, newest := reads, reads
+			spare.IsBulk, spare.IsSpare, spare.StartTask = true, true, func(plan *schedule.Plan) *schedule.Task { return s.startSpareRead(r, plan) }
+			newest.IsBulk, newest.IsUrgent, newest.StartTask = false, true, func(plan *schedule.Plan) *schedule.Task { return s.startNewestRead(r, plan) }
+			deferred = append(deferred, spare)
+			if isCatchingUp && r.hasTexts() && (!isCongested || r.cursors[len(r.cursors)-1].IsSizeUnknown()) {
+				unpinned = append(unpinned, newest)
+			}
+		}
+		if isCongested {
 			deferred = append(deferred, reads)
 			continue
 		}
@@ -108,29 +120,65 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 	return append(flows, unpinned...), deferred
 }
 
+// startRead returns the next read that r needs, or nil.
 func (s *readScheduler) startRead(r *reader, plan *schedule.Plan) *schedule.Task {
-	cursors := r.cursors
-	if overtaking := s.readPolicy.findOvertakingCursor(r); overtaking != nil {
-		cursors = append([]*channel.Cursor{overtaking}, cursors...)
+	cursors, startRead := slices.Clone(r.cursors), (*channel.Cursor).StartRead
+	if plan.AcceptsPages() && s.readPolicy.readsNewestFirst(r) {
+		slices.Reverse(cursors)
+		startRead = (*channel.Cursor).StartNewestRead
+	} else if overtaking := r.findUncrowdedCursor(); overtaking != nil {
+		cursors = slices.Insert(cursors, 0, overtaking)
 	}
 	for _, cursor := range cursors {
-		startIndex, ok := cursor.StartRead(plan.CountPageRecords(), s.live.buildReadFilter(r, cursor))
-		if !ok {
-			continue
+		if read, ok := startRead(cursor, plan.CountPageRecords(), s.live.buildReadFilter(r, cursor)); ok {
+			return s.newCursorTask(r, cursor, read)
 		}
-		address := r.buildMailbox(cursor.Period).DeriveAddress()
-		return schedule.NewReadTask(address, startIndex, func(result *onion.Result) {
-			if !slices.Contains(r.cursors, cursor) {
-				return
-			}
-			round := result.AsOf
-			if result.Kind == onion.ResultRecords && round <= cursor.Period.LastRound && s.clock.areEarlierPeriodsIndexed(r, cursor.Period) {
-				r.countRound = max(r.countRound, round)
-			}
-			s.readers.updateCursor(r, cursor.Period, func(cursor *channel.Cursor) { cursor.FinishRead(startIndex, round, result) })
-			s.consumer.consumeChannel(r)
-			s.live.tracker.DismissRows(s.live.describeProgress(r, cursor))
-		})
 	}
 	return nil
+}
+
+// startNewestRead is startRead for the newest record of r, a reader that readsNewestFirst. Each chat shows that before any backlog.
+func (s *readScheduler) startNewestRead(r *reader, plan *schedule.Plan) *schedule.Task {
+	if !plan.AcceptsPages() || !r.cursors[len(r.cursors)-1].LacksNewestRecord() {
+		return nil
+	}
+	return s.startRead(r, plan)
+}
+
+// A mailbox of unknown size gets at most this many pages at once. A ten-minute one seldom has more than maxShortSparePages.
+const (
+	maxDailySparePages = 40
+	maxShortSparePages = 8
+)
+
+// startSpareRead returns a further page of r's newest mailbox whose size is unknown, or nil.
+func (s *readScheduler) startSpareRead(r *reader, plan *schedule.Plan) *schedule.Task {
+	if !plan.AcceptsPages() {
+		return nil
+	}
+	for _, cursor := range slices.Backward(r.cursors) {
+		maxPageCount := uint64(maxShortSparePages)
+		if cursor.Period == channel.FindPeriod(s.network, cursor.Period.FirstRound, true) {
+			maxPageCount = maxDailySparePages
+		}
+		if read, ok := cursor.StartSpareRead(plan.CountPageRecords(), maxPageCount); ok {
+			return s.newCursorTask(r, cursor, read)
+		}
+	}
+	return nil
+}
+
+func (s *readScheduler) newCursorTask(r *reader, cursor *channel.Cursor, read channel.Read) *schedule.Task {
+	return schedule.NewCursorTask(r.buildMailbox(cursor.Period).DeriveAddress(), read, func(result *onion.Result) {
+		if !slices.Contains(r.cursors, cursor) {
+			return
+		}
+		round := result.AsOf
+		if result.Kind == onion.ResultRecords && round <= cursor.Period.LastRound && s.clock.areEarlierPeriodsIndexed(r, cursor.Period) {
+			r.countRound = max(r.countRound, round)
+		}
+		s.readers.updateCursor(r, cursor.Period, func(cursor *channel.Cursor) { cursor.FinishRead(read, round, result) })
+		s.consumer.consumeChannel(r)
+		s.live.tracker.DismissRows(s.live.describeProgress(r, cursor))
+	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/internal/client/session"
 )
 
 // readerTable holds a client's readers, so that a round without messages visits none of them.
@@ -20,12 +21,16 @@ type readerTable struct {
 	bucket, broadcast indexReaders
 	// pending holds exactly the readers that have cursors.
 	pending []*reader
+	// lastDigestRound ends the newest retained digest, or is 0.
+	lastDigestRound uint64
 }
 
 type indexReaders struct {
 	// list parallels the keys of matcher.
 	list    []*reader
 	matcher channel.Matcher
+	// retained is ascending, and has no gap. See index_match.go.
+	retained []session.Index
 }
 
 func (t *readerTable) selectIndex(isBroadcast bool) *indexReaders {
@@ -55,6 +60,7 @@ func (t *readerTable) removeReader(r *reader) {
 // setCursors is the only writer of r.cursors.
 func (t *readerTable) setCursors(r *reader, cursors []*channel.Cursor) {
 	if len(cursors) == 0 {
+		t.setBehind(r, false)
 		t.pending = slices.DeleteFunc(t.pending, func(other *reader) bool { return other == r })
 	} else if len(r.cursors) == 0 {
 		t.pending = append(t.pending, r)
@@ -69,6 +75,7 @@ func (t *readerTable) setWatches(ownerID identifier, watches ...watch) {
 			t.removeReader(r)
 			t.live.removeLiveChannels(r)
 			t.db.DeletePrefix(tableCursors.buildKey(r.ownerID[:], r.key[:]))
+			t.db.DeletePrefix(tableBufferedRecords.buildKey(r.ownerID[:], r.key[:]))
 			t.db.DeletePrefix(tableIdleCursors.buildKey(r.ownerID[:], r.key[:]))
 		}
 	}
@@ -80,7 +87,7 @@ func (t *readerTable) setWatches(ownerID identifier, watches ...watch) {
 			}
 			t.addReader(r)
 			t.live.addLiveChannels(r)
-			t.setCursors(r, database.ListValues[channel.Cursor](&t.db, tableCursors.buildKey(ownerID[:], w.key[:])))
+			t.setCursors(r, t.loadCursors(r))
 		}
 	}
 	if len(watches) == 0 {
@@ -158,6 +165,7 @@ func (t *readerTable) updateCursor(r *reader, period channel.Period, change func
 	}
 	cursor := r.cursors[index]
 	change(cursor)
+	t.deleteDroppedRecords(r, cursor)
 	if cursor.CountPending() > 0 {
 		t.db.PutValue(pendingKey, cursor)
 	} else {
@@ -166,19 +174,6 @@ func (t *readerTable) updateCursor(r *reader, period channel.Period, change func
 		database.PutTransient(&t.db, idleKey, period.LastRound, cursor)
 	}
 	t.clock.saveProgress()
-}
-
-// probeChannel reads the daily mailboxes of the rounds from firstRound to lastRound, whose hints were not examined.
-func (t *readerTable) probeChannel(r *reader, firstRound, lastRound uint64) {
-	firstRound = max(firstRound, t.clock.getFirstLiveRound(lastRound))
-	if r != nil && r.kind == channelFork {
-		firstRound = max(firstRound, t.conversations.byID[r.ownerID].Group.findRetainedChannel(r.key).FirstRound)
-	}
-	for r != nil && firstRound <= lastRound {
-		period := channel.FindPeriod(t.network, firstRound, true)
-		t.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.AddProbe(firstRound, min(period.LastRound, lastRound)) })
-		firstRound = period.LastRound + 1
-	}
 }
 
 // addConversation stores a new or reopened conversation, and starts to read its channels.

@@ -28,7 +28,7 @@ type receivedEnvelope struct {
 	announcementRound uint64
 	// digests holds those of the fragments after the head.
 	digests []channel.Digest
-	// isAhead marks a post that precedes its turn. See showNewPosts.
+	// isAhead marks an envelope that precedes its turn. Only a text may have an effect. See receive_ahead.go.
 	isAhead bool
 }
 

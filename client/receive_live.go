@@ -35,6 +35,7 @@ func (l *liveReceiver) handleLiveRecords(records []liverows.Record) {
 		for _, r := range readers {
 			l.consumer.consumeChannel(r)
 		}
+		l.consumer.processBufferedRecords()
 		return nil
 	})
 }
@@ -62,6 +63,5 @@ func (l *liveReceiver) addLiveRecord(record *liverows.Record) *reader {
 	l.readers.updateCursor(r, period, func(cursor *channel.Cursor) {
 		cursor.AddLiveRecord(record.Record, record.RecordCount, l.clock.getIndexedRound(r))
 	})
-	l.consumer.keepNewPost(r, period, &record.Record)
 	return r
 }

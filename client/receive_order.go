@@ -16,7 +16,6 @@ type recordConsumer struct {
 	groupOrder    *groupOrder
 	readPolicy    *readPolicy
 	outcomes      *groupOutcomes
-	posts         *groupPosts
 	changes       *groupChanges
 	assembler     *envelopeAssembler
 
@@ -38,11 +37,6 @@ func (c *recordConsumer) consumeChannel(r *reader) {
 			}
 		}
 		hasProgress = c.readCount != previousCount
-	}
-	for _, other := range c.readers.pending {
-		if other.ownerID == r.ownerID {
-			c.showNewPosts(other)
-		}
 	}
 	if conversation := c.conversations.byID[r.ownerID]; conversation != nil {
 		if c.outcomes.settlePosts(conversation); conversation.Group.Removal != nil {
@@ -70,7 +64,9 @@ func (c *recordConsumer) consumeRecords(r *reader) {
 		isLive, eventCount := cursor.IsNextRecordLive(), c.events.countEvents()
 		c.clock.recordReply(next.Round)
 		c.readers.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
-		c.readCount++
+		if c.readCount++; next.Body == nil {
+			continue // It was processed ahead of its turn.
+		}
 		c.assembler.receiveRecord(r, r.buildMailbox(period), next)
 		c.events.traceRecord(next.Round, isLive, eventCount)
 	}
@@ -81,6 +77,7 @@ func (c *recordConsumer) resumeReaders() {
 	for _, r := range slices.Clone(c.readers.pending) { // A record can change the table.
 		c.consumeChannel(r)
 	}
+	c.processBufferedRecords()
 }
 
 func (c *recordConsumer) resetReadCount() { c.readCount = 0 }

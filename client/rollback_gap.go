@@ -43,6 +43,7 @@ func (d *rollbackDetector) rereadGap(firstLostRound, previousRound uint64) {
 	firstRound, lastRound := max(d.replyLog.Gaps[position].FirstRound, d.clock.getFirstLiveRound(previousRound), 1), firstLostRound-1
 	d.replyLog.Gaps[position].FirstRound = firstLostRound
 	d.db.SaveRecord(&d.replyLog)
+	d.readers.releaseIndexes() // They lack those rounds.
 	for _, r := range d.readers.listAll() {
 		for round := firstRound; round <= lastRound; round = channel.FindPeriod(d.network, round, true).LastRound + 1 {
 			d.rewindCursor(r, channel.FindPeriod(d.network, round, true), firstRound)

@@ -13,6 +13,7 @@ type scheduler struct {
 	log          *profileLog
 	recovery     *profileRecovery
 	rollback     *rollbackDetector
+	groupChecks  *groupChecks
 	reads        *readScheduler
 	writes       *writeScheduler
 	reportSender *reportSender
@@ -48,8 +49,14 @@ func (s *scheduler) fillSlots(offer session.Offer) session.Slots {
 
 // finishRound ends the tasks of one class of a round.
 func (s *scheduler) finishRound(outcome session.Outcome) {
+	syncRound := s.connection.status.SyncRound
+	hadBacklog := !s.reads.readPolicy.hasReadThrough(syncRound)
 	s.rounds.FinishRound(outcome, func(round uint64) {
 		s.clock.recordReply(round)
 		s.rollback.recordReplyRound(round)
 	})
+	s.reads.consumer.processBufferedRecords()
+	if hadBacklog && !s.connection.isLogOnly && s.reads.readPolicy.hasReadThrough(syncRound) {
+		s.groupChecks.maintainGroups() // A command that waits only for the catch-up ends before the next index.
+	}
 }

@@ -39,6 +39,7 @@ type simulation struct {
 	members   []*member
 	mailboxes map[[32]byte][]onion.Record
 	hints     map[uint32][]session.RoundHints
+	writes    []announcedWrite
 	// losses holds the accepted losses that the indexes announce.
 	losses []*hushpb.AcceptedLoss
 	// indexOffset is added to the position of each new record, as a shard does after an accepted loss.
@@ -161,6 +162,7 @@ func (s *simulation) runRound() {
 	storeWrite := func(write onion.Operation, trailer []byte) {
 		s.appendRecord(write, trailer)
 		s.addLiveRow(write)
+		s.writes = append(s.writes, announcedWrite{write, s.round})
 		hints[write.Bucket] = append(hints[write.Bucket], write.Hint[:])
 	}
 	for _, m := range online {
@@ -303,22 +305,5 @@ func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fa
 	}
 	if delayed != nil {
 		_ = handler.HandleOutcome(*delayed)
-	}
-}
-
-func (s *simulation) deliverIndexes(m *member) {
-	deliverIndex := func(bucket uint32, firstRound uint64) {
-		start, _ := slices.BinarySearchFunc(s.hints[bucket], firstRound, func(h session.RoundHints, round uint64) int { return int(h.Round) - int(round) })
-		index := session.Index{IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: s.round, Rounds: s.hints[bucket][start:], IdleRoundCount: firstRound - 1, Losses: s.losses}
-		if start > 0 {
-			index.IdleRoundCount -= s.hints[bucket][start-1].Round
-		}
-		_ = sessionHandler{m.Client}.HandleIndex(index)
-	}
-	if !m.isIndexRefused {
-		deliverIndex(0, m.clock.IndexRound+1)
-	}
-	if !m.connection.isBackground {
-		deliverIndex(onion.BucketBroadcast, s.round)
 	}
 }

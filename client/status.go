@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -98,7 +99,10 @@ func (t *statusTracker) computeStatus() Status {
 		}
 	}
 	for _, r := range t.readers.pending {
-		status.PendingReadCount += r.countPending()
+		processedCount := r.sumCursors((*channel.Cursor).CountProcessed)
+		status.CompletedReadCount += processedCount
+		status.PendingReadCount += r.countPending() - processedCount
+		status.IsBehind = status.IsBehind || r.isBehind
 	}
 	if syncRound := t.connection.status.SyncRound; t.readPolicy.isCatchingUp() {
 		status.IsCatchingUp, status.PendingIndexRounds = true, syncRound-min(syncRound, t.clock.IndexRound)

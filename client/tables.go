@@ -46,6 +46,7 @@ const (
 	tableNames            table = 63 // the same -> messageRecord of a name, a request or a collapsed text
 	tableHistoryEvents    table = 64 // the same -> historyEventRecord
 	tableExpiredTexts     table = 90 // conversation, message -> expiredText
+	tableBufferedRecords  table = 70 // the key in tableCursors, index -> onion.Record
 	tableDrafts           table = 80 // conversation -> Draft
 
 	// The values of the remaining tables are database.Transients.

@@ -89,6 +89,8 @@ type Conversation struct {
 	FailedCount int `json:"failed_count,omitempty"`
 	// HeldCount is the number of messages in MessageHeld.
 	HeldCount int `json:"held_count,omitempty"`
+	// IsBehind means that a backlog is being read, newest first, so the history may lack earlier messages for now.
+	IsBehind bool `json:"is_behind,omitempty"`
 
 	// Member is the contact's fingerprint.
 	Member    string `json:"member,omitempty"`

@@ -70,6 +70,8 @@ type Status struct {
 	Cause string `json:"cause,omitempty"`
 	// IsCatchingUp is true until all that was written before the client came online has been read.
 	IsCatchingUp bool `json:"is_catching_up"`
+	// IsBehind is true while some Conversation.IsBehind is.
+	IsBehind bool `json:"is_behind,omitzero"`
 	// PendingIndexRounds is the number of rounds whose hints the catch-up has yet to examine.
 	PendingIndexRounds uint64 `json:"pending_index_rounds"`
 	// CompletedReadCount and PendingReadCount are the records read since coming online, and the

@@ -13,7 +13,6 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
-	"hushmarket.example/hush/onion"
 )
 
 const shortenedWindowIssue = "a sender can shorten the reporting window"
@@ -22,7 +21,7 @@ const shortenedWindowIssue = "a sender can shorten the reporting window"
 func (s *simulation) omitHints(sender *member, write func()) {
 	s.alterSlot = func(m *member, slot *session.Slot) {
 		if m == sender {
-			slot.Operation.Hint = [onion.HintSize]byte{}
+			omitAnnouncement(m, slot)
 		}
 	}
 	write()
@@ -70,8 +69,8 @@ func TestCombinedDelaysCannotShortenTheWindow(t *testing.T) {
 func TestBacklogCannotShortenTheWindow(t *testing.T) {
 	s, victim, sender, id := newContactPair(t)
 	victim.isOffline = true
-	s.exchangeTexts(id, "filler ", 100, sender)
 	s.exchangeTexts(id, "threat ", 1, sender)
+	s.exchangeTexts(id, "filler ", 100, sender)
 	victim.isOffline = false
 	s.runUntil(func() bool { // The victim has one round in 6 hours.
 		s.skipTime(6 * time.Hour)

@@ -76,7 +76,7 @@ func TestLateRequestCannotRevealOldTexts(t *testing.T) {
 			s.acceptRequests(victim)
 			sender.conversations.byID[parseIdentifier(id)].State = ConversationPending
 		}
-		s.alterSlot = func(_ *member, slot *session.Slot) { slot.Operation.Hint = [onion.HintSize]byte{} }
+		s.alterSlot = omitAnnouncement
 		sender.sendText(id, "threat")
 		s.runUntilIdle()
 		s.alterSlot = nil
@@ -190,8 +190,10 @@ func TestRestoreRecoversATextThatOnlyLiveReadsShowed(t *testing.T) {
 	backup := victim.takeBackup()
 	s.skipTime(time.Hour)
 	s.startLiveReads()
-	s.omitHints(sender, func() { sender.sendText(id, "threat") })
+	s.alterSlot = func(_ *member, slot *session.Slot) { slot.Operation.Hint = [onion.HintSize]byte{} }
+	sender.sendText(id, "threat")
 	s.runRounds(10)
+	s.alterSlot = nil
 	s.expectTexts(victim, id, "threat")
 	s.skipTime(20 * 24 * time.Hour)
 	s.expectTexts(s.replaceProfile(victim, backup), id, "threat")

@@ -22,7 +22,7 @@ func (l *receiveLayer) wireComponents(env *environment, tables *tableLayer, chan
 	l.consumer = recordConsumer{
 		environment: env, conversations: &tables.conversations, messages: &tables.messages, connection: &channels.connection,
 		readers: &channels.readers, groupOrder: &channels.groupOrder, readPolicy: &channels.readPolicy, outcomes: &groups.outcomes,
-		posts: &groups.posts, changes: &groups.changes, assembler: &l.assembler,
+		changes: &groups.changes, assembler: &l.assembler,
 	}
 	l.rollback = rollbackDetector{
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, readers: &channels.readers, outbox: &channels.outbox,

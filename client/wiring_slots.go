@@ -36,6 +36,6 @@ func (l *slotLayer) wireComponents(env *environment, s *session.Session, tables 
 	l.reportSender = reportSender{environment: env, reports: &tables.reports, connection: &channels.connection, tokens: &l.tokens}
 	l.scheduler = scheduler{
 		environment: env, connection: &channels.connection, log: &account.log, recovery: &account.recovery, rollback: &receiving.rollback,
-		reads: &l.reads, writes: &l.writes, reportSender: &l.reportSender,
+		groupChecks: &groups.groupChecks, reads: &l.reads, writes: &l.writes, reportSender: &l.reportSender,
 	}
 }

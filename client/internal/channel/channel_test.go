@@ -108,7 +108,8 @@ func TestCursorYieldsEachRecordOnceInOrder(t *testing.T) {
 				cursor.AddProbe(1, round)
 			}
 			for range 2 - drawCount("unavailableSlotCount", 2) {
-				if start, ok := cursor.StartRead(recordsPerReply, nil); ok {
+				if read, ok := cursor.StartRead(recordsPerReply, nil); ok {
+					start := read.StartIndex
 					tail := records[min(max(start, expiredCount), uint64(len(records))):]
 					result := onion.Result{Kind: onion.ResultRecords, RecordCount: uint64(len(records)), Records: tail[:min(len(tail), recordsPerReply)]}
 					if drawCount("isLost", 1) == 1 {
@@ -119,7 +120,7 @@ func TestCursorYieldsEachRecordOnceInOrder(t *testing.T) {
 			}
 			for delayedCount := drawCount("delayedCount", 3); len(replies) > delayedCount; replies = replies[:len(replies)-1] {
 				last := replies[len(replies)-1]
-				for cursor.FinishRead(last.startIndex, last.round, &last.result); cursor.PeekRecord() != nil; nextIndex++ {
+				for cursor.FinishRead(Read{StartIndex: last.startIndex}, last.round, &last.result); cursor.PeekRecord() != nil; nextIndex++ {
 					if index := cursor.PeekRecord().Index; index != nextIndex {
 						t.Fatalf("the cursor yields record %d, expected %d", index, nextIndex)
 					}
@@ -155,8 +156,8 @@ func TestHintsMatchTheSpecification(t *testing.T) {
 func TestDishonestRepliesCannotInflateCursor(t *testing.T) {
 	var stalled, advancing Cursor
 	for round := uint64(1); round <= 10*readWindow; round++ {
-		stalled.FinishRead(0, round, &onion.Result{Kind: onion.ResultRecords, Records: []onion.Record{{Index: round}}})
-		advancing.FinishRead(advancing.NextIndex, round, &onion.Result{Kind: onion.ResultRecords, RecordCount: 2 * round, Records: []onion.Record{{Index: 2*round + 1}}})
+		stalled.FinishRead(Read{StartIndex: 0}, round, &onion.Result{Kind: onion.ResultRecords, Records: []onion.Record{{Index: round}}})
+		advancing.FinishRead(Read{StartIndex: advancing.NextIndex}, round, &onion.Result{Kind: onion.ResultRecords, RecordCount: 2 * round, Records: []onion.Record{{Index: 2*round + 1}}})
 	}
 	if max(len(stalled.buffered), len(advancing.buffered)) > readWindow {
 		t.Fatalf("the cursors buffer %d and %d records, expected at most %d", len(stalled.buffered), len(advancing.buffered), readWindow)
@@ -165,7 +166,7 @@ func TestDishonestRepliesCannotInflateCursor(t *testing.T) {
 
 func TestCursorRejectsRecordAtMaximumIndex(t *testing.T) {
 	var cursor Cursor
-	cursor.FinishRead(0, 1, &onion.Result{Kind: onion.ResultRecords, RecordCount: math.MaxUint64, Records: []onion.Record{{Index: math.MaxUint64}}})
+	cursor.FinishRead(Read{StartIndex: 0}, 1, &onion.Result{Kind: onion.ResultRecords, RecordCount: math.MaxUint64, Records: []onion.Record{{Index: math.MaxUint64}}})
 	if record := cursor.PeekRecord(); record != nil {
 		t.Fatalf("the cursor yields record %d, after which NextIndex overflows", record.Index)
 	}

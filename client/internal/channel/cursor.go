@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"bytes"
 	"slices"
 
 	"hushmarket.example/hush/onion"
@@ -10,7 +9,7 @@ import (
 const (
 	// maxHintCount bounds Cursor.HintRounds. The next reply's record count accounts for dropped hints.
 	maxHintCount = 256
-	// readWindow bounds how far past Cursor.NextIndex a read may start, and so the buffered records.
+	// readWindow bounds how far past Cursor.NextIndex a read of StartRead may start.
 	// It covers three waves of a catch-up, which can be in flight together.
 	readWindow = 384
 	// After an accepted loss, a shard skips a multiple of indexGapUnit indexes. Cursor.NextIndex may have passed
@@ -33,39 +32,44 @@ type Cursor struct {
 	OldestRound uint64
 	// RereadRound is set by Rewind, and by a RecordCount below NextIndex. The caller passes it to SkipRecords for each record of an earlier round.
 	RereadRound uint64 `cbor:",omitzero"`
+	// ProbeRound is the last argument of AddProbe. Until CountRound reaches it, the number of further records is unknown.
+	ProbeRound uint64 `cbor:",omitzero"`
 
-	// inFlight holds the unfinished reads, and buffered the records that await their turn.
-	inFlight []indexRange
-	buffered []*bufferedRecord
-	skip     skipSearch
+	// inFlight holds the unfinished reads.
+	inFlight []Read
+	// buffered holds the records that await their turn, ascending. droppedIndexes is the next result of TakeDroppedIndexes.
+	buffered       []*bufferedRecord
+	droppedIndexes []uint64
+	// followsPartialRead is true if StartNewestRead last asked for fewer missing records than a page holds.
+	followsPartialRead bool
+	skip               skipSearch
 	// gapIndex, if above NextIndex, is the lowest index that is known to have no record. Reads end there until
 	// NextIndex reaches it: their records would be outside readWindow, so they would repeat without end.
 	gapIndex uint64
-}
-
-// indexRange holds the indexes from start to before end, which one read can return.
-type indexRange struct{ start, end uint64 }
-
-type bufferedRecord struct {
-	onion.Record
-	isLive bool
 }
 
 // CountPending returns the number of records that are expected and not consumed. Across an index gap it is a
 // positive estimate, so that callers do not take the channel for a flooded one.
 func (c *Cursor) CountPending() uint64 {
 	count := max(c.RecordCount, c.NextIndex) - c.NextIndex
-	if count >= indexGapUnit-maxLostRecordCount {
+	if c.spansIndexGap() {
 		count = max((count+maxLostRecordCount)%indexGapUnit, maxLostRecordCount+1) - maxLostRecordCount
 	}
 	return count + uint64(len(c.HintRounds))
 }
 
+func (c *Cursor) spansIndexGap() bool {
+	return max(c.RecordCount, c.NextIndex)-c.NextIndex >= indexGapUnit-maxLostRecordCount
+}
+
 // AddHint records that round probably stored a record. A false hint costs one read.
 func (c *Cursor) AddHint(round uint64) { c.expectRecord(round, round) }
 
-// AddProbe records that the hints from firstRound to lastRound are unknown. It costs at most one read.
+// AddProbe records that the rounds from firstRound to lastRound may have stored any number of records. Learning it costs one read.
 func (c *Cursor) AddProbe(firstRound, lastRound uint64) {
+	if lastRound > c.CountRound {
+		c.ProbeRound = max(c.ProbeRound, lastRound)
+	}
 	if count := len(c.HintRounds); count > 0 {
 		c.HintRounds[count-1] = max(c.HintRounds[count-1], lastRound)
 		c.OldestRound = min(c.OldestRound, max(firstRound, c.CountRound+1))
@@ -94,8 +98,11 @@ func (c *Cursor) lowerOldestRound(firstRound uint64) {
 func (c *Cursor) setRecordCount(recordCount, round uint64) {
 	if 0 < recordCount && recordCount < c.NextIndex { // The mailbox has lost records, and new ones reuse their indexes.
 		c.lowerOldestRound(0)
-		c.NextIndex, c.RereadRound, c.buffered, c.skip = 0, c.OldestRound, nil, skipSearch{}
+		c.NextIndex, c.RereadRound, c.skip = 0, c.OldestRound, skipSearch{}
+		c.DropRecords()
 	}
+	c.dropRecords(c.searchBuffer(recordCount), len(c.buffered))
+	c.locatePages(recordCount)
 	c.RecordCount, c.CountRound = recordCount, round
 	c.HintRounds = slices.DeleteFunc(c.HintRounds, func(hintRound uint64) bool { return hintRound <= round })
 }
@@ -108,41 +115,65 @@ func (c *Cursor) findHintRound(index uint64) uint64 {
 	return 0
 }
 
-// StartRead returns the start index of a read to send, if one is needed. FinishRead must follow. Unless
-// claimRecord is nil, it reads the first missing record for whose index and findHintRound that returns true.
-func (c *Cursor) StartRead(recordsPerReply int, claimRecord func(index, hintRound uint64) bool) (startIndex uint64, ok bool) {
+// ClaimFunc reports whether a read should fetch the record at index. hintRound is that of its hint, or 0. Nil claims every record.
+type ClaimFunc func(index, hintRound uint64) bool
+
+// StartRead returns a read of the oldest missing record that claimRecord accepts, if there is one. FinishRead must follow.
+func (c *Cursor) StartRead(recordsPerReply int, claimRecord ClaimFunc) (_ Read, ok bool) {
 	if c.isSkipping() {
 		if len(c.inFlight) > 0 {
-			return 0, false
+			return Read{}, false
 		}
-		startIndex = c.selectSkipIndex()
-		c.inFlight = append(c.inFlight, indexRange{startIndex, startIndex + 1})
-		return startIndex, true
+		return c.startIndexRead(c.selectSkipIndex(), 1), true
 	}
 	end := c.NextIndex + min(c.CountPending(), readWindow)
 	if c.gapIndex > c.NextIndex {
 		end = min(end, c.gapIndex)
 	}
 	for index := c.NextIndex; index < end; index++ {
-		isInFlight := slices.ContainsFunc(c.inFlight, func(read indexRange) bool { return index-read.start < read.end-read.start })
-		if !isInFlight && c.findRecord(index) == nil && (claimRecord == nil || claimRecord(index, c.findHintRound(index))) {
-			c.inFlight = append(c.inFlight, indexRange{index, index + uint64(recordsPerReply)})
-			return index, true
+		if c.isMissing(index) && (claimRecord == nil || claimRecord(index, c.findHintRound(index))) {
+			return c.startIndexRead(index, uint64(recordsPerReply)), true
 		}
 	}
-	return 0, false
+	return Read{}, false
 }
 
-// FinishRead takes the result of a read, as of round. Any kind but onion.ResultRecords makes it repeat.
-func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
-	c.inFlight = slices.DeleteFunc(c.inFlight, func(read indexRange) bool { return read.start == startIndex })
+// isMissing reports whether the record at index has neither arrived nor been requested.
+func (c *Cursor) isMissing(index uint64) bool {
+	return c.findBuffered(index) == nil &&
+		!slices.ContainsFunc(c.inFlight, func(read Read) bool { return index-read.StartIndex < read.endIndex-read.StartIndex })
+}
+
+// FinishRead takes the result of read, as of round. Any kind but onion.ResultRecords makes it repeat.
+func (c *Cursor) FinishRead(read Read, round uint64, result *onion.Result) {
+	if position := slices.IndexFunc(c.inFlight, read.isSameRequest); position >= 0 {
+		c.inFlight = slices.Delete(c.inFlight, position, position+1)
+	}
 	if result.Kind != onion.ResultRecords {
 		return
 	}
 	if round > c.CountRound {
 		c.setRecordCount(result.RecordCount, round)
 	}
-	// No record lies between startIndex and the first one returned: they expired, or the indexes were skipped after a loss.
+	if !read.IsFromEnd {
+		c.applyFirstRetained(read.StartIndex, result)
+		c.narrowSkipSearch(read.StartIndex, result.Records)
+	}
+	for _, record := range result.Records {
+		// The comparison with RecordCount also keeps ConsumeRecord from overflowing NextIndex.
+		if record.Index < c.NextIndex || record.Index >= min(result.RecordCount, c.RecordCount) || c.findBuffered(record.Index) != nil {
+			continue
+		}
+		if record.Index-c.NextIndex < readWindow+uint64(len(result.Records)) || len(c.buffered) < MaxBufferedCount {
+			c.bufferRecord(&bufferedRecord{Record: cloneRecord(record)})
+		}
+	}
+	c.raiseOldestRound(0)
+}
+
+// applyFirstRetained takes a read from startIndex. No record lies between that and the first one returned: they
+// expired, or the indexes were skipped after a loss.
+func (c *Cursor) applyFirstRetained(startIndex uint64, result *onion.Result) {
 	firstRetained := result.RecordCount
 	for _, record := range result.Records {
 		firstRetained = min(firstRetained, record.Index)
@@ -152,26 +183,12 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 	} else if firstRetained > startIndex && (c.gapIndex <= c.NextIndex || startIndex < c.gapIndex) {
 		c.gapIndex = startIndex
 	}
-	c.narrowSkipSearch(startIndex, result.Records)
-	for _, record := range result.Records {
-		// The comparison with RecordCount also keeps ConsumeRecord from overflowing NextIndex.
-		isInWindow := record.Index >= c.NextIndex && record.Index < result.RecordCount && record.Index-c.NextIndex < readWindow+uint64(len(result.Records))
-		if isInWindow && c.findRecord(record.Index) == nil {
-			record.Body, record.Trailer = bytes.Clone(record.Body), bytes.Clone(record.Trailer)
-			c.buffered = append(c.buffered, &bufferedRecord{Record: record})
-		}
-	}
-	c.raiseOldestRound(0)
 }
 
-// PeekRecord returns record NextIndex, or nil if it has not arrived.
-func (c *Cursor) PeekRecord() *onion.Record { return c.findRecord(c.NextIndex) }
-
-func (c *Cursor) findRecord(index uint64) *onion.Record {
-	for _, record := range c.buffered {
-		if record.Index == index {
-			return &record.Record
-		}
+// PeekRecord returns record NextIndex, or nil if it has not arrived. After ProcessAhead, its Body may be nil.
+func (c *Cursor) PeekRecord() *onion.Record {
+	if next := c.findBuffered(c.NextIndex); next != nil {
+		return &next.Record
 	}
 	return nil
 }
@@ -193,7 +210,7 @@ func (c *Cursor) ConsumeRecord() {
 
 func (c *Cursor) raiseNextIndex(index uint64) {
 	c.NextIndex = max(c.NextIndex, index)
-	c.buffered = slices.DeleteFunc(c.buffered, func(record *bufferedRecord) bool { return record.Index < c.NextIndex })
+	c.dropRecords(0, c.searchBuffer(c.NextIndex))
 }
 
 func (c *Cursor) raiseOldestRound(round uint64) {

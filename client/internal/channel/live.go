@@ -1,13 +1,6 @@
 package channel
 
-import (
-	"slices"
-
-	"hushmarket.example/hush/onion"
-)
-
-// maxLiveBufferCount bounds the records that wait behind a gap. The mix reads those that are dropped.
-const maxLiveBufferCount = 256
+import "hushmarket.example/hush/onion"
 
 // AddLiveRecord takes and retains a record that was not requested by its index, with the size of the mailbox after
 // its round. Unlike FinishRead, it never skips an index. The cursor has had the hints up to indexedRound.
@@ -16,18 +9,20 @@ func (c *Cursor) AddLiveRecord(record onion.Record, recordCount, indexedRound ui
 		c.lowerOldestRound(min(indexedRound+1, record.Round))
 		c.setRecordCount(recordCount, record.Round)
 	}
-	position := slices.IndexFunc(c.buffered, func(held *bufferedRecord) bool { return held.Index == record.Index })
-	switch {
+	switch held := c.findBuffered(record.Index); {
 	case record.Index < c.NextIndex || record.Index >= c.RecordCount:
-	case position >= 0:
-		c.buffered[position] = &bufferedRecord{record, true}
-	case len(c.buffered) < maxLiveBufferCount || record.Index == c.NextIndex:
-		c.buffered = append(c.buffered, &bufferedRecord{record, true})
+	case held != nil && held.Round == record.Round && held.WriteID == record.WriteID:
+		held.isLive = true
+	case held != nil:
+		*held = bufferedRecord{Record: record, isLive: true, isStored: held.isStored}
+	case len(c.buffered) < MaxBufferedCount || record.Index == c.NextIndex:
+		c.bufferRecord(&bufferedRecord{Record: record, isLive: true})
 	}
 	c.raiseOldestRound(0)
 }
 
 // IsNextRecordLive reports whether the record that PeekRecord returns came from AddLiveRecord.
 func (c *Cursor) IsNextRecordLive() bool {
-	return slices.ContainsFunc(c.buffered, func(held *bufferedRecord) bool { return held.Index == c.NextIndex && held.isLive })
+	next := c.findBuffered(c.NextIndex)
+	return next != nil && next.isLive
 }

@@ -10,9 +10,10 @@ func (c *Cursor) Rewind(firstLostRound uint64) {
 	if c.CountPending() > 0 {
 		rereadRound = min(rereadRound, c.OldestRound)
 	}
+	c.DropRecords()
 	// A reply since the loss may have cancelled the hint of a record below NextIndex, so one read is due.
 	*c = Cursor{
 		Period: c.Period, CountRound: firstLostRound - 1, HintRounds: append([]uint64{c.CountRound}, c.HintRounds...),
-		OldestRound: rereadRound, RereadRound: rereadRound, inFlight: c.inFlight,
+		OldestRound: rereadRound, RereadRound: rereadRound, inFlight: c.inFlight, droppedIndexes: c.droppedIndexes,
 	}
 }

@@ -38,12 +38,12 @@ func TestCursorMissesNoRecordAfterALoss(t *testing.T) {
 				round++
 				var startIndexes []uint64
 				for range 2 {
-					if startIndex, ok := cursor.StartRead(1, nil); ok {
-						startIndexes, readCount = append(startIndexes, startIndex), readCount+1
+					if read, ok := cursor.StartRead(1, nil); ok {
+						startIndexes, readCount = append(startIndexes, read.StartIndex), readCount+1
 					}
 				}
 				for _, startIndex := range slices.Backward(startIndexes) {
-					for cursor.FinishRead(startIndex, round, answerRead(records, startIndex)); cursor.PeekRecord() != nil; {
+					for cursor.FinishRead(Read{StartIndex: startIndex}, round, answerRead(records, startIndex)); cursor.PeekRecord() != nil; {
 						if next := cursor.PeekRecord(); next.Round < cursor.RereadRound {
 							cursor.SkipRecords(cursor.RereadRound)
 						} else {

@@ -29,8 +29,8 @@ func TestSkipReadCountIsIndependentOfIndexGaps(t *testing.T) {
 		maxReadCount := (2*bits.Len(uint(len(records))) + 2) * (len(gapPositions) + 1)
 		for range maxReadCount {
 			round++
-			startIndex, _ := cursor.StartRead(1, nil)
-			for cursor.FinishRead(startIndex, round, answerRead(records, startIndex)); cursor.PeekRecord() != nil; cursor.SkipRecords(endRound) {
+			read, _ := cursor.StartRead(1, nil)
+			for cursor.FinishRead(read, round, answerRead(records, read.StartIndex)); cursor.PeekRecord() != nil; cursor.SkipRecords(endRound) {
 				if next := cursor.PeekRecord(); next.Round == endRound {
 					return
 				} else if next.Round > endRound {
@@ -59,14 +59,14 @@ func TestUnconsumedCursorStopsReadingAtAnIndexGap(t *testing.T) {
 	cursor.AddProbe(1, 1)
 	for _, expected := range records {
 		for readCount := 0; ; readCount++ {
-			startIndex, ok := cursor.StartRead(1, nil)
+			read, ok := cursor.StartRead(1, nil)
 			if !ok {
 				break
 			}
 			if readCount > len(records) {
-				t.Fatalf("the cursor still reads index %d after %d reads", startIndex, readCount)
+				t.Fatalf("the cursor still reads index %d after %d reads", read.StartIndex, readCount)
 			}
-			cursor.FinishRead(startIndex, 1, answerRead(records, startIndex))
+			cursor.FinishRead(read, 1, answerRead(records, read.StartIndex))
 		}
 		if next := cursor.PeekRecord(); next == nil || next.Index != expected.Index {
 			t.Fatalf("the next record is %v, expected index %d", next, expected.Index)

@@ -25,6 +25,15 @@ func NewReadTask(address [onion.AddressSize]byte, startIndex uint64, handleResul
 	return &Task{Slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}}, HandleResult: handleResult}
 }
 
+// NewCursorTask returns the task that sends read to the mailbox at address.
+func NewCursorTask(address [onion.AddressSize]byte, read channel.Read, handleResult func(*onion.Result)) *Task {
+	if !read.IsFromEnd {
+		return NewReadTask(address, read.StartIndex, handleResult)
+	}
+	operation := onion.Operation{Kind: onion.OperationReadNewest, Address: address, PageIndex: read.PageIndex}
+	return &Task{Slot: session.Slot{Operation: operation}, HandleResult: handleResult}
+}
+
 // Operations says which tasks a Flow has.
 type Operations uint8
 
@@ -40,6 +49,8 @@ type Flow struct {
 	Operations Operations
 	// Urgent flows, which are not bulk, have the first half of a round's slots to themselves.
 	IsBulk, IsUrgent bool
+	// IsSpare marks a deferred flow that follows all the others, because its tasks may be useless.
+	IsSpare bool
 	// ReadyRound is the round since which the flow has had work. *ServedRound is its last turn.
 	ReadyRound  uint64
 	ServedRound *uint64
@@ -67,6 +78,9 @@ type channelOrdinal struct {
 
 // AcceptsWrites reports whether a task may be a write or a query.
 func (p *Plan) AcceptsWrites() bool { return p.Class == onion.ClassWrite }
+
+// AcceptsPages reports whether a read may count from the end of its mailbox.
+func (p *Plan) AcceptsPages() bool { return p.Class == onion.ClassRead }
 
 // CountPageRecords returns the most records that a read returns.
 func (p *Plan) CountPageRecords() int { return p.Keys.GetLayout(p.Class).RecordsPerReply }
