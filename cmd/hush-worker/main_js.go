@@ -10,6 +10,7 @@ import (
 	"errors"
 	"syscall/js"
 
+	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/webui/apicall"
 	"hushmarket.example/hush/internal/app/webui/memberapi"
 )
@@ -30,15 +31,29 @@ func main() {
 	ctx, api := context.Background(), memberapi.New(profileDirectory, nil)
 	js.Global().Set("onmessage", js.FuncOf(func(_ js.Value, events []js.Value) any {
 		request := events[0].Get("data")
+		if request.Get("kind").Truthy() {
+			return nil // worker/main.js handles it.
+		}
 		body := make([]byte, request.Get("body").Length())
 		js.CopyBytesToGo(body, request.Get("body"))
 		go answerCall(ctx, api, request.Get("id").Int(), request.Get("method").String(), body)
 		return nil
 	}))
+	isNew := !client.HasProfile(profileDirectory)
 	postMessage(message{"kind": "ready"})
 	member := api.WaitMember(ctx)
-	postError("failure", 0, errors.Join(member.Run(ctx), member.Close()))
+	postError("failure", 0, errors.Join(runMember(ctx, member, isNew), member.Close()))
 	select {} // The page terminates the worker. Until then, a callback into an exited module would throw.
+}
+
+// runMember first moves a profile that isNew on this device from the data setting normal to low, because a phone pays for its data.
+func runMember(ctx context.Context, member *client.Client, isNew bool) error {
+	if isNew && member.GetStatus().DataUsage == client.DataNormal {
+		if err := member.SetDataUsage(client.DataLow); err != nil {
+			return err
+		}
+	}
+	return member.Run(ctx)
 }
 
 func answerCall(ctx context.Context, api *memberapi.API, callID int, method string, body []byte) {

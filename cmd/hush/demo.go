@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,7 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli/webcli"
 	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/app/website"
 	"hushmarket.example/hush/internal/app/webui"
 	"hushmarket.example/hush/internal/app/webui/memberapi"
 	"hushmarket.example/hush/internal/app/webui/modapi"
@@ -35,25 +38,33 @@ type demo struct {
 	startTime         time.Time
 	console           *modclient.Client
 	sender, recipient *client.Client
+	// site is nil if the web app's files are absent.
+	site *website.Site
 }
 
 func newDemoCommand() *cobra.Command {
 	var exitAfterVerdict bool
+	var webDirectory string
 	command := &cobra.Command{
 		Use:     "demo",
 		Short:   "Start a temporary network, then send and report a message",
 		Example: "  hush demo\n  hush demo --exit",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			site, err := webcli.LoadSite(webDirectory)
+			if err != nil && (webDirectory != "" || !errors.Is(err, fs.ErrNotExist)) {
+				return err
+			}
 			rootDirectory, err := os.MkdirTemp("", "hush-demo-")
 			if err != nil {
 				return err
 			}
-			d := &demo{output: command.OutOrStdout(), startTime: time.Now()}
+			d := &demo{output: command.OutOrStdout(), startTime: time.Now(), site: site}
 			return errors.Join(d.run(command.Context(), rootDirectory, exitAfterVerdict), os.RemoveAll(rootDirectory))
 		},
 	}
 	command.Flags().BoolVar(&exitAfterVerdict, "exit", false, "stop after the verdict")
+	command.Flags().StringVar(&webDirectory, "web-dir", "", "the output of scripts/build-web (default: web, beside this program)")
 	return command
 }
 
@@ -187,6 +198,9 @@ func (d *demo) servePages(ctx context.Context, background *errgroup.Group, rootD
 		}
 		background.Go(func() error { return server.Serve(ctx) })
 		fmt.Fprintf(d.output, "%-19s %s\n", page.label, server.URL())
+	}
+	if err := d.serveWebApp(ctx, background); err != nil {
+		return err
 	}
 	fmt.Fprintln(d.output, "\nOpen them in a browser. Ctrl-C stops the demo and deletes its data.")
 	<-ctx.Done()

@@ -4,14 +4,13 @@ package website
 import (
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"path"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -19,30 +18,35 @@ const (
 	manifestName = "SHA256SUMS"
 	indexName    = "index.html"
 	// workerPrefix starts the names of the files that the worker runs. A worker follows the policy of its own response.
-	workerPrefix = "worker/"
+	workerPrefix      = "worker/"
+	serviceWorkerName = "service_worker.js"
 
-	basePolicy = "default-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; "
+	basePolicy = "default-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; " +
+		"trusted-types hush-worker; worker-src 'self'; "
 	// The page, which shows other members' text, can connect to nothing.
-	pagePolicy   = basePolicy + "trusted-types hush-worker; script-src 'self'; style-src 'self'; img-src 'self' blob:; worker-src 'self'"
-	workerPolicy = basePolicy + "trusted-types 'none'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' wss:"
+	pagePolicy          = basePolicy + "script-src 'self'; style-src 'self'; img-src 'self' blob:; manifest-src 'self'"
+	serviceWorkerPolicy = basePolicy + "script-src 'self' 'wasm-unsafe-eval'; connect-src 'self'"
+	workerPolicy        = serviceWorkerPolicy + " wss:"
 )
 
 // contentTypes replaces package mime, which the Windows registry can override with types that browsers refuse.
 var contentTypes = map[string]string{
 	".html": "text/html; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8",
 	".svg": "image/svg+xml", ".wasm": "application/wasm", ".txt": "text/plain; charset=utf-8", "": "text/plain; charset=utf-8",
+	".png": "image/png", ".webmanifest": "application/manifest+json",
 }
 
 type file struct {
-	contents      []byte
-	digest        [sha256.Size]byte
-	getCompressed func() []byte
+	contents []byte
+	digest   [sha256.Size]byte
+	// compressed holds the build's precompressed copies, by the name of their encoding.
+	compressed map[string][]byte
 }
 
 // Site holds one build in memory.
 type Site struct{ files map[string]file }
 
-// Load reads the files that the build's SHA256SUMS lists, and checks their digests.
+// Load reads the files that the build's SHA256SUMS lists, and their precompressed copies, and checks all against the digests.
 func Load(build fs.FS) (*Site, error) {
 	manifest, err := fs.ReadFile(build, manifestName)
 	if err != nil {
@@ -58,6 +62,9 @@ func Load(build fs.FS) (*Site, error) {
 		if s.files[name] = newFile(contents); fmt.Sprintf("%x", s.files[name].digest) != expectedDigest {
 			return nil, fmt.Errorf("%s does not have the digest that %s lists", name, manifestName)
 		}
+		if err := s.files[name].loadCompressedCopies(build, name); err != nil {
+			return nil, err
+		}
 	}
 	if _, isListed := s.files[indexName]; !isListed {
 		return nil, fmt.Errorf("%s does not list %s", manifestName, indexName)
@@ -66,13 +73,23 @@ func Load(build fs.FS) (*Site, error) {
 }
 
 func newFile(contents []byte) file {
-	return file{contents, sha256.Sum256(contents), sync.OnceValue(func() []byte {
-		var compressed bytes.Buffer
-		writer := gzip.NewWriter(&compressed)
-		_, _ = writer.Write(contents) // A bytes.Buffer does not fail.
-		_ = writer.Close()
-		return compressed.Bytes()
-	})}
+	return file{contents, sha256.Sum256(contents), map[string][]byte{}}
+}
+
+func (f file) loadCompressedCopies(build fs.FS, name string) error {
+	for _, format := range encodings {
+		compressed, err := fs.ReadFile(build, name+format.extension)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if isEqual, err := hasContents(format.name, bytes.NewReader(compressed), f.contents); !isEqual {
+			return errors.Join(fmt.Errorf("%s%s does not decompress to %s", name, format.extension, name), err)
+		}
+		f.compressed[format.name] = compressed
+	}
+	return nil
 }
 
 func getFileName(requestPath string) string {
@@ -90,7 +107,12 @@ func buildSecurityHeaders(name string, isSecure bool) map[string]string {
 			policy += " ws:"
 		}
 	}
+	caching := "no-cache"
+	if name == serviceWorkerName { // The app's update checks reach the site only when this has expired.
+		policy, caching = serviceWorkerPolicy, "max-age=86400"
+	}
 	return map[string]string{
+		"Cache-Control":                caching,
 		"Content-Security-Policy":      policy,
 		"Cross-Origin-Opener-Policy":   "same-origin",
 		"Cross-Origin-Resource-Policy": "same-origin",
@@ -99,7 +121,7 @@ func buildSecurityHeaders(name string, isSecure bool) map[string]string {
 	}
 }
 
-// ServeHTTP sets no cookie and logs nothing. Browsers revalidate each file, so a page and its module come from one build.
+// ServeHTTP sets no cookie and logs nothing.
 func (s *Site) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	name, header := getFileName(request.URL.Path), writer.Header()
 	for key, value := range buildSecurityHeaders(name, request.TLS != nil) {
@@ -114,12 +136,14 @@ func (s *Site) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	contents, tag := served.contents, fmt.Sprintf(`"%x"`, served.digest[:16])
-	if strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
-		contents, tag = served.getCompressed(), fmt.Sprintf(`"%x-gzip"`, served.digest[:16])
-		header.Set("Content-Encoding", "gzip")
+	for _, format := range encodings {
+		if compressed := served.compressed[format.name]; compressed != nil && strings.Contains(request.Header.Get("Accept-Encoding"), format.name) {
+			contents, tag = compressed, fmt.Sprintf(`"%x-%s"`, served.digest[:16], format.name)
+			header.Set("Content-Encoding", format.name)
+			break
+		}
 	}
 	header.Set("Content-Type", contentTypes[path.Ext(name)])
-	header.Set("Cache-Control", "no-cache")
 	header.Set("Vary", "Accept-Encoding")
 	header.Set("ETag", tag)
 	http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(contents))

@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -31,6 +33,44 @@ func TestLoadRefusesAChangedFile(t *testing.T) {
 	build["worker/main.js"].Data = []byte("other")
 	if _, err := Load(build); err == nil || !strings.Contains(err.Error(), "worker/main.js") {
 		t.Errorf("the error is %v, expected one that names worker/main.js", err)
+	}
+}
+
+func createFinishedBuild(t *testing.T, script string) (outputDirectory string) {
+	outputDirectory = t.TempDir()
+	for name, contents := range map[string]string{indexName: "page", "main.js": strings.Repeat(script, 100)} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(outputDirectory, name), []byte(contents), 0o644))
+	}
+	testutil.RequireNoError(t, FinishBuild(outputDirectory, []byte("source"), false))
+	return outputDirectory
+}
+
+func TestEachFileChangesTheServiceWorker(t *testing.T) {
+	readScript := func(script string) string {
+		return string(testutil.RequireValue(os.ReadFile(filepath.Join(createFinishedBuild(t, script), serviceWorkerName))))
+	}
+	if first := readScript("first"); first != readScript("first") || first == readScript("second") || !strings.Contains(first, `{"/":"`) {
+		t.Errorf("the service worker is %q, expected one that lists / and depends only on the files", first)
+	}
+}
+
+// A site could be honest in the encoding that a checker asks for, and not in the one that browsers get.
+func TestEachEncodingIsServedAndChecked(t *testing.T) {
+	for _, format := range encodings {
+		outputDirectory := createFinishedBuild(t, "honest")
+		release, site := testutil.RequireValue(Load(os.DirFS(outputDirectory))), testutil.RequireValue(Load(os.DirFS(outputDirectory)))
+		other := testutil.RequireValue(os.ReadFile(filepath.Join(createFinishedBuild(t, "other"), "main.js"+format.extension)))
+		site.files["main.js"].compressed[format.name] = other
+		server := httptest.NewServer(site)
+		differences := testutil.RequireValue(release.ListDifferences(t.Context(), testutil.RequireValue(url.Parse(server.URL))))
+		server.Close()
+		if expected := fmt.Sprintf("/main.js: the content differs in the encoding %q", format.name); !slices.Equal(differences, []string{expected}) {
+			t.Errorf("the differences are %q, expected %q", differences, expected)
+		}
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(outputDirectory, "main.js"+format.extension), other, 0o644))
+		if _, err := Load(os.DirFS(outputDirectory)); err == nil || !strings.Contains(err.Error(), "main.js"+format.extension) {
+			t.Errorf("the error is %v, expected one that names main.js%s", err, format.extension)
+		}
 	}
 }
 

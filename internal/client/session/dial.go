@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/netpoll"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 )
@@ -133,10 +132,21 @@ type backoff struct {
 	limit time.Duration
 	// maxLimit replaces maxBackoff unless it is 0.
 	maxLimit time.Duration
+	// resumed is closed if the device has woken, or changed its network, since the first wait or the last such event.
+	resumed <-chan struct{}
 }
 
 func (b *backoff) waitForRetry(ctx context.Context) error {
 	delay := b.limit/2 + rand.N(b.limit/2+1)
 	b.limit = min(max(2*b.limit, minBackoff), cmp.Or(b.maxLimit, maxBackoff))
-	return cmp.Or(notify.Sleep(ctx, delay), ctx.Err())
+	if b.resumed == nil {
+		b.resumed = watchResumption()
+	}
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	case <-b.resumed:
+		b.limit, b.resumed = minBackoff, watchResumption()
+	}
+	return ctx.Err()
 }

@@ -16,6 +16,8 @@ func dialReplica(ctx context.Context, webSocketURL string) (net.Conn, error) {
 	return browsersocket.Dial(ctx, webSocketURL)
 }
 
+func watchResumption() <-chan struct{} { return browsersocket.WatchResumption() }
+
 // countDialRoundTrips counts TCP, TLS and the HTTP upgrade.
 func countDialRoundTrips() int { return 3 }
 

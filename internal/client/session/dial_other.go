@@ -26,3 +26,6 @@ func countDialRoundTrips() int {
 func listJoinAddresses(code invite.Code) ([]string, error) { return code.Addresses, nil }
 
 func (*Shared) resolveAddress(address string) (string, error) { return address, nil }
+
+// watchResumption returns a channel that never closes. Only a browser reports a wake-up or a change of network.
+func watchResumption() <-chan struct{} { return nil }

@@ -5,118 +5,118 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"syscall/js"
+	"time"
 )
 
 const (
-	// maxQueuedSize bounds the bytes that wait in each direction. A browser's WebSocket has no flow control, so the connection closes instead.
+	// maxQueuedSize bounds the bytes that wait for Read. A browser's WebSocket has no flow control, so the connection closes instead.
 	maxQueuedSize = 16 << 20
 	maxWriteSize  = 32 << 10
 )
 
 var uint8Array = js.Global().Get("Uint8Array")
 
-// socket relays between a WebSocket and a net.Pipe, which implements the deadlines.
-type socket struct {
-	webSocket js.Value
-	handlers  map[string]js.Func
-	opened    chan struct{}
+// Conn is a WebSocket. Its Write never blocks.
+type Conn struct {
+	// Conn is one end of a net.Pipe, which implements Read and its deadline.
+	net.Conn
+	id     int
+	opened chan struct{}
 	// changed has capacity 1, and signals a change of received or isClosed.
 	changed chan struct{}
 
 	mutex    sync.Mutex
 	received []byte
 	isClosed bool
+	// releaseAtMs is the latest argument of HoldWrites, on the socket worker's clock.
+	releaseAtMs float64
 }
 
-// Dial opens a WebSocket. Closing the result never waits for the peer.
+// Dial opens a WebSocket, and returns a *Conn.
 func Dial(ctx context.Context, url string) (net.Conn, error) {
-	s := &socket{opened: make(chan struct{}), changed: make(chan struct{}, 1)}
-	if err := s.openWebSocket(url); err != nil {
-		return nil, err
-	}
+	local, remote := net.Pipe()
+	c := &Conn{Conn: local, opened: make(chan struct{}), changed: make(chan struct{}, 1)}
+	getWorker().addConnection(c)
+	getWorker().postCommand(command{"kind": "open", "id": c.id, "url": url})
 	select {
-	case <-s.opened:
-	case <-s.changed:
+	case <-c.opened:
+	case <-c.changed:
 	case <-ctx.Done():
 	}
 	select {
-	case <-s.opened:
+	case <-c.opened:
+		go c.copyToPipe(remote)
+		return c, nil
 	default:
-		s.closeWebSocket()
-		return nil, errors.Join(fmt.Errorf("cannot open a WebSocket to %s", url), ctx.Err())
+		return nil, errors.Join(fmt.Errorf("cannot open a WebSocket to %s", url), ctx.Err(), c.Close())
 	}
-	local, remote := net.Pipe()
-	go s.copyToWebSocket(remote)
-	go s.copyFromWebSocket(remote)
-	return local, nil
 }
 
-func (s *socket) openWebSocket(url string) (err error) {
-	defer func() { // The constructor throws for a URL that the browser forbids.
-		if thrown := recover(); thrown != nil {
-			err = fmt.Errorf("the browser refused a WebSocket to %s: %v", url, thrown)
-		}
-	}()
-	s.webSocket = js.Global().Get("WebSocket").New(url)
-	s.webSocket.Set("binaryType", "arraybuffer")
-	// A handler must not block, because it holds the event loop.
-	s.handlers = map[string]js.Func{
-		"onopen":    js.FuncOf(func(js.Value, []js.Value) any { close(s.opened); return nil }),
-		"onclose":   js.FuncOf(func(js.Value, []js.Value) any { s.markClosed(); return nil }),
-		"onmessage": js.FuncOf(func(_ js.Value, events []js.Value) any { s.receiveMessage(events[0].Get("data")); return nil }),
-	}
-	for name, handler := range s.handlers {
-		s.webSocket.Set(name, handler)
-	}
-	return nil
+// HoldWrites makes the socket worker send the later writes no earlier than releaseAt.
+func (c *Conn) HoldWrites(releaseAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.releaseAtMs = max(c.releaseAtMs, getWorker().encodeTime(releaseAt))
 }
 
-func (s *socket) closeWebSocket() {
-	for name, handler := range s.handlers {
-		s.webSocket.Set(name, nil)
-		handler.Release()
+// Write implements net.Conn.
+func (c *Conn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return 0, net.ErrClosed
 	}
-	s.webSocket.Call("close")
-	s.markClosed()
+	for chunk := range slices.Chunk(data, maxWriteSize) {
+		array := uint8Array.New(len(chunk))
+		js.CopyBytesToJS(array, chunk)
+		getWorker().postCommand(command{"kind": "write", "id": c.id, "data": array, "releaseAt": c.releaseAtMs})
+	}
+	return len(data), nil
 }
 
-func (s *socket) markClosed() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isClosed = true
-	s.signalChange()
+// Close discards the writes that are held, and never waits for the peer.
+func (c *Conn) Close() error {
+	getWorker().postCommand(command{"kind": "close", "id": c.id})
+	c.markClosed()
+	return c.Conn.Close()
 }
 
-func (s *socket) signalChange() {
+func (c *Conn) markClosed() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	c.signalChange()
+}
+
+func (c *Conn) signalChange() {
 	select {
-	case s.changed <- struct{}{}:
+	case c.changed <- struct{}{}:
 	default:
 	}
 }
 
-func (s *socket) receiveMessage(data js.Value) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	defer s.signalChange()
-	if s.isClosed || data.Type() != js.TypeObject || len(s.received)+data.Get("byteLength").Int() > maxQueuedSize {
-		s.isClosed = true
-		return
+func (c *Conn) receiveData(array js.Value) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.signalChange()
+	offset, size := len(c.received), array.Length()
+	if c.isClosed = c.isClosed || offset+size > maxQueuedSize; !c.isClosed {
+		c.received = append(c.received, make([]byte, size)...)
+		js.CopyBytesToGo(c.received[offset:], array)
 	}
-	array, offset := uint8Array.New(data), len(s.received)
-	s.received = append(s.received, make([]byte, array.Length())...)
-	js.CopyBytesToGo(s.received[offset:], array)
 }
 
-// copyFromWebSocket passes on what arrived before a close, such as a refusal.
-func (s *socket) copyFromWebSocket(pipe net.Conn) {
+// copyToPipe passes on what arrived before a close, such as a refusal.
+func (c *Conn) copyToPipe(pipe net.Conn) {
 	defer pipe.Close()
 	for {
-		s.mutex.Lock()
-		data, isClosed := s.received, s.isClosed
-		s.received = nil
-		s.mutex.Unlock()
+		c.mutex.Lock()
+		data, isClosed := c.received, c.isClosed
+		c.received = nil
+		c.mutex.Unlock()
 		switch {
 		case len(data) > 0:
 			if _, err := pipe.Write(data); err != nil {
@@ -125,22 +125,7 @@ func (s *socket) copyFromWebSocket(pipe net.Conn) {
 		case isClosed:
 			return
 		default:
-			<-s.changed
-		}
-	}
-}
-
-func (s *socket) copyToWebSocket(pipe net.Conn) {
-	defer s.closeWebSocket()
-	for buffer := make([]byte, maxWriteSize); ; {
-		size, err := pipe.Read(buffer)
-		if err != nil || s.webSocket.Get("bufferedAmount").Int() > maxQueuedSize {
-			return
-		}
-		// Sending on a closed WebSocket only logs an error.
-		if array := uint8Array.New(size); s.webSocket.Get("readyState").Equal(s.webSocket.Get("OPEN")) {
-			js.CopyBytesToJS(array, buffer[:size])
-			s.webSocket.Call("send", array)
+			<-c.changed
 		}
 	}
 }

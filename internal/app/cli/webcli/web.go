@@ -37,21 +37,30 @@ func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "web", Short: "Serve the web app, or check a site that serves it", Example: "  hush web serve"}
 	command.PersistentFlags().StringVar(&buildDirectory, "dir", "", "the output of scripts/build-web (default: web, beside this program)")
 	loadSite := func() (*website.Site, error) {
-		if buildDirectory == "" {
-			program, err := os.Executable()
-			if err != nil {
-				return nil, fmt.Errorf("%w: pass --dir", err)
-			}
-			buildDirectory = filepath.Join(filepath.Dir(program), "web")
-		}
-		site, err := website.Load(os.DirFS(buildDirectory))
+		site, err := LoadSite(buildDirectory)
 		if err != nil {
-			return nil, fmt.Errorf("%s holds no web app: %w\npass --dir with the output of scripts/build-web", buildDirectory, err)
+			return nil, fmt.Errorf("%w\npass --dir with the output of scripts/build-web", err)
 		}
 		return site, nil
 	}
 	command.AddCommand(newServeCommand(loadSite), newVerifyCommand(loadSite))
 	return command
+}
+
+// LoadSite reads the output of scripts/build-web. An empty buildDirectory means the directory web beside this program.
+func LoadSite(buildDirectory string) (*website.Site, error) {
+	if buildDirectory == "" {
+		program, err := os.Executable()
+		if err != nil {
+			return nil, err
+		}
+		buildDirectory = filepath.Join(filepath.Dir(program), "web")
+	}
+	site, err := website.Load(os.DirFS(buildDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("%s holds no web app: %w", buildDirectory, err)
+	}
+	return site, nil
 }
 
 func newServeCommand(loadSite func() (*website.Site, error)) *cobra.Command {
@@ -76,7 +85,7 @@ func newServeCommand(loadSite func() (*website.Site, error)) *cobra.Command {
 			}
 			command.PrintErrf("Serving build %s. Press Ctrl-C to stop.\n", site.GetDigest())
 			fmt.Fprintf(command.OutOrStdout(), "%s://%s/\n", scheme, listener.Addr())
-			return serveSite(command.Context(), listener, site)
+			return ServeSite(command.Context(), listener, site)
 		},
 	}
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:7480", "host:port to bind; one outside loopback needs a certificate")
@@ -105,7 +114,8 @@ func listenForBrowsers(address string, certificate webpki.Source) (listener net.
 	return tls.NewListener(listener, config), "https", nil
 }
 
-func serveSite(ctx context.Context, listener net.Listener, site *website.Site) error {
+// ServeSite serves site on listener until ctx ends.
+func ServeSite(ctx context.Context, listener net.Listener, site *website.Site) error {
 	server := &http.Server{
 		Handler: site, ReadTimeout: readTimeout, WriteTimeout: transferTimeout, MaxHeaderBytes: maxHeaderSize,
 		ErrorLog: log.New(io.Discard, "", 0), // Its lines hold members' addresses.

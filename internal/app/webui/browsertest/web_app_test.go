@@ -6,9 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -23,7 +21,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/app/website"
+	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -40,26 +38,44 @@ var (
 type phone struct {
 	*tab
 	t                         *testing.T
+	site                      *webSite
 	siteURL, browserDirectory string
+	browserOptions            []chromedp.ExecAllocatorOption
 }
 
-func serveWebApp(t *testing.T) (siteURL string) {
-	outputDirectory := t.TempDir()
-	if output, err := exec.Command("../../../../scripts/build-web", outputDirectory).CombinedOutput(); err != nil {
-		t.Fatalf("build-web: %v\n%s", err, output)
-	}
-	server := httptest.NewServer(testutil.RequireValue(website.Load(os.DirFS(outputDirectory))))
-	t.Cleanup(server.Close)
-	return server.URL + "/"
+func newPhone(t *testing.T) *phone {
+	site := startWebSite(t)
+	return &phone{t: t, site: site, siteURL: site.URL + "/", browserDirectory: filepath.Join(t.TempDir(), "browser")}
 }
 
 func (p *phone) startBrowser() {
-	p.tab = startBrowser(p.t, p.siteURL, func(context.Context) error { return nil }, chromedp.UserDataDir(p.browserDirectory))
+	options := append(p.browserOptions, chromedp.UserDataDir(p.browserDirectory))
+	p.tab = startBrowser(p.t, p.siteURL, func(context.Context) error { return nil }, options...)
 	p.runActions(chromedp.EmulateViewport(webAppWidth, webAppHeight, chromedp.EmulateMobile, chromedp.EmulateTouch))
 	startTime := time.Now()
 	p.runActions(chromedp.Navigate(p.siteURL))
 	p.waitUntil("document.querySelector('main.setup')")
 	p.t.Logf("navigation to the first form: %v", time.Since(startTime).Round(time.Millisecond))
+}
+
+// quitBrowser lets the browser save its state, as closeBrowser does not.
+func (p *phone) quitBrowser() {
+	testutil.RequireNoError(p.t, chromedp.Cancel(p.ctx))
+	p.closeBrowser()
+}
+
+// joinWithContact joins a network whose other member, Steward, is then a contact with an open chat.
+func (p *phone) joinWithContact(console *modclient.Client) (contact *client.Client, conversationID string) {
+	contact = joinMember(p.t, console, "Steward")
+	runMember(p.t, func() *client.Client { return contact })
+	p.joinNetwork(testutil.RequireValue(console.CreateInvite(p.t.Context(), &hushpb.CreateInviteRequest{})).Code, "Tenant")
+	p.fillRequest(testutil.RequireValue(contact.CreateLink(client.LinkOptions{})).Code, "From 4B")
+	p.submitDialog("Send request")
+	var requests []client.Request
+	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool { requests, _ = contact.ListRequests(); return len(requests) > 0 }) {
+		p.t.Fatal("the contact received no request")
+	}
+	return contact, testutil.RequireValue(contact.AcceptRequest(requests[0].ID, "")).ID
 }
 
 func (p *phone) unlockProfile() {
@@ -91,6 +107,11 @@ func (p *phone) logMemory(step string) {
 func runCall[T any](p *phone, format string, arguments ...any) T {
 	p.t.Helper()
 	return evaluateScript[T](p.tab, "import('/shared/rpc.js').then(async ({postJSON: call}) => "+fmt.Sprintf(format, arguments...)+")")
+}
+
+func (p *phone) readDataUsage() string {
+	return evaluateScript[string](p.tab, `import('/shared/rpc.js').then(({followStream}) =>
+		new Promise((resolve) => followStream('watchEvents', ({events}) => resolve(events?.[0].status?.data_usage))))`)
 }
 
 // startWrites keeps raising the number in a draft, and window.savedNumber with each confirmation.
@@ -172,20 +193,26 @@ func (p *phone) checkFullQuota(conversationID string) {
 	}
 }
 
-// checkEviction deletes the site's storage, and restores a backup.
+// checkEviction deletes the site's storage while the app is open, and restores a backup.
 func (p *phone) checkEviction() {
 	p.clickControls("Back", "Settings", "Save a backup")
 	p.fillNewPassphrase()
 	p.submitDialog("Save")
 	backupPath := p.waitForDownload("*.backup")
-	p.closeBrowser()
-	p.browserDirectory = filepath.Join(p.t.TempDir(), "browser")
-	p.startBrowser()
+	origin := evaluateScript[string](p.tab, "location.origin")
+	callCommand(p.tab, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: origin, StorageTypes: "all"})
+	evaluateScript[bool](p.tab, "dispatchEvent(new Event('focus'))")
+	p.waitUntil("import('/shared/rpc.js').then(({postJSON}) => postJSON('getSession', {})).catch((error) => { window.failure = error; }) && window.failure")
+	if message := evaluateScript[string](p.tab, "failure.message"); !strings.Contains(message, "deleted the profile's files") {
+		p.t.Errorf("the client stopped with %q, expected it to name the deletion", message)
+	}
+	p.runActions(chromedp.Reload())
 	p.clickControls("Restore a backup")
 	p.fillField("Passphrase of the backup", passphrase)
 	p.runActions(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{backupPath}))
 	p.clickControls("Restore")
 	p.waitForText(".banners", "You restored a backup of")
+	p.clickControls("Back")
 	p.openChat("Steward")
 	p.waitForText(".message.in", "While the browser was closed")
 }
@@ -207,31 +234,21 @@ func (p *phone) exchangeMessages(contact *client.Client, conversationID, label s
 
 // TestWebApp runs the built app, with its client as WebAssembly, against the entry's WebSockets. With -v, it logs times and memory.
 func TestWebApp(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds the WebAssembly module")
-	}
-	findBrowser(t)
-	p := &phone{t: t, siteURL: serveWebApp(t), browserDirectory: filepath.Join(t.TempDir(), "browser")}
-	_, console := startNetwork(t)
-	contact := joinMember(t, console, "Steward")
-	runMember(t, func() *client.Client { return contact })
-
+	p := newPhone(t)
+	cluster, console := startNetwork(t)
+	relay := p.relayEntry(cluster, copyUnchanged)
 	p.startBrowser()
-	p.joinNetwork(testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code, "Tenant")
-	p.fillRequest(testutil.RequireValue(contact.CreateLink(client.LinkOptions{})).Code, "From 4B")
-	p.submitDialog("Send request")
+	contact, conversationID := p.joinWithContact(console)
 	p.logMemory("the join")
-	var requests []client.Request
-	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool { requests, _ = contact.ListRequests(); return len(requests) > 0 }) {
-		t.Fatal("the contact received no request")
+	if usage := p.readDataUsage(); usage != string(client.DataLow) {
+		t.Errorf("the data setting is %q, expected low", usage)
 	}
-	conversationID := testutil.RequireValue(contact.AcceptRequest(requests[0].ID, "")).ID
 	p.exchangeMessages(contact, conversationID, "first")
 	p.checkSecondTab()
 	p.exchangeMessages(contact, conversationID, "after a second tab")
+	p.checkResumption(relay, func(label string) { p.exchangeMessages(contact, conversationID, label) })
 
-	testutil.RequireNoError(t, chromedp.Cancel(p.ctx))
-	p.closeBrowser()
+	p.quitBrowser()
 	testutil.RequireValue(contact.Send(conversationID, "While the browser was closed"))
 	p.startBrowser()
 	p.fillField("Passphrase", "another passphrase")

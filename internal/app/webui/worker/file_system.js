@@ -188,14 +188,27 @@ for (const name of ['chmod', 'fchmod', 'chown', 'fchown', 'lchown', 'link', 'sym
   synchronousOperations[name] = () => { throw createError('ENOSYS'); };
 }
 
+/**
+ * @template T
+ * @param {() => Promise<T>} operation
+ */
+function queuePathOperation(operation) {
+  const result = lastPathOperation.then(operation);
+  lastPathOperation = result.catch(() => {});
+  return result;
+}
+
+/** Reports whether the browser has deleted an open file, as it does when the member clears the site's data. Writes to it still succeed. */
+export function hasDeletedFile() {
+  return queuePathOperation(async () => (await Promise.all([...openFiles.keys()].map(findOptionalEntry))).includes(null));
+}
+
 /** @type {Record<string, unknown>} Each operation's last parameter is a callback, which takes an error and a result. */
 const fs = { constants, writeSync };
 for (const [name, operation] of Object.entries(pathOperations)) {
   fs[name] = (/** @type {any[]} */ ...parameters) => {
     const callback = parameters.pop();
-    const result = lastPathOperation.then(() => operation(...parameters));
-    lastPathOperation = result.catch(() => {});
-    result.then((value) => callback(null, value), (error) => callback(convertError(error)));
+    queuePathOperation(() => operation(...parameters)).then((value) => callback(null, value), (error) => callback(convertError(error)));
   };
 }
 for (const [name, operation] of Object.entries(synchronousOperations)) {
@@ -211,5 +224,3 @@ for (const [name, operation] of Object.entries(synchronousOperations)) {
   };
 }
 Object.assign(globalThis, { fs });
-
-export {};

@@ -1,10 +1,12 @@
 // Runs the client's WebAssembly module while this worker holds the profile's Web Lock.
 
-import './file_system.js'; // It precedes wasm_exec.js, which would otherwise install a file system that always fails.
+import { hasDeletedFile } from './file_system.js'; // It precedes wasm_exec.js, which would otherwise install a file system that always fails.
 import './wasm_exec.js';
 
 /** After a reload, the previous page's worker holds the lock for a moment. */
 const lockTimeoutMs = 3000;
+
+const scriptPolicy = Reflect.get(self, 'trustedTypes')?.createPolicy('hush-worker', { createScriptURL: String });
 
 /**
  * @param {string} code
@@ -14,6 +16,14 @@ function reportFailure(code, cause) {
   postMessage({ kind: 'failure', id: 0, code, message: String(cause) });
 }
 
+/** @param {string} name A script in this directory. */
+function startWorker(name) {
+  const url = new URL(name, import.meta.url).href;
+  const worker = new Worker(scriptPolicy?.createScriptURL(url) ?? url, { type: 'module' });
+  worker.onerror = (event) => reportFailure('stopped', event.message ?? `${name} did not load`);
+  return worker;
+}
+
 /** Private browsing can refuse the file system. */
 async function hasFileSystem() {
   const root = await navigator.storage?.getDirectory?.().catch(() => null);
@@ -21,6 +31,14 @@ async function hasFileSystem() {
 }
 
 async function runModule() {
+  const socketWorker = startWorker('sockets.js');
+  Object.assign(globalThis, { socketWorker });
+  // The module handles the page's calls, which have no kind.
+  addEventListener('message', async ({ data }) => {
+    if (!data.kind) return;
+    socketWorker.postMessage(data);
+    if (await hasDeletedFile()) reportFailure('storage_deleted', "the browser has deleted the profile's files");
+  });
   const go = new Go();
   const { instance } = await WebAssembly.instantiateStreaming(fetch(new URL('client.wasm', import.meta.url)), go.importObject);
   await go.run(instance);
@@ -28,8 +46,8 @@ async function runModule() {
 }
 
 async function startClient() {
-  if (!navigator.locks || typeof WebAssembly !== 'object' || !await hasFileSystem()) {
-    return reportFailure('unsupported_browser', 'Web Locks, WebAssembly or the origin private file system is unavailable');
+  if (!navigator.locks || typeof WebAssembly !== 'object' || typeof Worker !== 'function' || !await hasFileSystem()) {
+    return reportFailure('unsupported_browser', 'Web Locks, WebAssembly, nested workers or the origin private file system is unavailable');
   }
   await navigator.locks.request('profile', { signal: AbortSignal.timeout(lockTimeoutMs) }, runModule);
 }

@@ -1,5 +1,6 @@
 // Calls the client that cmd/hush-worker runs in a dedicated worker.
 
+import { registerServiceWorker, trustScriptURL } from './platform.js';
 import { CallError, isTransportCode } from './transport.js';
 /** @import { Transport } from './transport.js' */
 
@@ -17,11 +18,23 @@ import { CallError, isTransportCode } from './transport.js';
  * @property {(message: unknown) => void} [onMessage]
  */
 
-/** @param {string} url */
-function startWorker(url) {
-  const factory = Reflect.get(window, 'trustedTypes');
-  const trustedURL = factory?.createPolicy('hush-worker', { createScriptURL: () => url }).createScriptURL('') ?? url;
-  return new Worker(trustedURL, { type: 'module' });
+/**
+ * Tells the worker when its connections may have died unnoticed. worker/sockets.js describes the messages.
+ * @param {Worker} worker
+ */
+function forwardDeviceEvents(worker) {
+  const reportWake = () => document.hidden || worker.postMessage({ kind: 'wake' });
+  const reportNetwork = () => worker.postMessage({ kind: 'network' });
+  document.addEventListener('visibilitychange', reportWake);
+  addEventListener('focus', reportWake);
+  addEventListener('online', reportNetwork);
+  // A move from Wi-Fi to mobile data need not pass through "offline". The event also follows each new estimate of the bandwidth.
+  const connection = Reflect.get(navigator, 'connection');
+  let connectionType = connection?.type;
+  connection?.addEventListener('change', () => {
+    if (connection.type !== connectionType) reportNetwork();
+    connectionType = connection.type;
+  });
 }
 
 /**
@@ -29,7 +42,8 @@ function startWorker(url) {
  * @returns {Transport}
  */
 export function createWorkerTransport(workerURL) {
-  const worker = startWorker(workerURL);
+  const worker = new Worker(trustScriptURL(workerURL), { type: 'module' });
+  forwardDeviceEvents(worker);
   /** @type {Map<number, PendingCall>} */
   const pendingCalls = new Map();
   let callCount = 0;
@@ -38,6 +52,8 @@ export function createWorkerTransport(workerURL) {
   let markReady = () => {};
   /** @type {Promise<void>} Resolves once the worker is ready and has every earlier call. */
   let posted = new Promise((resolve) => { markReady = resolve; });
+  // Waiting lets the first visit cache the module without a second download. A release whose worker fails must still find its successor.
+  posted.then(registerServiceWorker);
 
   /**
    * Terminating the worker releases its lock and its files.
@@ -47,6 +63,7 @@ export function createWorkerTransport(workerURL) {
   function stopWorker(code, message) {
     failure ??= { code: isTransportCode(code) ? code : 'stopped', message };
     worker.terminate();
+    markReady();
     for (const { method, reject } of pendingCalls.values()) reject(new CallError(method, failure.code, failure.message));
     pendingCalls.clear();
   }

@@ -1,0 +1,94 @@
+package browsertest
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/shirou/gopsutil/v4/process"
+
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// entryRelay forwards a phone's connections to the test network's only entry node.
+type entryRelay struct {
+	// acceptedAt is when the newest connection arrived.
+	acceptedAt atomic.Pointer[time.Time]
+	isRefusing atomic.Bool
+}
+
+// relayEntry must precede startBrowser. copyStreams forwards both directions of a connection, until either ends.
+func (p *phone) relayEntry(cluster *nodetest.Cluster, copyStreams func(browser, entry net.Conn)) *entryRelay {
+	relay, listener := new(entryRelay), testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	p.t.Cleanup(func() { listener.Close() })
+	entryAddress := strings.TrimPrefix(cluster.Store.Topology(directory.Entry).Nodes[0].WebsocketUrl, "ws://")
+	rules := fmt.Sprintf("MAP %s %s, MAP %[3]s %[3]s, MAP * ~NOTFOUND", entryAddress, listener.Addr(), p.site.Listener.Addr())
+	p.browserOptions = append(p.browserOptions, chromedp.Flag("host-resolver-rules", rules))
+	go func() {
+		for browser, err := listener.Accept(); err == nil; browser, err = listener.Accept() {
+			relay.acceptedAt.Store(new(time.Now()))
+			go func() {
+				defer browser.Close()
+				if relay.isRefusing.Load() {
+					return
+				}
+				if entry, err := net.Dial("tcp", entryAddress); err == nil {
+					defer entry.Close()
+					copyStreams(browser, entry)
+				}
+			}()
+		}
+	}()
+	return relay
+}
+
+func copyUnchanged(browser, entry net.Conn) {
+	go func() {
+		_, _ = io.Copy(browser, entry)
+		browser.Close()
+	}()
+	_, _ = io.Copy(entry, browser)
+}
+
+// measureReconnection returns the time from the start of action to the next connection.
+func (p *phone) measureReconnection(relay *entryRelay, action func()) time.Duration {
+	p.t.Helper()
+	startTime := time.Now()
+	action()
+	if !testutil.PollUntil(stepTimeout, time.Millisecond, func() bool { return relay.acceptedAt.Load().After(startTime) }) {
+		p.t.Fatal("the app opened no connection")
+	}
+	return relay.acceptedAt.Load().Sub(startTime)
+}
+
+func (p *phone) changeNetwork() { evaluateScript[bool](p.tab, "dispatchEvent(new Event('online'))") }
+
+// suspendApp stops the renderers for long enough that the app notices, and returns a function that resumes them.
+func (p *phone) suspendApp() (resume func()) {
+	var suspended []*process.Process
+	for _, processID := range p.listRenderers() {
+		if renderer, err := process.NewProcess(int32(processID)); err == nil && renderer.Suspend() == nil { // A spare renderer may have exited.
+			suspended = append(suspended, renderer)
+		}
+	}
+	time.Sleep(4 * time.Second)
+	return func() {
+		for _, renderer := range suspended {
+			testutil.RequireNoError(p.t, renderer.Resume())
+		}
+	}
+}
+
+// checkResumption expects new connections although the old ones still work, because the app cannot know that they do.
+func (p *phone) checkResumption(relay *entryRelay, exchangeMessages func(label string)) {
+	p.t.Logf("change of network to the first packet: %v", p.measureReconnection(relay, p.changeNetwork))
+	exchangeMessages("after a change of network")
+	p.t.Logf("end of a suspension to the first packet: %v", p.measureReconnection(relay, p.suspendApp()))
+	exchangeMessages("after a suspension")
+}
