@@ -132,7 +132,7 @@ func (o *groupOutcomes) settlePosts(conversation *conversationRecord) {
 			o.outbox.finishEntry(entry, MessageFailed)
 		case deadline == nil && state != nil && o.groupOrder.mayLackChange(conversation, entry.getCompletionRound()-1):
 		default:
-			entry.awaitsCopy = o.missesNewMember(conversation, entry)
+			entry.awaitsCopy = entry.isStoredPrivately(conversation.Group) || o.missesNewMember(conversation, entry)
 			o.outbox.finishEntry(entry, MessageDelivered)
 		}
 	}

@@ -75,6 +75,9 @@ func (re *groupResender) enqueuePost(conversation *conversationRecord, sent sent
 // not accept a retransmission on the channel of its version.
 func (re *groupResender) findPostChannel(conversation *conversationRecord, entry *outboxEntry, round uint64) (channel.Key, bool) {
 	g := conversation.Group
+	if re.outbox.findOvertakingRound(conversation, entry, re.timeline) != 0 {
+		return g.derivePrivateKey(), true
+	}
 	if entry.OriginalRound == 0 || entry.ResentID != deriveIdentifier(newSentEnvelope(entry).joinFragments()) { // It is new, or sealed.
 		return g.state.Key, true
 	}
@@ -93,7 +96,7 @@ func (re *groupResender) findPostChannel(conversation *conversationRecord, entry
 // missesNewMember reports whether an addition preceded the storage of the text in entry, and followed the key of one of its fragments.
 func (o *groupOutcomes) missesNewMember(conversation *conversationRecord, entry *outboxEntry) bool {
 	resolution := o.resolveGroup(conversation)
-	if resolution == nil || entry.MessageID.isZero() {
+	if resolution == nil || entry.MessageID.isZero() || o.outbox.findOvertakingRound(conversation, entry, o.timeline) != 0 {
 		return false
 	}
 	current := resolution.ListVersionsSince(entry.getCompletionRound())[0]
@@ -156,7 +159,12 @@ func (re *groupResender) finishPost(conversation *conversationRecord, entry *out
 	if state == MessageDelivered && entry.OriginalRound != 0 {
 		re.recordMissedReaders(conversation, entry)
 		if message := re.messages.findMessage(entry.ResentID); message != nil && !message.State.IsFinal() && !entry.hasLostFragment() {
-			re.outbox.updateMessage(&outboxEntry{MessageID: message.ID}, func(message *messageRecord) { message.State = MessageDelivered })
+			re.outbox.updateMessage(&outboxEntry{MessageID: message.ID}, func(message *messageRecord) {
+				if message.State = MessageDelivered; entry.OriginalKeyID == deriveKeyID(conversation.Group.derivePrivateKey()) {
+					tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
+					message.Round, message.Tag = entry.StoredRound, tag[:] // Readers have only the copy.
+				}
+			})
 		}
 	}
 	isRefused := state != MessageDelivered && !entry.ResentID.isZero()
@@ -167,6 +175,9 @@ func (re *groupResender) finishPost(conversation *conversationRecord, entry *out
 	if sent := re.outbox.findSentEnvelope(entry); sent != nil && isRefused {
 		re.holdPost(*sent)
 	} else if sent != nil {
+		if entry.awaitsCopy && entry.isStoredPrivately(conversation.Group) {
+			re.prepareOvertakenCopy(conversation, entry, sent)
+		}
 		re.resendPosts(conversation, []sentEnvelope{*sent})
 	}
 }

@@ -124,7 +124,8 @@ func (g *sendGate) mustWait(conversation *conversationRecord, entry *outboxEntry
 	case routeChange:
 		return g.outbox.hasEntry(conversation, routeNotice) || !g.groupOrder.canWriteChange(conversation, round)
 	case routePost:
-		return !g.groupOrder.canPost(conversation, entry, round) || !g.groupOrder.hasReadChanges(conversation, g.connection.status.SyncRound)
+		return !g.groupOrder.canPost(conversation, entry, round) || !g.groupOrder.hasReadChanges(conversation, g.connection.status.SyncRound) ||
+			g.outbox.mayBeOvertaken(conversation, entry)
 	default:
 		return false
 	}

@@ -6,6 +6,9 @@
 
 **Fix.** A post is ordered by the round that completed it, for its author too, and a change by its own round.
 
-**What stays.** A post that its author's later post has overtaken precedes that one, even across an addition.
+**An overtaken post.** A retried post precedes its author's later one, even across an addition. Ordering it after the addition would invert its author's order, and stop-and-wait would slow every post.
+So it now goes only to the members of that position. The superseded channel cannot carry it, because that is closed after 72 s and may have a removed reader.
+The entry is completed on a private channel, so that cancellation and the send policy apply as usual, and is then retransmitted sealed. That costs one more write.
+The retry of a held post still goes to the members of its own time.
 
-**Test.** `client.TestAdminsHistoryShowsAPostAfterTheAdditionOfItsReaders`.
+**Test.** `client.TestAdminsHistoryShowsAPostAfterTheAdditionOfItsReaders` and `client.TestOvertakenPostReachesOnlyTheMembersOfItsPosition`.

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// The author's second post precedes an addition, and the retry of its first follows that.
+func TestOvertakenPostReachesOnlyTheMembersOfItsPosition(t *testing.T) {
+	for _, variant := range []string{"soon", "late", "removal", "lost reply"} {
+		t.Run(variant, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Removed")
+			admin, author, removed, joiner := s.members[0], s.members[1], s.members[2], s.addMember("Joiner")
+			s.requestToJoin(id, admin, joiner)
+			post := author.sendText(id, "first")
+			delayed := []*outboxFragment{author.outbox.entries[0].Fragments[0]}
+			delayed[0].retryRound = s.round + 1e6
+			author.sendText(id, "second")
+			if variant == "lost reply" {
+				second := author.outbox.entries[1].Fragments[0]
+				s.chooseFault = func(m *member) fault { return map[bool]fault{true: faultRepliesLost}[m == author] }
+				s.runUntil(func() bool { return second.AttemptRound != 0 })
+				s.chooseFault, second.retryRound, delayed = nil, s.round+1e6, append(delayed, second)
+			}
+			s.runRounds(5)
+			testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+			s.runUntil(func() bool { return joiner.findConversation(id).State == ConversationActive })
+			switch variant {
+			case "late":
+				s.skipTime(time.Hour)
+			case "removal":
+				testutil.PanicOnError(removeAuthor(id, admin, removed))
+			}
+			for _, fragment := range delayed {
+				s.runRounds(20)
+				fragment.retryRound = 0
+			}
+			s.runUntilIdle()
+			expectEqual(t, "state", author.getState(post), MessageDelivered)
+			for _, m := range []*member{admin, author} {
+				s.expectTexts(m, id, "first", "second")
+				lines := m.describeHistory(id)
+				index := slices.Index(lines, "Author: first")
+				expectEqual(t, "the post precedes the addition", index >= 0 && index < slices.Index(lines, "Admin added Joiner"), true)
+			}
+			messageID := parseIdentifier(post.ID)
+			expectEqual(t, "tag", string(admin.messages.findMessage(messageID).Tag), string(author.messages.findMessage(messageID).Tag))
+			if s.expectTexts(joiner, id); variant == "removal" {
+				s.expectTexts(removed, id, "second")
+			}
+		})
+	}
+}
