@@ -5,6 +5,7 @@ import (
 
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
 )
 
 // BenchmarkPopulationRound is BenchmarkIdleRound with cold caches, as in a load generator: each call goes to
@@ -21,7 +22,7 @@ func BenchmarkPopulationRound(b *testing.B) {
 	for b.Loop() {
 		for _, c := range clients {
 			c.clock.IndexRound = s.round
-			testutil.RequireValue(sessionHandler{c}.FillSlots(session.Offer{Round: round, Keys: s.keys, SlotCounts: [...]int{1, 1}}))
+			testutil.RequireValue(sessionHandler{c}.FillSlots(session.Offer{Round: round, Keys: s.keys, SlotCounts: [onion.ClassCount]int{1, 1}}))
 		}
 		for _, c := range clients {
 			testutil.PanicOnError(sessionHandler{c}.HandleReceipt(session.Receipt{Round: round}))

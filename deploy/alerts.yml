@@ -88,6 +88,29 @@ groups:
         expr: hush_mailbox_write_limit > 0
         labels: {severity: page}
         annotations: {summary: "A mailbox shard refuses new messages. Enlarge this node's disk, or drain the shard."}
+      - alert: HushChunkStoreFull
+        expr: hush_chunk_store_headroom_bytes < 0
+        labels: {severity: page}
+        annotations: {summary: "A mailbox shard refuses files. Enlarge the disk of this node's chunk store, or drain the shard."}
+      - alert: HushChunkStoreFilling
+        expr: predict_linear(hush_chunk_store_headroom_bytes[6h], 3 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The chunk store of {{ $labels.instance }} will refuse files within three days. Add disk space or a shard."}
+      - alert: HushChunkStoreNotReady
+        expr: hush_chunk_store_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The chunk store of {{ $labels.instance }} is down, is being rebuilt, or has no leader. See hush node status."}
+      - alert: HushChunksUnavailable
+        expr: rate(hush_chunk_store_lookups_total{outcome="unavailable"}[5m]) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Downloads stall, because some shard's chunk store does not answer in time."}
+      - alert: HushChunksLost
+        expr: delta(hush_chunk_store_losses[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A chunk store has announced a loss. Senders upload those files again."}
       - alert: HushOperatorClocksDisagree
         expr: rate(hush_mailbox_future_plans_total[5m]) > 0
         for: 1m

@@ -11,8 +11,10 @@ const (
 	ClassWrite Class = 0
 	// ClassRead carries reads and queries. Its reply is a page, which shows a mailbox as of one committed write round.
 	ClassRead Class = 1
+	// ClassUpload carries the chunks of files. Its reply is an acknowledgement.
+	ClassUpload Class = 2
 	// ClassCount is the number of classes.
-	ClassCount = 2
+	ClassCount = 3
 )
 
 // String returns the class's name in lower case.
@@ -20,7 +22,7 @@ func (c Class) String() string {
 	if c >= ClassCount {
 		return fmt.Sprintf("class %d", uint8(c))
 	}
-	return [ClassCount]string{"write", "read"}[c]
+	return [ClassCount]string{"write", "read", "upload"}[c]
 }
 
 // IsFranked reports whether the class's onions have mask seeds and trailers.
@@ -29,11 +31,15 @@ func (c Class) IsFranked() bool { return c == ClassWrite }
 // permitsOperation is false for an unknown kind.
 func (c Class) permitsOperation(kind OperationKind) bool {
 	switch kind {
-	case OperationNoop, OperationRead, OperationQuery:
+	case OperationNoop:
 		return true
+	case OperationRead, OperationQuery:
+		return c != ClassUpload
 	case OperationWrite:
 		return c == ClassWrite
+	case OperationReadNewest, OperationReadChunk:
+		return c == ClassRead
 	default:
-		return kind == OperationReadNewest && c == ClassRead
+		return kind == OperationStoreChunk && c == ClassUpload
 	}
 }

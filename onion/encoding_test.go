@@ -32,7 +32,7 @@ func TestConcatenatedResultsParseIntoOneValue(t *testing.T) {
 
 func TestAppendResultRejectsInvalidResults(t *testing.T) {
 	for name, result := range map[string]onion.Result{
-		"kind":           {Kind: 5},
+		"kind":           {Kind: 255},
 		"trailer size":   {Kind: onion.ResultStored},
 		"signature size": {Kind: onion.ResultStored, Trailer: []byte("trailer"), Signature: []byte{1}},
 		"record count":   {Kind: onion.ResultRecords, Records: slices.Repeat([]onion.Record{testRecord}, 3)},

@@ -50,12 +50,17 @@ func (c GuardCommitment) DeriveAddress(salt GuardSalt) [AddressSize]byte {
 
 // ResolveGuard is the exit's step between a member's operation and the mailbox tier. It turns a write with
 // BucketGuarded into a broadcast write to its guarded address, and any other write to such an address into a no-op.
+// Every chunk is stored at a guarded address.
 func (o Operation) ResolveGuard() Operation {
+	resolveAddress := func() [AddressSize]byte {
+		return GuardSecret(o.Address[:]).ComputeCommitment().DeriveAddress(GuardSalt(o.Address[len(GuardSecret{}):]))
+	}
 	switch {
+	case o.Kind == OperationStoreChunk:
+		o.Address = resolveAddress()
 	case o.Kind != OperationWrite:
 	case o.Bucket == BucketGuarded:
-		secret, salt := GuardSecret(o.Address[:]), GuardSalt(o.Address[len(GuardSecret{}):])
-		o.Address, o.Bucket = secret.ComputeCommitment().DeriveAddress(salt), BucketBroadcast
+		o.Address, o.Bucket = resolveAddress(), BucketBroadcast
 	case bytes.HasSuffix(o.Address[:], []byte(guardedSuffix)):
 		return Operation{}
 	}

@@ -93,18 +93,27 @@ func (l Layout) getMaskSeedSize() int {
 
 // OperationSize returns the size of every encoded Operation.
 func (l Layout) OperationSize() int {
-	if l.Class == ClassRead {
+	switch l.Class {
+	case ClassRead:
 		return bucketOffset
+	case ClassUpload:
+		return writeIDOffset + ChunkSize
 	}
 	return bodyOffset + l.RecordBodySize
 }
 
 // MaxResultSize returns the size of the largest encoded Result.
 func (l Layout) MaxResultSize() int {
+	if l.Class == ClassUpload {
+		return l.getMaxStoredResultSize()
+	}
 	return max(l.getMaxStoredResultSize(), resultHeaderSize+l.RecordsPerReply*l.recordSize())
 }
 
 func (l Layout) getMaxStoredResultSize() int {
+	if l.Class == ClassUpload {
+		return resultHeaderSize + 8
+	}
 	return resultHeaderSize + l.storedSize() + franking.SignatureSize
 }
 

@@ -24,6 +24,11 @@ const (
 	// OperationReadNewest reads the RecordsPerReply records of the mailbox at Address that precede
 	// its newest PageIndex × RecordsPerReply records. Only ClassRead has it.
 	OperationReadNewest OperationKind = 4
+	// OperationStoreChunk stores Body at the guarded address whose preimage is Address, unless that
+	// holds a chunk. See [Operation.ResolveGuard]. Only ClassUpload has it.
+	OperationStoreChunk OperationKind = 5
+	// OperationReadChunk reads a page of the chunk at Address, from block StartIndex. Only ClassRead has it.
+	OperationReadChunk OperationKind = 6
 )
 
 // Reserved values of Operation.Bucket. Members' buckets are below all four.
@@ -38,7 +43,7 @@ const (
 	BucketGuarded uint32 = 0xfffffffc
 )
 
-// Offsets in an encoded operation. A read has its start index or page index at writeIDOffset.
+// Offsets in an encoded operation. A read has its start index or page index at writeIDOffset, and a chunk starts there.
 const (
 	addressOffset = 1
 	writeIDOffset = addressOffset + AddressSize
@@ -58,8 +63,8 @@ type Operation struct {
 	WriteID    [WriteIDSize]byte // Write and query.
 	Bucket     uint32            // Write.
 	Hint       [HintSize]byte    // Write: a one-time value that only the readers recognize.
-	Body       []byte            // Write: exactly RecordBodySize bytes.
-	StartIndex uint64            // Read: the index of the first record to return, from 0.
+	Body       []byte            // Write: exactly RecordBodySize bytes. Store of a chunk: exactly ChunkSize.
+	StartIndex uint64            // Read: the index of the first record or block to return, from 0.
 	PageIndex  uint64            // Read of the newest: 0 is the newest page.
 }
 
@@ -83,7 +88,15 @@ func (l Layout) EncodeOperation(output []byte, operation *Operation) error {
 		binary.BigEndian.PutUint32(output[bucketOffset:], operation.Bucket)
 		copy(output[hintOffset:], operation.Hint[:])
 		copy(output[bodyOffset:], operation.Body)
-	case OperationRead:
+	case OperationStoreChunk:
+		if len(operation.Body) != ChunkSize {
+			return fmt.Errorf("onion: Body has %d bytes, expected %d", len(operation.Body), ChunkSize)
+		}
+		copy(output[writeIDOffset:], operation.Body)
+	case OperationRead, OperationReadChunk:
+		if operation.isBeyondChunk() {
+			return fmt.Errorf("onion: StartIndex is %d, expected less than %d", operation.StartIndex, ChunkBlockCount)
+		}
 		binary.BigEndian.PutUint64(output[writeIDOffset:], operation.StartIndex)
 	case OperationQuery:
 		copy(output[writeIDOffset:], operation.WriteID[:])
@@ -112,7 +125,9 @@ func (l Layout) ParseOperation(encoded []byte) (Operation, error) {
 		operation.Bucket = binary.BigEndian.Uint32(encoded[bucketOffset:])
 		operation.Hint = [HintSize]byte(encoded[hintOffset:])
 		operation.Body = slices.Clip(encoded[bodyOffset:])
-	case OperationRead:
+	case OperationStoreChunk:
+		operation.Body = slices.Clip(encoded[writeIDOffset:])
+	case OperationRead, OperationReadChunk:
 		operation.StartIndex = binary.BigEndian.Uint64(encoded[writeIDOffset:])
 		padding = encoded[writeIDOffset+8:]
 	case OperationQuery:
@@ -122,8 +137,12 @@ func (l Layout) ParseOperation(encoded []byte) (Operation, error) {
 		operation.PageIndex = binary.BigEndian.Uint64(encoded[writeIDOffset:])
 		padding = encoded[writeIDOffset+8:]
 	}
-	if !isAllZero(padding) {
+	if !isAllZero(padding) || operation.isBeyondChunk() {
 		return Operation{}, ErrMalformedOperation
 	}
 	return operation, nil
+}
+
+func (o *Operation) isBeyondChunk() bool {
+	return o.Kind == OperationReadChunk && o.StartIndex >= ChunkBlockCount
 }

@@ -19,17 +19,21 @@ const (
 	ResultNone ResultKind = 0
 	// ResultStored answers a write or a query: the mailbox holds the write ID.
 	ResultStored ResultKind = 1
-	// ResultAbsent answers a query: the mailbox does not hold the write ID.
+	// ResultAbsent answers a query or a read of a chunk: the mailbox does not hold the write ID, or the address no chunk.
 	ResultAbsent ResultKind = 2
 	// ResultRecords answers a read, with zero or more records.
 	ResultRecords ResultKind = 3
-	// ResultRefused answers a write that was definitely not stored.
+	// ResultRefused answers a write or a chunk that was definitely not stored.
 	ResultRefused ResultKind = 4
+	// ResultChunkStored means that a quorum has synced the operation's chunk.
+	ResultChunkStored ResultKind = 5
+	// ResultChunkPage answers a read of a chunk.
+	ResultChunkPage ResultKind = 6
 )
 
 const (
 	// The header is kind, item count and the mailbox's record count. The items
-	// are the records of ResultRecords or the signature of ResultStored.
+	// are the records of ResultRecords, the signature of ResultStored or the blocks of ResultChunkPage.
 	resultHeaderSize = 1 + 1 + 8
 	recordHeaderSize = 8 + 8 + WriteIDSize
 )
@@ -56,7 +60,8 @@ type Result struct {
 	// [Layout.OpenReply] sets it, for every kind. The compact encoding omits it.
 	AsOf uint64
 
-	// Round and Trailer are those of the stored record, for ResultStored.
+	// Round and Trailer are those of the stored record, for ResultStored. For ResultChunkStored, Round
+	// is the upload round that first stored the chunk, from which its lifetime counts.
 	Round   uint64
 	Trailer []byte
 	// Signature is the mailbox tier's 64-byte acknowledgement, for ResultStored
@@ -65,6 +70,8 @@ type Result struct {
 
 	// Records holds at most RecordsPerReply records, for ResultRecords.
 	Records []Record
+	// Data holds 1 to [Layout.CountPageBlocks] blocks, for ResultChunkPage.
+	Data []byte
 }
 
 func (l Layout) storedSize() int { return 8 + l.TrailerSize }
@@ -84,6 +91,10 @@ func (l Layout) AppendResult(destination []byte, result *Result) ([]byte, error)
 		destination = binary.BigEndian.AppendUint64(destination, result.Round)
 		destination = append(destination, result.Trailer...)
 		destination = append(destination, result.Signature...)
+	case ResultChunkStored:
+		destination = binary.BigEndian.AppendUint64(destination, result.Round)
+	case ResultChunkPage:
+		destination = append(destination, result.Data...)
 	case ResultRecords:
 		for _, record := range result.Records {
 			destination = binary.BigEndian.AppendUint64(destination, record.Index)
@@ -99,8 +110,13 @@ func (l Layout) AppendResult(destination []byte, result *Result) ([]byte, error)
 // countResultItems validates result and returns the item count of its header.
 func (l Layout) countResultItems(result *Result) (int, error) {
 	switch result.Kind {
-	case ResultNone, ResultAbsent, ResultRefused:
+	case ResultNone, ResultAbsent, ResultRefused, ResultChunkStored:
 		return 0, nil
+	case ResultChunkPage:
+		if size := len(result.Data); size == 0 || size%ChunkBlockSize != 0 || size > l.CountPageBlocks()*ChunkBlockSize {
+			return 0, fmt.Errorf("onion: Data has %d bytes, expected 1 to %d blocks of %d", size, l.CountPageBlocks(), ChunkBlockSize)
+		}
+		return len(result.Data) / ChunkBlockSize, nil
 	case ResultStored:
 		if len(result.Trailer) != l.TrailerSize {
 			return 0, fmt.Errorf("onion: Trailer has %d bytes, expected %d", len(result.Trailer), l.TrailerSize)
@@ -137,6 +153,12 @@ func (l Layout) SplitResult(encoded []byte) (first, remainder []byte, err error)
 		size, maxItemCount = size+l.storedSize()+itemCount*franking.SignatureSize, 1
 	case ResultRecords:
 		size, maxItemCount = size+itemCount*l.recordSize(), l.RecordsPerReply
+	case ResultChunkStored:
+		size += 8
+	case ResultChunkPage:
+		if size, maxItemCount = size+itemCount*ChunkBlockSize, l.CountPageBlocks(); itemCount == 0 {
+			return nil, nil, ErrMalformedResult
+		}
 	default:
 		return nil, nil, ErrMalformedResult
 	}
@@ -167,6 +189,10 @@ func (l Layout) ParseResult(encoded []byte, result *Result) error {
 		if len(payload) > l.storedSize() {
 			result.Signature = payload[l.storedSize():]
 		}
+	case ResultChunkStored:
+		result.Round = binary.BigEndian.Uint64(payload)
+	case ResultChunkPage:
+		result.Data = payload
 	case ResultRecords:
 		bodyEnd := recordHeaderSize + l.RecordBodySize
 		for record := range slices.Chunk(payload, l.recordSize()) {

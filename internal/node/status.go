@@ -20,7 +20,9 @@ type Status struct {
 	Ready  bool
 	Round  uint64
 	Groups []replica.Status
-	Tasks  []dataflow.Progress
+	// OwnGroups holds the replicas of each role.ReplicaOwner.
+	OwnGroups []replica.Status
+	Tasks     []dataflow.Progress
 	// Failure is the recent error since which the node has not become ready.
 	Failure                     string
 	HasAgreedTime, HasDirectory bool
@@ -44,6 +46,9 @@ func (n *Node) GetStatus() (status Status) {
 		for _, hosted := range current.roles {
 			if waiter, isWaiter := hosted.(role.Waiter); isWaiter && status.RoleWait == "" {
 				status.RoleWait = waiter.DescribeWait()
+			}
+			if owner, isOwner := hosted.(role.ReplicaOwner); isOwner {
+				status.OwnGroups = append(status.OwnGroups, owner.ListOwnReplicas()...)
 			}
 			if reporter, isReporter := hosted.(role.ProblemReporter); isReporter && status.RoleProblem == "" {
 				status.RoleProblem = reporter.DescribeProblem()

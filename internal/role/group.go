@@ -31,6 +31,12 @@ func ShardGroup(number uint32) Group {
 	return Group{Name: fmt.Sprintf("shard-%d", number), Shard: number}
 }
 
+// ChunkGroup returns the group of a mailbox shard's chunk store. It has the shard's replicas, and its
+// directory is inside the shard's. A node runs it apart from the groups of ListGroups.
+func ChunkGroup(number uint32) Group {
+	return Group{Name: ShardGroup(number).Name + "/chunks", Shard: number}
+}
+
 // ParseGroup returns the group whose Name is name.
 func ParseGroup(name string) (group Group, isGroup bool) {
 	if number, err := strconv.ParseUint(strings.TrimPrefix(name, "shard-"), 10, 32); err == nil && number != 0 {

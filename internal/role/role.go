@@ -45,6 +45,14 @@ type ProblemReporter interface {
 	DescribeProblem() string
 }
 
+// ReplicaOwner is a Role with a replica outside Environment.Replicas. That replica does not affect its node's readiness.
+type ReplicaOwner interface {
+	// ListOwnReplicas returns the status of each such replica that runs.
+	ListOwnReplicas() []replica.Status
+	// CheckRemoval returns nil if those replicas are intact, and no longer count the named node as a member.
+	CheckRemoval(ctx context.Context, nodeName string) error
+}
+
 // Environment holds what the roles of one node share.
 type Environment struct {
 	NodeName string

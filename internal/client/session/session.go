@@ -71,6 +71,10 @@ type Session struct {
 	drafter     drafter
 	receiver    receiver
 	connector   connector
+
+	// These have their own locks.
+	uploader  uploader
+	downloads downloadTable
 }
 
 // New validates config. It does no I/O.
@@ -88,11 +92,13 @@ func New(config Config) (*Session, error) {
 			timesDecisions: config.TimesDecisions,
 			privateKey:     config.MemberKey, publicKey: [32]byte(config.MemberKey.Public().(ed25519.PublicKey)), homeIndex: rand.Int(),
 		},
-		dispatcher: dispatcher{handler: config.Handler, workers: config.Shared.handlerWorkers},
+		dispatcher: dispatcher{workers: config.Shared.handlerWorkers},
 		schedule:   newSchedule(store.Network.Schedule, store.Network.RoundInterval, config.IsBackground),
 		timing:     newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
 	}
 	s.schedule.catchUp.pageCount = config.CatchUpCredit
+	s.dispatcher.handler = downloadHandler{config.Handler, &s.downloads}
+	s.uploader = newUploader(&s.member, &s.connector)
 	s.status = statusTracker{dispatcher: &s.dispatcher}
 	s.reads = readTable{dispatcher: &s.dispatcher, schedule: &s.schedule}
 	s.submissions = submissionTable{member: &s.member, dispatcher: &s.dispatcher, clock: &s.clock, timing: &s.timing, reads: &s.reads}

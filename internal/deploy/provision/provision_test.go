@@ -168,10 +168,11 @@ func TestTopologyFileCoversEveryField(t *testing.T) {
 	for _, operator := range directory.Operators {
 		topology := proto.CloneOf(store.Topology(operator).Topology)
 		if operator == directory.Mailbox {
-			topology.AcceptedLossRound, topology.DiskReserveMib = 9, 9
+			topology.AcceptedLossRound, topology.DiskReserveMib, topology.ChunkReserveMib = 9, 9, 9
 		}
 		if operator == directory.Moderation {
 			topology.ReadClass = &hushpb.ClassParameters{RecordsPerReply: 2}
+			topology.UploadClass = &hushpb.UploadParameters{MegabytesPerDay: 20, BurstMegabytes: 30, CoverUploadsPerDay: 3}
 		}
 		proto.Merge(merged, testutil.RequireValue(parseTopology(testutil.RequireValue(encodeTopology(topology)))))
 	}

@@ -26,6 +26,8 @@ type topologyFile struct {
 	AcceptedLossRound uint64       `toml:"accepted_loss_round,omitempty" comment:"A group that lost rounds up to this one resumes without them."`
 	DiskReserveMiB    uint32       `toml:"disk_reserve_mib,omitempty" comment:"A shard refuses messages while a replica has less free disk space."`
 	ReadClass         *classEntry  `toml:"read_class,omitempty" comment:"Parameters of the read class, for the directories issued from now on."`
+	ChunkReserveMiB   uint32       `toml:"chunk_reserve_mib,omitempty" comment:"A shard refuses files below this free disk space."`
+	UploadClass       *uploadEntry `toml:"upload_class,omitempty" comment:"Parameters of the upload class, for later directories."`
 	Shards            []shardEntry `toml:"shard,omitempty"`
 	Nodes             []nodeEntry  `toml:"node"`
 }
@@ -35,6 +37,12 @@ type classEntry struct {
 	MaxRoundSlots   uint32 `toml:"max_round_slots,omitempty"`
 	SlotsPerMinute  uint32 `toml:"slots_per_minute,omitempty"`
 	BurstSlots      uint32 `toml:"burst_slots,omitempty"`
+}
+
+type uploadEntry struct {
+	MegabytesPerDay    uint32 `toml:"megabytes_per_day,omitempty"`
+	BurstMegabytes     uint32 `toml:"burst_megabytes,omitempty"`
+	CoverUploadsPerDay uint32 `toml:"cover_uploads_per_day,omitempty"`
 }
 
 type shardEntry struct {
@@ -56,6 +64,10 @@ func encodeTopology(t *hushpb.Topology) ([]byte, error) {
 		Format: fileFormat, Operator: directory.FormatOperator(t.Operator), Control: t.Control, Workers: t.Workers, ShareWorkers: t.ShareWorkers, Fronts: t.Fronts,
 		PartitionCount: t.PartitionCount, RoundCapacity: t.RoundCapacity,
 		ActiveMemberCount: t.ActiveMemberCount, AcceptedLossRound: t.AcceptedLossRound, DiskReserveMiB: t.DiskReserveMib,
+		ChunkReserveMiB: t.ChunkReserveMib,
+	}
+	if class := t.UploadClass; class != nil {
+		file.UploadClass = &uploadEntry{class.MegabytesPerDay, class.BurstMegabytes, class.CoverUploadsPerDay}
 	}
 	if class := t.ReadClass; class != nil {
 		file.ReadClass = &classEntry{class.RecordsPerReply, class.MaxRoundSlots, class.SlotsPerMinute, class.BurstSlots}
@@ -79,6 +91,12 @@ func parseTopology(data []byte) (*hushpb.Topology, error) {
 		Operator: operator, Control: file.Control, Workers: file.Workers, ShareWorkers: file.ShareWorkers, Fronts: file.Fronts,
 		PartitionCount: file.PartitionCount, RoundCapacity: file.RoundCapacity,
 		ActiveMemberCount: file.ActiveMemberCount, AcceptedLossRound: file.AcceptedLossRound, DiskReserveMib: file.DiskReserveMiB,
+		ChunkReserveMib: file.ChunkReserveMiB,
+	}
+	if class := file.UploadClass; class != nil {
+		t.UploadClass = &hushpb.UploadParameters{
+			MegabytesPerDay: class.MegabytesPerDay, BurstMegabytes: class.BurstMegabytes, CoverUploadsPerDay: class.CoverUploadsPerDay,
+		}
 	}
 	if class := file.ReadClass; class != nil {
 		t.ReadClass = &hushpb.ClassParameters{
@@ -116,6 +134,8 @@ func validateApplicableKeys(t *hushpb.Topology) error {
 		{"active_member_count", t.ActiveMemberCount > 0, t.Operator <= directory.Exit},
 		{"disk_reserve_mib", t.DiskReserveMib > 0, t.Operator == directory.Mailbox},
 		{"read_class", t.ReadClass != nil, t.Operator == directory.Moderation},
+		{"upload_class", t.UploadClass != nil, t.Operator == directory.Moderation},
+		{"chunk_reserve_mib", t.ChunkReserveMib > 0, t.Operator == directory.Mailbox},
 		{"accepted_loss_round", t.AcceptedLossRound > 0, t.Operator == directory.Mailbox},
 	} {
 		if key.isSet && !key.isApplicable {

@@ -59,7 +59,7 @@ func RefreshTopologies(ctx context.Context, files *provision.NodeFiles) {
 func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, options BootstrapOptions) error {
 	groups := role.ListGroups(topology, nodeName)
 	for _, name := range options.RaftGroups {
-		if !slices.ContainsFunc(groups, func(group role.Group) bool { return group.Name == name }) {
+		if !slices.ContainsFunc(groups, func(group role.Group) bool { return group.Name == name || isChunkGroupOf(topology, group, name) }) {
 			return fmt.Errorf("node %s hosts no Raft group %q: expected control, rounds or shard-NUMBER", nodeName, name)
 		}
 	}
@@ -71,7 +71,9 @@ func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, opt
 	markerPath, marker := filepath.Join(dataDirectory, bootstrapMarkerName), fmt.Sprint(topology.Version, options)
 	earlierMarker, _ := os.ReadFile(markerPath)
 	_ = durable.WriteFile(markerPath, []byte(marker)) // DiscardState must work on a full disk.
-	err = bootstrapGroups(topology, nodeName, dataDirectory, options, string(earlierMarker) == marker)
+	if err = bootstrapGroups(topology, nodeName, dataDirectory, options, string(earlierMarker) == marker); err == nil {
+		err = bootstrapChunkGroups(topology, nodeName, dataDirectory, options)
+	}
 	if err == nil || errors.Is(err, fs.ErrExist) {
 		return errors.Join(err, removeBootstrapMarker(dataDirectory))
 	}

@@ -106,7 +106,7 @@ func (d *daemon) getStatus() *Status {
 	for _, operator := range directory.Operators {
 		status.TopologyVersions[directory.FormatOperator(operator)] = d.store.Topology(operator).Version
 	}
-	for _, group := range current.Groups {
+	for _, group := range slices.Concat(current.Groups, current.OwnGroups) {
 		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters, group.Scrubbed, group.IncompatiblePeers, group.HasRecovered})
 	}
 	for _, task := range current.Tasks {

@@ -152,6 +152,13 @@ func (e *Eraser) ConfirmRemoval(ctx context.Context, request *hushpb.ConfirmRemo
 	case confirming != group && e.needsShard(group.Shard):
 		return nil, fmt.Errorf("shard %d may hold the only copy of some records", group.Shard)
 	}
+	for _, hosted := range e.roles {
+		if owner, isOwner := hosted.(role.ReplicaOwner); isOwner && confirming == group && group.Shard != 0 {
+			if err := owner.CheckRemoval(ctx, callerName); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return new(hushpb.ConfirmRemovalResponse), nil
 }
 

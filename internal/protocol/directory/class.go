@@ -23,6 +23,8 @@ type Class struct {
 	// A member's token bucket holds BurstSlots slots, and gains one in each SlotInterval.
 	BurstSlots   int
 	SlotInterval time.Duration
+	// CoverInterval is the mean time between a member's cover uploads. Only the upload class has it.
+	CoverInterval time.Duration
 }
 
 // GetLayout returns the sizes of class in the directory's rounds.

@@ -46,7 +46,7 @@ func (n *Network) ParseDirectory(signed *hushpb.Signed) (*Directory, error) {
 	if len(document.HopKeys) != len(Hops) || !haveKeySize(document.ModerationKey) {
 		return nil, fmt.Errorf("directory %d is malformed", document.Serial)
 	}
-	readClass, err := n.ParseReadClass(document.ReadClass)
+	classes, err := n.parseClasses(document.ReadClass, document.UploadClass)
 	if err != nil {
 		return nil, fmt.Errorf("directory %d: %w", document.Serial, err)
 	}
@@ -60,7 +60,7 @@ func (n *Network) ParseDirectory(signed *hushpb.Signed) (*Directory, error) {
 		BucketBits:    MaxBucketBits,
 		network:       n,
 		onionKeys:     make([][Exit][32]byte, n.OnionKeyCount()),
-		classes:       [onion.ClassCount]Class{onion.ClassRead: readClass},
+		classes:       classes,
 	}
 	for hopIndex, hop := range Hops {
 		keys, err := n.ParseHopKeys(hop, document.HopKeys[hopIndex])

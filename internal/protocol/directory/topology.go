@@ -52,7 +52,7 @@ func (n *Network) ParseTopology(signed *hushpb.Signed) (*Topology, error) {
 	}
 	slices.Sort(topology.sites)
 	topology.sites = slices.Compact(topology.sites)
-	_, classError := n.ParseReadClass(document.ReadClass)
+	_, classError := n.parseClasses(document.ReadClass, document.UploadClass)
 	if err := errors.Join(topology.validate(), classError); err != nil {
 		return nil, fmt.Errorf("topology of %s: %w", FormatOperator(document.Operator), err)
 	}

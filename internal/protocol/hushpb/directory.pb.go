@@ -352,9 +352,13 @@ type Topology struct {
 	// maintains it, and nodes ignore it. The first two releases recorded no removal.
 	RemovedShards []uint32 `protobuf:"varint,23,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
 	// Moderation only: Directory.read_class of the directories that it issues from now on.
-	ReadClass     *ClassParameters `protobuf:"bytes,24,opt,name=read_class,json=readClass,proto3" json:"read_class,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadClass *ClassParameters `protobuf:"bytes,24,opt,name=read_class,json=readClass,proto3" json:"read_class,omitempty"`
+	// Moderation only: likewise, Directory.upload_class.
+	UploadClass *UploadParameters `protobuf:"bytes,30,opt,name=upload_class,json=uploadClass,proto3" json:"upload_class,omitempty"`
+	// Mailbox only: a shard refuses chunks while a replica's chunk store has less free disk space. See package chunkstore.
+	ChunkReserveMib uint32 `protobuf:"varint,31,opt,name=chunk_reserve_mib,json=chunkReserveMib,proto3" json:"chunk_reserve_mib,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -490,6 +494,20 @@ func (x *Topology) GetReadClass() *ClassParameters {
 		return x.ReadClass
 	}
 	return nil
+}
+
+func (x *Topology) GetUploadClass() *UploadParameters {
+	if x != nil {
+		return x.UploadClass
+	}
+	return nil
+}
+
+func (x *Topology) GetChunkReserveMib() uint32 {
+	if x != nil {
+		return x.ChunkReserveMib
+	}
+	return 0
 }
 
 type Node struct {
@@ -723,7 +741,8 @@ type Directory struct {
 	// moderation key of each other ratchet, so that a backup of any of them restores it.
 	SealedChainKeys [][]byte `protobuf:"bytes,20,rep,name=sealed_chain_keys,json=sealedChainKeys,proto3" json:"sealed_chain_keys,omitempty"`
 	// If absent, as in the directories of earlier releases, the defaults apply.
-	ReadClass     *ClassParameters `protobuf:"bytes,6,opt,name=read_class,json=readClass,proto3" json:"read_class,omitempty"`
+	ReadClass     *ClassParameters  `protobuf:"bytes,6,opt,name=read_class,json=readClass,proto3" json:"read_class,omitempty"`
+	UploadClass   *UploadParameters `protobuf:"bytes,30,opt,name=upload_class,json=uploadClass,proto3" json:"upload_class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +822,13 @@ func (x *Directory) GetSealedChainKeys() [][]byte {
 func (x *Directory) GetReadClass() *ClassParameters {
 	if x != nil {
 		return x.ReadClass
+	}
+	return nil
+}
+
+func (x *Directory) GetUploadClass() *UploadParameters {
+	if x != nil {
+		return x.UploadClass
 	}
 	return nil
 }
@@ -1028,7 +1054,7 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x10commitment_batch\x18\x06 \x01(\rR\x0fcommitmentBatch\x12!\n" +
 	"\fepoch_rounds\x18\a \x01(\x04R\vepochRounds\x12(\n" +
 	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\x12)\n" +
-	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\xcb\x04\n" +
+	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\xb5\x05\n" +
 	"\bTopology\x12-\n" +
 	"\boperator\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\boperator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1046,7 +1072,9 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x06fronts\x18\x16 \x03(\tR\x06fronts\x12%\n" +
 	"\x0eremoved_shards\x18\x17 \x03(\rR\rremovedShards\x127\n" +
 	"\n" +
-	"read_class\x18\x18 \x01(\v2\x18.hush.v1.ClassParametersR\treadClass\"\x94\x01\n" +
+	"read_class\x18\x18 \x01(\v2\x18.hush.v1.ClassParametersR\treadClass\x12<\n" +
+	"\fupload_class\x18\x1e \x01(\v2\x19.hush.v1.UploadParametersR\vuploadClass\x12*\n" +
+	"\x11chunk_reserve_mib\x18\x1f \x01(\rR\x0fchunkReserveMib\"\x94\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1062,7 +1090,7 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\ffranking_key\x18\x02 \x01(\fR\vfrankingKey\x12\x1d\n" +
 	"\n" +
 	"onion_keys\x18\x03 \x03(\fR\tonionKeys\x12&\n" +
-	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\x94\x02\n" +
+	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\xd2\x02\n" +
 	"\tDirectory\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1071,7 +1099,8 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\fpriority_key\x18\x05 \x01(\fR\vpriorityKey\x12*\n" +
 	"\x11sealed_chain_keys\x18\x14 \x03(\fR\x0fsealedChainKeys\x127\n" +
 	"\n" +
-	"read_class\x18\x06 \x01(\v2\x18.hush.v1.ClassParametersR\treadClass\"q\n" +
+	"read_class\x18\x06 \x01(\v2\x18.hush.v1.ClassParametersR\treadClass\x12<\n" +
+	"\fupload_class\x18\x1e \x01(\v2\x19.hush.v1.UploadParametersR\vuploadClass\"q\n" +
 	"\vPublicState\x12/\n" +
 	"\n" +
 	"topologies\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\n" +
@@ -1115,19 +1144,20 @@ func file_hush_v1_directory_proto_rawDescGZIP() []byte {
 var file_hush_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_hush_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_hush_v1_directory_proto_goTypes = []any{
-	(Operator)(0),           // 0: hush.v1.Operator
-	(*Signed)(nil),          // 1: hush.v1.Signed
-	(*Genesis)(nil),         // 2: hush.v1.Genesis
-	(*Parameters)(nil),      // 3: hush.v1.Parameters
-	(*Topology)(nil),        // 4: hush.v1.Topology
-	(*Node)(nil),            // 5: hush.v1.Node
-	(*Shard)(nil),           // 6: hush.v1.Shard
-	(*HopKeys)(nil),         // 7: hush.v1.HopKeys
-	(*Directory)(nil),       // 8: hush.v1.Directory
-	(*PublicState)(nil),     // 9: hush.v1.PublicState
-	(*SyncRequest)(nil),     // 10: hush.v1.SyncRequest
-	(*SyncResponse)(nil),    // 11: hush.v1.SyncResponse
-	(*ClassParameters)(nil), // 12: hush.v1.ClassParameters
+	(Operator)(0),            // 0: hush.v1.Operator
+	(*Signed)(nil),           // 1: hush.v1.Signed
+	(*Genesis)(nil),          // 2: hush.v1.Genesis
+	(*Parameters)(nil),       // 3: hush.v1.Parameters
+	(*Topology)(nil),         // 4: hush.v1.Topology
+	(*Node)(nil),             // 5: hush.v1.Node
+	(*Shard)(nil),            // 6: hush.v1.Shard
+	(*HopKeys)(nil),          // 7: hush.v1.HopKeys
+	(*Directory)(nil),        // 8: hush.v1.Directory
+	(*PublicState)(nil),      // 9: hush.v1.PublicState
+	(*SyncRequest)(nil),      // 10: hush.v1.SyncRequest
+	(*SyncResponse)(nil),     // 11: hush.v1.SyncResponse
+	(*ClassParameters)(nil),  // 12: hush.v1.ClassParameters
+	(*UploadParameters)(nil), // 13: hush.v1.UploadParameters
 }
 var file_hush_v1_directory_proto_depIdxs = []int32{
 	3,  // 0: hush.v1.Genesis.parameters:type_name -> hush.v1.Parameters
@@ -1135,20 +1165,22 @@ var file_hush_v1_directory_proto_depIdxs = []int32{
 	5,  // 2: hush.v1.Topology.nodes:type_name -> hush.v1.Node
 	6,  // 3: hush.v1.Topology.shards:type_name -> hush.v1.Shard
 	12, // 4: hush.v1.Topology.read_class:type_name -> hush.v1.ClassParameters
-	1,  // 5: hush.v1.Directory.hop_keys:type_name -> hush.v1.Signed
-	12, // 6: hush.v1.Directory.read_class:type_name -> hush.v1.ClassParameters
-	1,  // 7: hush.v1.PublicState.topologies:type_name -> hush.v1.Signed
-	1,  // 8: hush.v1.PublicState.directories:type_name -> hush.v1.Signed
-	9,  // 9: hush.v1.SyncRequest.proposed:type_name -> hush.v1.PublicState
-	9,  // 10: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
-	1,  // 11: hush.v1.SyncResponse.conflicting_topologies:type_name -> hush.v1.Signed
-	10, // 12: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
-	11, // 13: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 5: hush.v1.Topology.upload_class:type_name -> hush.v1.UploadParameters
+	1,  // 6: hush.v1.Directory.hop_keys:type_name -> hush.v1.Signed
+	12, // 7: hush.v1.Directory.read_class:type_name -> hush.v1.ClassParameters
+	13, // 8: hush.v1.Directory.upload_class:type_name -> hush.v1.UploadParameters
+	1,  // 9: hush.v1.PublicState.topologies:type_name -> hush.v1.Signed
+	1,  // 10: hush.v1.PublicState.directories:type_name -> hush.v1.Signed
+	9,  // 11: hush.v1.SyncRequest.proposed:type_name -> hush.v1.PublicState
+	9,  // 12: hush.v1.SyncResponse.missing:type_name -> hush.v1.PublicState
+	1,  // 13: hush.v1.SyncResponse.conflicting_topologies:type_name -> hush.v1.Signed
+	10, // 14: hush.v1.Gossip.Sync:input_type -> hush.v1.SyncRequest
+	11, // 15: hush.v1.Gossip.Sync:output_type -> hush.v1.SyncResponse
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_directory_proto_init() }

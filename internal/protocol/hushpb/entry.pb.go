@@ -477,6 +477,7 @@ type EntryShardCommand struct {
 	//	*EntryShardCommand_Release
 	//	*EntryShardCommand_Suspensions
 	//	*EntryShardCommand_SuspensionDelta
+	//	*EntryShardCommand_UploadCharges
 	Command       isEntryShardCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -582,6 +583,15 @@ func (x *EntryShardCommand) GetSuspensionDelta() *SuspensionDelta {
 	return nil
 }
 
+func (x *EntryShardCommand) GetUploadCharges() *UploadCharges {
+	if x != nil {
+		if x, ok := x.Command.(*EntryShardCommand_UploadCharges); ok {
+			return x.UploadCharges
+		}
+	}
+	return nil
+}
+
 type isEntryShardCommand_Command interface {
 	isEntryShardCommand_Command()
 }
@@ -618,6 +628,10 @@ type EntryShardCommand_SuspensionDelta struct {
 	SuspensionDelta *SuspensionDelta `protobuf:"bytes,20,opt,name=suspension_delta,json=suspensionDelta,proto3,oneof"`
 }
 
+type EntryShardCommand_UploadCharges struct {
+	UploadCharges *UploadCharges `protobuf:"bytes,30,opt,name=upload_charges,json=uploadCharges,proto3,oneof"`
+}
+
 func (*EntryShardCommand_Open) isEntryShardCommand_Command() {}
 
 func (*EntryShardCommand_Admit) isEntryShardCommand_Command() {}
@@ -631,6 +645,8 @@ func (*EntryShardCommand_Release) isEntryShardCommand_Command() {}
 func (*EntryShardCommand_Suspensions) isEntryShardCommand_Command() {}
 
 func (*EntryShardCommand_SuspensionDelta) isEntryShardCommand_Command() {}
+
+func (*EntryShardCommand_UploadCharges) isEntryShardCommand_Command() {}
 
 // EntryAdmission describes verified submissions. Their STAGE_SEALED elements follow the header.
 type EntryAdmission struct {
@@ -711,6 +727,7 @@ type EntryShardState struct {
 	Budgets         []*EntryShardState_Budget `protobuf:"bytes,3,rep,name=budgets,proto3" json:"budgets,omitempty"`
 	BudgetIndex     uint64                    `protobuf:"varint,4,opt,name=budget_index,json=budgetIndex,proto3" json:"budget_index,omitempty"`
 	SuspensionPages []*Signed                 `protobuf:"bytes,20,rep,name=suspension_pages,json=suspensionPages,proto3" json:"suspension_pages,omitempty"`
+	UploadLedger    *UploadLedger             `protobuf:"bytes,30,opt,name=upload_ledger,json=uploadLedger,proto3" json:"upload_ledger,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -776,6 +793,13 @@ func (x *EntryShardState) GetBudgetIndex() uint64 {
 func (x *EntryShardState) GetSuspensionPages() []*Signed {
 	if x != nil {
 		return x.SuspensionPages
+	}
+	return nil
+}
+
+func (x *EntryShardState) GetUploadLedger() *UploadLedger {
+	if x != nil {
+		return x.UploadLedger
 	}
 	return nil
 }
@@ -897,7 +921,7 @@ var File_hush_v1_entry_proto protoreflect.FileDescriptor
 
 const file_hush_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x13hush/v1/entry.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x13hush/v1/round.proto\"4\n" +
+	"\x13hush/v1/entry.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x13hush/v1/round.proto\x1a\x1bhush/v1/upload_budget.proto\"4\n" +
 	"\x11WatchPlansRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\"\x99\x01\n" +
@@ -937,7 +961,7 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"last_round\x18\x01 \x01(\x04R\tlastRound\x120\n" +
 	"\tundecided\x18\x02 \x03(\v2\x12.hush.v1.RoundPlanR\tundecided\x124\n" +
 	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12%\n" +
-	"\x0eslot_allowance\x18\x04 \x01(\rR\rslotAllowance\"\xc3\x02\n" +
+	"\x0eslot_allowance\x18\x04 \x01(\rR\rslotAllowance\"\x84\x03\n" +
 	"\x11EntryShardCommand\x12(\n" +
 	"\x04open\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanH\x00R\x04open\x12/\n" +
 	"\x05admit\x18\x02 \x01(\v2\x17.hush.v1.EntryAdmissionH\x00R\x05admit\x12\x14\n" +
@@ -945,20 +969,22 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\aabandon\x18\x04 \x01(\x04H\x00R\aabandon\x12\x1a\n" +
 	"\arelease\x18\x05 \x01(\x04H\x00R\arelease\x123\n" +
 	"\vsuspensions\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\vsuspensions\x12E\n" +
-	"\x10suspension_delta\x18\x14 \x01(\v2\x18.hush.v1.SuspensionDeltaH\x00R\x0fsuspensionDeltaB\t\n" +
+	"\x10suspension_delta\x18\x14 \x01(\v2\x18.hush.v1.SuspensionDeltaH\x00R\x0fsuspensionDelta\x12?\n" +
+	"\x0eupload_charges\x18\x1e \x01(\v2\x16.hush.v1.UploadChargesH\x00R\ruploadChargesB\t\n" +
 	"\acommand\"u\n" +
 	"\x0eEntryAdmission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x18\n" +
 	"\adigests\x18\x03 \x01(\fR\adigests\x12\x1f\n" +
 	"\vslot_counts\x18\x04 \x03(\rR\n" +
-	"slotCounts\"\xcf\x02\n" +
+	"slotCounts\"\x8b\x03\n" +
 	"\x0fEntryShardState\x12%\n" +
 	"\x0ereleased_round\x18\x01 \x01(\x04R\rreleasedRound\x121\n" +
 	"\vsuspensions\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\vsuspensions\x129\n" +
 	"\abudgets\x18\x03 \x03(\v2\x1f.hush.v1.EntryShardState.BudgetR\abudgets\x12!\n" +
 	"\fbudget_index\x18\x04 \x01(\x04R\vbudgetIndex\x12:\n" +
-	"\x10suspension_pages\x18\x14 \x03(\v2\x0f.hush.v1.SignedR\x0fsuspensionPages\x1aH\n" +
+	"\x10suspension_pages\x18\x14 \x03(\v2\x0f.hush.v1.SignedR\x0fsuspensionPages\x12:\n" +
+	"\rupload_ledger\x18\x1e \x01(\v2\x15.hush.v1.UploadLedgerR\fuploadLedger\x1aH\n" +
 	"\x06Budget\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1f\n" +
@@ -1004,6 +1030,8 @@ var file_hush_v1_entry_proto_goTypes = []any{
 	(*RoundPlan)(nil),                      // 15: hush.v1.RoundPlan
 	(*Signed)(nil),                         // 16: hush.v1.Signed
 	(*SuspensionDelta)(nil),                // 17: hush.v1.SuspensionDelta
+	(*UploadCharges)(nil),                  // 18: hush.v1.UploadCharges
+	(*UploadLedger)(nil),                   // 19: hush.v1.UploadLedger
 }
 var file_hush_v1_entry_proto_depIdxs = []int32{
 	15, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
@@ -1019,23 +1047,25 @@ var file_hush_v1_entry_proto_depIdxs = []int32{
 	9,  // 10: hush.v1.EntryShardCommand.admit:type_name -> hush.v1.EntryAdmission
 	16, // 11: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
 	17, // 12: hush.v1.EntryShardCommand.suspension_delta:type_name -> hush.v1.SuspensionDelta
-	16, // 13: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
-	14, // 14: hush.v1.EntryShardState.budgets:type_name -> hush.v1.EntryShardState.Budget
-	16, // 15: hush.v1.EntryShardState.suspension_pages:type_name -> hush.v1.Signed
-	2,  // 16: hush.v1.ListShardReportsResponse.Entry.report:type_name -> hush.v1.ShardReport
-	0,  // 17: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
-	16, // 18: hush.v1.EntryRounds.StoreDecision:input_type -> hush.v1.Signed
-	2,  // 19: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
-	4,  // 20: hush.v1.EntryControl.ListShardReports:input_type -> hush.v1.ListShardReportsRequest
-	1,  // 21: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
-	16, // 22: hush.v1.EntryRounds.StoreDecision:output_type -> hush.v1.Signed
-	3,  // 23: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
-	5,  // 24: hush.v1.EntryControl.ListShardReports:output_type -> hush.v1.ListShardReportsResponse
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 13: hush.v1.EntryShardCommand.upload_charges:type_name -> hush.v1.UploadCharges
+	16, // 14: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
+	14, // 15: hush.v1.EntryShardState.budgets:type_name -> hush.v1.EntryShardState.Budget
+	16, // 16: hush.v1.EntryShardState.suspension_pages:type_name -> hush.v1.Signed
+	19, // 17: hush.v1.EntryShardState.upload_ledger:type_name -> hush.v1.UploadLedger
+	2,  // 18: hush.v1.ListShardReportsResponse.Entry.report:type_name -> hush.v1.ShardReport
+	0,  // 19: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
+	16, // 20: hush.v1.EntryRounds.StoreDecision:input_type -> hush.v1.Signed
+	2,  // 21: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
+	4,  // 22: hush.v1.EntryControl.ListShardReports:input_type -> hush.v1.ListShardReportsRequest
+	1,  // 23: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
+	16, // 24: hush.v1.EntryRounds.StoreDecision:output_type -> hush.v1.Signed
+	3,  // 25: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
+	5,  // 26: hush.v1.EntryControl.ListShardReports:output_type -> hush.v1.ListShardReportsResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_entry_proto_init() }
@@ -1046,6 +1076,7 @@ func file_hush_v1_entry_proto_init() {
 	file_hush_v1_directory_proto_init()
 	file_hush_v1_moderation_proto_init()
 	file_hush_v1_round_proto_init()
+	file_hush_v1_upload_budget_proto_init()
 	file_hush_v1_entry_proto_msgTypes[8].OneofWrappers = []any{
 		(*EntryShardCommand_Open)(nil),
 		(*EntryShardCommand_Admit)(nil),
@@ -1054,6 +1085,7 @@ func file_hush_v1_entry_proto_init() {
 		(*EntryShardCommand_Release)(nil),
 		(*EntryShardCommand_Suspensions)(nil),
 		(*EntryShardCommand_SuspensionDelta)(nil),
+		(*EntryShardCommand_UploadCharges)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -182,8 +182,9 @@ func (x *LaneSample) GetRunning() bool {
 }
 
 type JoinRoundResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plan          *RoundPlan             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the round is skipped because a class of higher priority is overloaded.
+	Plan          *RoundPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

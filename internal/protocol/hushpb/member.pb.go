@@ -105,7 +105,9 @@ type ClientFrame struct {
 	//	*ClientFrame_Directory
 	Frame isClientFrame_Frame `protobuf_oneof:"frame"`
 	// Slots of the read class, alone or beside a submission. The entry admits or refuses each of the two by itself.
-	Reads         *LaneSubmission `protobuf:"bytes,7,opt,name=reads,proto3" json:"reads,omitempty"`
+	Reads *LaneSubmission `protobuf:"bytes,7,opt,name=reads,proto3" json:"reads,omitempty"`
+	// Slots of the upload class, in a frame of their own.
+	Chunks        *LaneSubmission `protobuf:"bytes,30,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *ClientFrame) GetReads() *LaneSubmission {
 	return nil
 }
 
+func (x *ClientFrame) GetChunks() *LaneSubmission {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
 type isClientFrame_Frame interface {
 	isClientFrame_Frame()
 }
@@ -281,6 +290,8 @@ type ServerFrame struct {
 	StalledRound uint64 `protobuf:"varint,14,opt,name=stalled_round,json=stalledRound,proto3" json:"stalled_round,omitempty"`
 	// The answer to ClientFrame.reads.
 	Pages *LaneReplies `protobuf:"bytes,15,opt,name=pages,proto3" json:"pages,omitempty"`
+	// The answer to ClientFrame.chunks.
+	ChunkReplies *LaneReplies `protobuf:"bytes,50,opt,name=chunk_replies,json=chunkReplies,proto3" json:"chunk_replies,omitempty"`
 	// With Welcome, and with the refusal of a submission: the member's directory.SlotBudget. 0 is full.
 	SlotBudget uint64 `protobuf:"varint,40,opt,name=slot_budget,json=slotBudget,proto3" json:"slot_budget,omitempty"`
 	// With warned_unix_ms.
@@ -422,6 +433,13 @@ func (x *ServerFrame) GetStalledRound() uint64 {
 func (x *ServerFrame) GetPages() *LaneReplies {
 	if x != nil {
 		return x.Pages
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetChunkReplies() *LaneReplies {
+	if x != nil {
+		return x.ChunkReplies
 	}
 	return nil
 }
@@ -1241,7 +1259,7 @@ var File_hush_v1_member_proto protoreflect.FileDescriptor
 
 const file_hush_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x15hush/v1/traffic.proto\"\xe4\x02\n" +
+	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x15hush/v1/traffic.proto\"\x95\x03\n" +
 	"\vClientFrame\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.hush.v1.JoinRequestH\x00R\x04join\x12&\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0e.hush.v1.HelloH\x00R\x05hello\x125\n" +
@@ -1251,8 +1269,9 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04ping\x12/\n" +
 	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectory\x12-\n" +
-	"\x05reads\x18\a \x01(\v2\x17.hush.v1.LaneSubmissionR\x05readsB\a\n" +
-	"\x05frame\"\x95\x06\n" +
+	"\x05reads\x18\a \x01(\v2\x17.hush.v1.LaneSubmissionR\x05reads\x12/\n" +
+	"\x06chunks\x18\x1e \x01(\v2\x17.hush.v1.LaneSubmissionR\x06chunksB\a\n" +
+	"\x05frame\"\xd0\x06\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1270,7 +1289,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\fsend_lead_ms\x18\r \x01(\rR\n" +
 	"sendLeadMs\x12#\n" +
 	"\rstalled_round\x18\x0e \x01(\x04R\fstalledRound\x12*\n" +
-	"\x05pages\x18\x0f \x01(\v2\x14.hush.v1.LaneRepliesR\x05pages\x12\x1f\n" +
+	"\x05pages\x18\x0f \x01(\v2\x14.hush.v1.LaneRepliesR\x05pages\x129\n" +
+	"\rchunk_replies\x182 \x01(\v2\x14.hush.v1.LaneRepliesR\fchunkReplies\x12\x1f\n" +
 	"\vslot_budget\x18( \x01(\x04R\n" +
 	"slotBudget\x12+\n" +
 	"\awarning\x18\x1e \x01(\v2\x11.hush.v1.SanctionR\awarning\x121\n" +
@@ -1390,28 +1410,30 @@ var file_hush_v1_member_proto_depIdxs = []int32{
 	6,  // 4: hush.v1.ClientFrame.ping:type_name -> hush.v1.Ping
 	15, // 5: hush.v1.ClientFrame.directory:type_name -> hush.v1.Signed
 	16, // 6: hush.v1.ClientFrame.reads:type_name -> hush.v1.LaneSubmission
-	5,  // 7: hush.v1.ServerFrame.welcome:type_name -> hush.v1.Welcome
-	17, // 8: hush.v1.ServerFrame.public_state:type_name -> hush.v1.PublicState
-	7,  // 9: hush.v1.ServerFrame.pong:type_name -> hush.v1.Pong
-	9,  // 10: hush.v1.ServerFrame.receipt:type_name -> hush.v1.Receipt
-	11, // 11: hush.v1.ServerFrame.refusal:type_name -> hush.v1.Refusal
-	15, // 12: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
-	15, // 13: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
-	13, // 14: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
-	15, // 15: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
-	18, // 16: hush.v1.ServerFrame.pages:type_name -> hush.v1.LaneReplies
-	12, // 17: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
-	15, // 18: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
-	15, // 19: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
-	15, // 20: hush.v1.Receipt.root:type_name -> hush.v1.Signed
-	0,  // 21: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
-	12, // 22: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
-	15, // 23: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 7: hush.v1.ClientFrame.chunks:type_name -> hush.v1.LaneSubmission
+	5,  // 8: hush.v1.ServerFrame.welcome:type_name -> hush.v1.Welcome
+	17, // 9: hush.v1.ServerFrame.public_state:type_name -> hush.v1.PublicState
+	7,  // 10: hush.v1.ServerFrame.pong:type_name -> hush.v1.Pong
+	9,  // 11: hush.v1.ServerFrame.receipt:type_name -> hush.v1.Receipt
+	11, // 12: hush.v1.ServerFrame.refusal:type_name -> hush.v1.Refusal
+	15, // 13: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
+	15, // 14: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
+	13, // 15: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
+	15, // 16: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
+	18, // 17: hush.v1.ServerFrame.pages:type_name -> hush.v1.LaneReplies
+	18, // 18: hush.v1.ServerFrame.chunk_replies:type_name -> hush.v1.LaneReplies
+	12, // 19: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
+	15, // 20: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
+	15, // 21: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
+	15, // 22: hush.v1.Receipt.root:type_name -> hush.v1.Signed
+	0,  // 23: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
+	12, // 24: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
+	15, // 25: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_member_proto_init() }

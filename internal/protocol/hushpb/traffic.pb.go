@@ -83,7 +83,7 @@ func (x LaneReplies_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LaneReplies_Outcome.Descriptor instead.
 func (LaneReplies_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_hush_v1_traffic_proto_rawDescGZIP(), []int{2, 0}
+	return file_hush_v1_traffic_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // ClassParameters describe a traffic class other than write. 0 selects a field's default. Package directory has the defaults and bounds.
@@ -158,6 +158,69 @@ func (x *ClassParameters) GetBurstSlots() uint32 {
 	return 0
 }
 
+// UploadParameters describe the upload class. 0 selects a field's default. Package directory has the defaults and bounds.
+type UploadParameters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The refill rate and the capacity of each member's token bucket, in 10^6 bytes of chunks.
+	MegabytesPerDay uint32 `protobuf:"varint,1,opt,name=megabytes_per_day,json=megabytesPerDay,proto3" json:"megabytes_per_day,omitempty"`
+	BurstMegabytes  uint32 `protobuf:"varint,2,opt,name=burst_megabytes,json=burstMegabytes,proto3" json:"burst_megabytes,omitempty"`
+	// The mean number of each member's cover uploads.
+	CoverUploadsPerDay uint32 `protobuf:"varint,3,opt,name=cover_uploads_per_day,json=coverUploadsPerDay,proto3" json:"cover_uploads_per_day,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *UploadParameters) Reset() {
+	*x = UploadParameters{}
+	mi := &file_hush_v1_traffic_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadParameters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadParameters) ProtoMessage() {}
+
+func (x *UploadParameters) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_traffic_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadParameters.ProtoReflect.Descriptor instead.
+func (*UploadParameters) Descriptor() ([]byte, []int) {
+	return file_hush_v1_traffic_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UploadParameters) GetMegabytesPerDay() uint32 {
+	if x != nil {
+		return x.MegabytesPerDay
+	}
+	return 0
+}
+
+func (x *UploadParameters) GetBurstMegabytes() uint32 {
+	if x != nil {
+		return x.BurstMegabytes
+	}
+	return 0
+}
+
+func (x *UploadParameters) GetCoverUploadsPerDay() uint32 {
+	if x != nil {
+		return x.CoverUploadsPerDay
+	}
+	return 0
+}
+
 // LaneSubmission holds all of a member's slots for one round of a class that is neither franked nor replicated. It gets no
 // receipt and exactly one LaneReplies, unless the connection ends. It must never be sent again.
 type LaneSubmission struct {
@@ -166,14 +229,17 @@ type LaneSubmission struct {
 	Round           uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	DirectorySerial uint64 `protobuf:"varint,2,opt,name=directory_serial,json=directorySerial,proto3" json:"directory_serial,omitempty"`
 	// The onions, concatenated. The entry may keep only a prefix, so the most urgent go first.
-	Onions        []byte `protobuf:"bytes,3,opt,name=onions,proto3" json:"onions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Onions []byte `protobuf:"bytes,3,opt,name=onions,proto3" json:"onions,omitempty"`
+	// The slots of the same upload that later rounds will carry. If it is set, the entry refuses the whole submission unless
+	// the member's budget covers them too.
+	LaterSlotCount uint32 `protobuf:"varint,4,opt,name=later_slot_count,json=laterSlotCount,proto3" json:"later_slot_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LaneSubmission) Reset() {
 	*x = LaneSubmission{}
-	mi := &file_hush_v1_traffic_proto_msgTypes[1]
+	mi := &file_hush_v1_traffic_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +251,7 @@ func (x *LaneSubmission) String() string {
 func (*LaneSubmission) ProtoMessage() {}
 
 func (x *LaneSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_traffic_proto_msgTypes[1]
+	mi := &file_hush_v1_traffic_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +264,7 @@ func (x *LaneSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneSubmission.ProtoReflect.Descriptor instead.
 func (*LaneSubmission) Descriptor() ([]byte, []int) {
-	return file_hush_v1_traffic_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_traffic_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LaneSubmission) GetRound() uint64 {
@@ -222,6 +288,13 @@ func (x *LaneSubmission) GetOnions() []byte {
 	return nil
 }
 
+func (x *LaneSubmission) GetLaterSlotCount() uint32 {
+	if x != nil {
+		return x.LaterSlotCount
+	}
+	return 0
+}
+
 // LaneReplies ends a LaneSubmission. It says nothing about the Submission of the same round.
 type LaneReplies struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -229,14 +302,16 @@ type LaneReplies struct {
 	Outcome LaneReplies_Outcome    `protobuf:"varint,2,opt,name=outcome,proto3,enum=hush.v1.LaneReplies_Outcome" json:"outcome,omitempty"`
 	// With OUTCOME_ANSWERED: one reply for each of the first onions, concatenated. There are fewer replies
 	// than onions if the member's budget or the round's cap excluded the others.
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// With OUTCOME_OVER_BUDGET in the upload class: the first round in which the budget covers the request.
+	RetryRound    uint64 `protobuf:"varint,4,opt,name=retry_round,json=retryRound,proto3" json:"retry_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneReplies) Reset() {
 	*x = LaneReplies{}
-	mi := &file_hush_v1_traffic_proto_msgTypes[2]
+	mi := &file_hush_v1_traffic_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +323,7 @@ func (x *LaneReplies) String() string {
 func (*LaneReplies) ProtoMessage() {}
 
 func (x *LaneReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_traffic_proto_msgTypes[2]
+	mi := &file_hush_v1_traffic_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +336,7 @@ func (x *LaneReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneReplies.ProtoReflect.Descriptor instead.
 func (*LaneReplies) Descriptor() ([]byte, []int) {
-	return file_hush_v1_traffic_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_traffic_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LaneReplies) GetRound() uint64 {
@@ -285,6 +360,13 @@ func (x *LaneReplies) GetData() []byte {
 	return nil
 }
 
+func (x *LaneReplies) GetRetryRound() uint64 {
+	if x != nil {
+		return x.RetryRound
+	}
+	return 0
+}
+
 var File_hush_v1_traffic_proto protoreflect.FileDescriptor
 
 const file_hush_v1_traffic_proto_rawDesc = "" +
@@ -295,15 +377,22 @@ const file_hush_v1_traffic_proto_rawDesc = "" +
 	"\x0fmax_round_slots\x18\x02 \x01(\rR\rmaxRoundSlots\x12(\n" +
 	"\x10slots_per_minute\x18\x03 \x01(\rR\x0eslotsPerMinute\x12\x1f\n" +
 	"\vburst_slots\x18\x04 \x01(\rR\n" +
-	"burstSlots\"i\n" +
+	"burstSlots\"\x9a\x01\n" +
+	"\x10UploadParameters\x12*\n" +
+	"\x11megabytes_per_day\x18\x01 \x01(\rR\x0fmegabytesPerDay\x12'\n" +
+	"\x0fburst_megabytes\x18\x02 \x01(\rR\x0eburstMegabytes\x121\n" +
+	"\x15cover_uploads_per_day\x18\x03 \x01(\rR\x12coverUploadsPerDay\"\x93\x01\n" +
 	"\x0eLaneSubmission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
 	"\x10directory_serial\x18\x02 \x01(\x04R\x0fdirectorySerial\x12\x16\n" +
-	"\x06onions\x18\x03 \x01(\fR\x06onions\"\xa2\x02\n" +
+	"\x06onions\x18\x03 \x01(\fR\x06onions\x12(\n" +
+	"\x10later_slot_count\x18\x04 \x01(\rR\x0elaterSlotCount\"\xc3\x02\n" +
 	"\vLaneReplies\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x126\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1c.hush.v1.LaneReplies.OutcomeR\aoutcome\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb0\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1f\n" +
+	"\vretry_round\x18\x04 \x01(\x04R\n" +
+	"retryRound\"\xb0\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x10OUTCOME_ANSWERED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_FAILED\x10\x01\x12\x18\n" +
@@ -326,12 +415,13 @@ func file_hush_v1_traffic_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_traffic_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_hush_v1_traffic_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_hush_v1_traffic_proto_goTypes = []any{
 	(LaneReplies_Outcome)(0), // 0: hush.v1.LaneReplies.Outcome
 	(*ClassParameters)(nil),  // 1: hush.v1.ClassParameters
-	(*LaneSubmission)(nil),   // 2: hush.v1.LaneSubmission
-	(*LaneReplies)(nil),      // 3: hush.v1.LaneReplies
+	(*UploadParameters)(nil), // 2: hush.v1.UploadParameters
+	(*LaneSubmission)(nil),   // 3: hush.v1.LaneSubmission
+	(*LaneReplies)(nil),      // 4: hush.v1.LaneReplies
 }
 var file_hush_v1_traffic_proto_depIdxs = []int32{
 	0, // 0: hush.v1.LaneReplies.outcome:type_name -> hush.v1.LaneReplies.Outcome
@@ -353,7 +443,7 @@ func file_hush_v1_traffic_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_traffic_proto_rawDesc), len(file_hush_v1_traffic_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

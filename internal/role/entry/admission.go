@@ -50,9 +50,9 @@ type admitter struct {
 	metrics       *shardMetrics
 	workers       *sync.WaitGroup
 
-	reads *lane.Lane[*connection]
-	queue *admissionQueue
-	lead  leadEstimator
+	reads, uploads *lane.Lane[*connection]
+	queue          *admissionQueue
+	lead           leadEstimator
 }
 
 func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {

@@ -15,7 +15,7 @@ import (
 // newReadLane connects the lane of the read class to the parts of s.
 func newReadLane(s *Shard) *lane.Lane[*connection] {
 	return lane.New(lane.Config[*connection]{
-		Env: s.env, Class: onion.ClassRead, Workers: &s.workers,
+		Env: s.env, Class: onion.ClassRead, Workers: &s.workers, Budgets: lane.NewLocalBudgets(s.env),
 		GetCommittedRound: func() uint64 { return findCommittedRound(s.decisions) },
 		WaitForWriteSeal: func(ctx context.Context, round uint64) {
 			if s.log.state.ViewRound(round).Phase == entrystate.PhaseOpen {
@@ -44,7 +44,7 @@ func findCommittedRound(decisions *decisionFeed) uint64 {
 func (a *admitter) receiveSlots(ctx context.Context, conn *connection, frame *hushpb.ClientFrame) error {
 	write, reads := frame.GetSubmission(), frame.Reads
 	if write == nil && reads == nil {
-		return errInvalidFrame
+		return a.receiveChunks(ctx, conn, frame.Chunks)
 	}
 	if reads != nil {
 		reads.Round, reads.DirectorySerial = cmp.Or(reads.Round, write.GetRound()), cmp.Or(reads.DirectorySerial, write.GetDirectorySerial())

@@ -56,6 +56,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	log.suspensions = log.copySuspensions()
 	s := assembleShard(env, log)
 	s.admitter.reads = newReadLane(s)
+	s.admitter.uploads = newUploadLane(s)
 	s.port.front = front.New(env, s.registry.checkLiveMember)
 	hushrpc.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation, directory.Entry), suspensionService{log: log})
 	env.Dataflow.RegisterStage(dataflow.Sealed, s.runner.serveSealed)
@@ -105,7 +106,7 @@ func (s *Shard) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context){
 		s.log.followSuspensions, s.log.copyPeerSuspensions, s.log.confirmSuspensionsByWitnesses, s.admitter.batchSubmissions,
 		s.runner.startRounds, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
-		s.registry.announceStalls, s.admitter.reads.SweepBudgets,
+		s.registry.announceStalls, s.admitter.reads.MaintainBudgets, s.admitter.uploads.MaintainBudgets,
 	} {
 		s.workers.Go(func() { run(ctx) })
 	}

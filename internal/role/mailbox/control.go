@@ -35,6 +35,7 @@ type Control struct {
 	releaseDuration prometheus.Histogram
 	indexes         indexCache
 	disks           diskReports
+	chunkHoldings   chunkHoldings
 	// indexLookupSlots leaves half of the cores to rounds when many members return at once.
 	indexLookupSlots *semaphore.Weighted
 	futurePlanCount  prometheus.Counter
@@ -62,6 +63,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 	hushrpc.RegisterMailboxRoundsServer(env.Server.AllowCallers(directory.Entry), service)
 	hushrpc.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), service)
 	hushrpc.RegisterMailboxControlServer(env.Server.AllowCallers(directory.Mailbox), service)
+	hushrpc.RegisterChunkHoldingsServer(env.Server.AllowCallers(directory.Mailbox), &c.chunkHoldings)
 
 	group.registerGauge(env, "hush_mailbox_decided_round", "The last decided round.",
 		func(head *controlstate.Head) uint64 { return head.LastDecision.GetRound() })

@@ -7,7 +7,8 @@ import (
 )
 
 var shardPartitionsDesc = prometheus.NewDesc("hush_mailbox_shard_partitions",
-	"Address partitions that a shard owns or is importing. A shard without any can be removed.", []string{"shard"}, nil)
+	"Address partitions that a shard owns or is importing, and at least 1 while it holds chunks. A shard without any can be removed.",
+	[]string{"shard"}, nil)
 
 var shardFirstRoundDesc = prometheus.NewDesc("hush_mailbox_shard_first_round",
 	"The first committed round in which a shard took part. It remains after the shard's removal.", []string{"shard"}, nil)
@@ -26,6 +27,11 @@ func (c partitionCollector) Collect(samples chan<- prometheus.Metric) {
 		counts[owner]++
 		if migration := partitionMap.Migration; migration != nil && migration.NextOwners[partition] != owner {
 			counts[migration.NextOwners[partition]]++
+		}
+	}
+	for _, shard := range c.env.Topology().Shards {
+		if c.chunkHoldings.holdsChunks(shard.Number) {
+			counts[shard.Number] = max(counts[shard.Number], 1)
 		}
 	}
 	for shard, count := range counts {

@@ -15,7 +15,8 @@ var _ role.ShardUser = (*Control)(nil)
 
 // NeedsShard implements role.ShardUser. A state that is empty, or may have been rolled back, rules out no shard.
 func (c *Control) NeedsShard(number uint32) bool {
-	return c.checkAvailable() != nil || mayHoldRecords(c.group.head.Load(), number, c.env.Network.CountRounds(directory.ReportWindow))
+	return c.checkAvailable() != nil || c.chunkHoldings.holdsChunks(number) ||
+		mayHoldRecords(c.group.head.Load(), number, c.env.Network.CountRounds(directory.ReportWindow))
 }
 
 func (s controlService) ListUnusedShards(ctx context.Context, _ *hushpb.ListUnusedShardsRequest) (*hushpb.ListUnusedShardsResponse, error) {

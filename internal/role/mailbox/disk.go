@@ -31,9 +31,14 @@ const (
 	finalReserveDivisor = 4
 )
 
-// computeWriteLimit returns the limit for a disk. A reserveMiB of 0 selects the default.
+// computeReserve returns the reserve of a disk, in bytes. A reserveMiB of 0 selects the default.
+func computeReserve(usage vfs.DiskUsage, reserveMiB uint32) uint64 {
+	return cmp.Or(uint64(reserveMiB)<<20, min(usage.TotalBytes/reserveDivisor, maxDefaultReserve))
+}
+
+// computeWriteLimit returns the limit for a disk.
 func computeWriteLimit(usage vfs.DiskUsage, reserveMiB uint32) hushpb.WriteLimit {
-	switch reserve := cmp.Or(uint64(reserveMiB)<<20, min(usage.TotalBytes/reserveDivisor, maxDefaultReserve)); {
+	switch reserve := computeReserve(usage, reserveMiB); {
 	case usage.AvailBytes < reserve/finalReserveDivisor:
 		return hushpb.WriteLimit_WRITE_LIMIT_NO_WRITES
 	case usage.AvailBytes < reserve:

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/mailbox/chunkstore"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 	"hushmarket.example/hush/onion"
 )
@@ -26,6 +27,7 @@ type Shard struct {
 	// inputs spares the leader further fetches. It is asked first for the rows and the results of a round that it stages.
 	inputs       inputCache
 	stepDuration *prometheus.HistogramVec
+	chunks       *chunkstore.Store
 }
 
 // NewShard starts the replica of the numbered shard, and registers its services and dataflow stages.
@@ -49,6 +51,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		Help:    "Time that a shard's leader takes to stage a round's writes, or to apply a decision.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 	}, []string{"step"})}
+	s.chunks = newChunkStore(s)
 	env.Dataflow.RegisterStage(dataflow.Results, s.computeResults)
 	env.Dataflow.GetClassEngine(onion.ClassRead).RegisterStage(dataflow.Results, s.computePages)
 	env.Dataflow.RegisterStage(dataflow.Rows, s.computeRows)
@@ -70,6 +73,7 @@ func (s *Shard) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	monitor.Go(func() { s.monitorDisk(ctx) })
+	monitor.Go(func() { s.chunks.Run(ctx) })
 	s.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
 		workers.Go(func() { s.env.RepeatStep(ctx, "follow the control group", s.followControl) })

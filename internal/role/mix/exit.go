@@ -45,7 +45,7 @@ func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, inpu
 		}
 		element := make([]byte, dataflow.InputIndexSize, dataflow.InputIndexSize+operationSize+len(trailer))
 		element = append(element, encoded...)
-		if operation.Bucket == onion.BucketGuarded {
+		if resolved.Address != operation.Address {
 			if err := layout.EncodeOperation(element[dataflow.InputIndexSize:], &resolved); err != nil {
 				return err
 			}

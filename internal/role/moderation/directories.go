@@ -121,6 +121,7 @@ func (s *directoryService) buildPublishCommand(epoch uint64) (*hushpb.Moderation
 		ModerationKey: keys.Sealing[keyIndex].Public[:],
 		PriorityKey:   s.issuer.EncodeKey(),
 		ReadClass:     s.env.Topology().ReadClass,
+		UploadClass:   s.env.Topology().UploadClass,
 	}
 	if command.Template.SealedChainKeys, err = keys.SealChainKey(epoch, keyIndex, s.findLostDirectory(cache, epoch)); err != nil {
 		return nil, err

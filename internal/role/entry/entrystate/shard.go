@@ -55,6 +55,7 @@ type Shard struct {
 	releasedRound uint64
 	suspensions   *suspensionlist.List
 	ledger        budgetLedger
+	uploads       uploadLedger
 	// recentMemberCounts holds the numbers of members in the last closed rounds. It is not replicated state.
 	recentMemberCounts [2]int
 	// laneRounds holds the newest round for which each lane has proposed an admission, even after the seal. It is not replicated state.
@@ -143,12 +144,15 @@ func (s *Shard) Apply(index uint64, record []byte) ([]byte, error) {
 		s.closeRound(command.Abandon, PhaseAbandoned)
 	case *hushpb.EntryShardCommand_Release:
 		s.ledger.pruneBudgets(s.releasedRound, command.Release)
+		s.uploads.pruneBudgets(s.releasedRound, command.Release)
 		s.releasedRound = max(s.releasedRound, command.Release)
 		maps.DeleteFunc(s.rounds, func(number uint64, _ *shardRound) bool { return number <= s.releasedRound })
 	case *hushpb.EntryShardCommand_Suspensions:
 		s.suspensions, err = s.suspensions.ReplaceHead(command.Suspensions)
 	case *hushpb.EntryShardCommand_SuspensionDelta:
 		err = s.updateSuspensions(command.SuspensionDelta)
+	case *hushpb.EntryShardCommand_UploadCharges:
+		s.uploads.applyCharges(command.UploadCharges)
 	default:
 		err = errors.New("unknown entry shard command")
 	}
@@ -259,6 +263,7 @@ func (s *Shard) Snapshot() (replica.Snapshot, error) {
 	}
 	state := &hushpb.EntryShardState{ReleasedRound: s.releasedRound, Suspensions: s.suspensions.Signed, SuspensionPages: s.suspensions.ListPages()}
 	s.ledger.saveBudgets(state)
+	state.UploadLedger = s.uploads.saveBudgets()
 	return recordSnapshot{index, state}, nil
 }
 
@@ -273,6 +278,7 @@ func (s *Shard) Restore(index uint64, reader io.Reader) error {
 	defer s.mutex.Unlock()
 	clear(s.rounds)
 	s.ledger.restoreBudgets(&state)
+	s.uploads.restoreBudgets(state.UploadLedger)
 	s.appliedIndex, s.releasedRound, s.suspensions = index, state.ReleasedRound, new(suspensionlist.List)
 	return s.updateSuspensions(&hushpb.SuspensionDelta{List: state.Suspensions, Pages: state.SuspensionPages})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	minCapacity = 1024
 	// initialCapacity bounds the first burst, for which there is no estimate.
 	initialCapacity = 8192
+	// uploadCapacityDivisor applies to both for the upload class, whose onions move that many times the bytes of a write.
+	uploadCapacityDivisor = 8
 	// maxGrowth is the capacity that a fast round permits, as a multiple of its size. The factor
 	// falls in proportion to the round's duration, and is 1 from three quarters of maxDuration.
 	maxGrowth = 2
@@ -25,13 +28,23 @@ const (
 type capacityController struct {
 	// maxDuration is the longest pass that does not count as overload.
 	maxDuration time.Duration
-	capacity    uint64
+	// capacity is at least floor.
+	capacity, floor uint64
 	// loweredRound is the first round that had the last lowered capacity, or 0.
 	loweredRound uint64
 }
 
-func newCapacityController(maxDuration time.Duration) *capacityController {
-	return &capacityController{maxDuration: maxDuration, capacity: initialCapacity}
+func newCapacityController(class onion.Class, maxDuration time.Duration) *capacityController {
+	c := &capacityController{maxDuration: maxDuration, capacity: initialCapacity, floor: minCapacity}
+	if class == onion.ClassUpload {
+		c.capacity, c.floor = c.capacity/uploadCapacityDivisor, c.floor/uploadCapacityDivisor
+	}
+	return c
+}
+
+// isRecovering reports whether an overload lowered the capacity shortly before round.
+func (c *capacityController) isRecovering(round uint64) bool {
+	return c.loweredRound != 0 && round < c.loweredRound+recoveryRounds
 }
 
 // planCapacity returns the most onions of round, given each lane's sample or nil. It uses their median
@@ -48,12 +61,12 @@ func (c *capacityController) planCapacity(round uint64, samples []*hushpb.LaneSa
 	switch duration := time.Duration(median.GetDurationNs()); {
 	case duration <= 0 || median.Round < c.loweredRound: // An earlier round says nothing about the lowered capacity.
 	case isWriteBehind || duration > c.maxDuration:
-		if onionCount > minCapacity {
-			c.capacity, c.loweredRound = max(min(c.capacity, onionCount)*3/4, minCapacity), round
+		if onionCount > c.floor {
+			c.capacity, c.loweredRound = max(min(c.capacity, onionCount)*3/4, c.floor), round
 		}
 	case !median.Running:
 		growth := min(float64(c.maxDuration)*3/4/float64(duration), maxGrowth)
-		if c.loweredRound != 0 && round < c.loweredRound+recoveryRounds {
+		if c.isRecovering(round) {
 			growth = min(growth, maxRecoveryGrowth)
 		}
 		c.capacity = max(c.capacity, uint64(growth*float64(max(onionCount, reachedCapacity))))

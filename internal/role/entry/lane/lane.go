@@ -21,7 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -36,8 +35,6 @@ const (
 	maxBufferedSize = 64 << 20
 	// maxRunningRounds bounds the sealed rounds that await their replies. It is half of what an engine holds.
 	maxRunningRounds = 2 * directory.MaxUndecidedRounds
-	// budgetSweepInterval is how long a full token bucket may stay in memory.
-	budgetSweepInterval = 10 * time.Second
 )
 
 // MemberKey is a member's public key.
@@ -51,7 +48,10 @@ type Config[R any] struct {
 	Class onion.Class
 	// Workers counts the goroutines of the rounds.
 	Workers *sync.WaitGroup
-	// WaitForWriteSeal returns once the write round of that number admits no more, so that both slots of a frame have one deadline.
+	Budgets Budgets
+	// IsOverloaded, if set, reports whether the lane must refuse every submission now.
+	IsOverloaded func() bool
+	// WaitForWriteSeal, if set, returns once the write round of that number admits no more, so that both slots of a frame have one deadline.
 	WaitForWriteSeal func(ctx context.Context, round uint64)
 	// GetCommittedRound returns the newest committed write round that the replica knows.
 	GetCommittedRound func() uint64
@@ -65,11 +65,13 @@ type Answer[R any] struct {
 	round     uint64
 	outcome   outcome
 	replies   [][]byte
+	// retryRound is LaneReplies.retry_round.
+	retryRound uint64
 }
 
 // BuildMessage returns the answer in its wire form.
 func (a Answer[R]) BuildMessage() *hushpb.LaneReplies {
-	message := &hushpb.LaneReplies{Round: a.round, Outcome: a.outcome}
+	message := &hushpb.LaneReplies{Round: a.round, Outcome: a.outcome, RetryRound: a.retryRound}
 	if len(a.replies) == 1 {
 		message.Data = a.replies[0]
 	} else {
@@ -92,7 +94,6 @@ type Lane[R any] struct {
 	// sealedRound is the newest sealed round. No earlier one starts. A plan is near a committed round, so a wrong clock cannot raise it.
 	sealedRound  uint64
 	bufferedSize int
-	budgets      budgetTable
 	// lastSample and lastSubmissionCount describe the last finished round and the last sealed one.
 	lastSample          *hushpb.LaneSample
 	lastSubmissionCount int
@@ -102,36 +103,32 @@ type Lane[R any] struct {
 func New[R any](config Config[R]) *Lane[R] {
 	l := &Lane[R]{
 		Config: config, engine: config.Env.Dataflow.GetClassEngine(config.Class), metrics: newMetrics(config.Env.Metrics, config.Class),
-		rounds: map[uint64]*round[R]{}, budgets: budgetTable{},
+		rounds: map[uint64]*round[R]{},
 	}
 	l.engine.RegisterStage(dataflow.Sealed, l.serveSealed)
 	return l
 }
 
-// SweepBudgets deletes the full token buckets until ctx ends, so that the replica does not remember who was online.
-func (l *Lane[R]) SweepBudgets(ctx context.Context) {
-	for notify.Sleep(ctx, budgetSweepInterval) == nil {
-		l.mutex.Lock()
-		l.budgets.deleteFullBuckets(l.Env.Clock.Now())
-		l.mutex.Unlock()
-	}
-}
+// MaintainBudgets calls Budgets.Run.
+func (l *Lane[R]) MaintainBudgets(ctx context.Context) { l.Budgets.Run(ctx) }
 
 // Submit does not block, and retains request.Onions. ctx must last as long as the replica, because the round runs under it.
 func (l *Lane[R]) Submit(ctx context.Context, member MemberKey, recipient R, request *hushpb.LaneSubmission) {
-	if refusal, isAdmitted := l.admitSubmission(ctx, member, recipient, request); !isAdmitted {
-		l.sendAnswers([]Answer[R]{{Recipient: recipient, round: request.Round, outcome: refusal}})
+	answer := Answer[R]{Recipient: recipient, round: request.Round}
+	if answer.outcome = l.admitSubmission(ctx, member, request, &answer); answer.outcome != hushpb.LaneReplies_OUTCOME_ANSWERED {
+		l.sendAnswers([]Answer[R]{answer})
 	}
 }
 
-func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, recipient R, request *hushpb.LaneSubmission) (_ outcome, ok bool) {
+// admitSubmission returns OUTCOME_ANSWERED if the submission's round will answer it. It may set answer.retryRound.
+func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, request *hushpb.LaneSubmission, answer *Answer[R]) outcome {
 	network, now := l.Env.Network, l.Env.Clock.Now()
 	if request.Round > network.RoundAt(now.Add(maxClockError))+1 || request.Round < network.RoundAt(now.Add(-network.RoundInterval/2)) {
-		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED, false
+		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED
 	}
 	published := l.Env.Store.FindNewestDirectory(request.Round)
 	if published == nil || published.Serial != request.DirectorySerial {
-		return hushpb.LaneReplies_OUTCOME_STALE_DIRECTORY, false
+		return hushpb.LaneReplies_OUTCOME_STALE_DIRECTORY
 	}
 	class := published.GetClass(l.Class)
 	onionSize := class.Layout.OnionSize(int(directory.Entry))
@@ -140,16 +137,17 @@ func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, recipie
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	open := l.rounds[request.Round]
-	keptCount := min(slotCount, l.budgets.countSlots(member, class, network.CloseTime(request.Round)))
+	keptCount, retryRound := l.Budgets.PermitSlots(member, class, request.Round, slotCount, int(request.LaterSlotCount))
 	switch {
 	case slotCount == 0 || slotCount > class.MaxRoundSlots || len(request.Onions)%onionSize != 0 || open != nil && open.members[member]:
-		return hushpb.LaneReplies_OUTCOME_INVALID, false
+		return hushpb.LaneReplies_OUTCOME_INVALID
 	case open == nil && request.Round <= l.sealedRound, open != nil && open.members == nil:
-		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED, false
+		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED
 	case keptCount <= 0:
-		return hushpb.LaneReplies_OUTCOME_OVER_BUDGET, false
-	case l.bufferedSize > 2*maxBufferedSize:
-		return hushpb.LaneReplies_OUTCOME_OVERLOADED, false
+		answer.retryRound = retryRound
+		return hushpb.LaneReplies_OUTCOME_OVER_BUDGET
+	case l.bufferedSize > 2*maxBufferedSize, l.IsOverloaded != nil && l.IsOverloaded():
+		return hushpb.LaneReplies_OUTCOME_OVERLOADED
 	case l.bufferedSize > maxBufferedSize:
 		keptCount = 1
 	}
@@ -164,8 +162,8 @@ func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, recipie
 	}
 	l.bufferedSize += len(onions)
 	open.members[member] = true
-	open.submissions = append(open.submissions, submission[R]{member, recipient, published, onions})
-	return 0, true
+	open.submissions = append(open.submissions, submission[R]{member, answer.Recipient, published, onions})
+	return hushpb.LaneReplies_OUTCOME_ANSWERED
 }
 
 func (l *Lane[R]) sendAnswers(answers []Answer[R]) {

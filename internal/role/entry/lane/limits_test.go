@@ -9,6 +9,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 func sumValues[T int | uint32](values []T) (sum T) {
@@ -72,7 +73,7 @@ const (
 // sizes and durations of the rounds. The controller sees a round only once it has finished or is the oldest running one.
 func simulateChain(roundCount, demand, throughput int) (samples []*hushpb.LaneSample) {
 	const firstRound, fixedDelay = 100, 400 * time.Millisecond
-	controller, backlog := newCapacityController(modelMaxDuration), 0
+	controller, backlog := newCapacityController(onion.ClassRead, modelMaxDuration), 0
 	for index := range roundCount {
 		var seen *hushpb.LaneSample
 		runningCount := 0
@@ -136,7 +137,7 @@ func TestOnlyALargeRoundCountsAsOverload(t *testing.T) {
 		"slow lanes":          {[]*hushpb.LaneSample{fast, slow, slow}, false, 2250},
 		"skipped write round": {[]*hushpb.LaneSample{fast, fast, fast}, true, 2250},
 	} {
-		if actual := newCapacityController(modelMaxDuration).planCapacity(10, test.samples, test.isWriteBehind, 1<<20); actual != test.expected {
+		if actual := newCapacityController(onion.ClassRead, modelMaxDuration).planCapacity(10, test.samples, test.isWriteBehind, 1<<20); actual != test.expected {
 			t.Errorf("%s: capacity is %d, expected %d", name, actual, test.expected)
 		}
 	}

@@ -57,8 +57,9 @@ type joinedRound struct {
 	joins map[string]join
 	// planTime is by the agreed clock.
 	planTime time.Time
-	// plan stays nil if the round is skipped.
-	plan *hushpb.RoundPlan
+	// plan stays nil if the round is skipped. isShed means that overload is the cause.
+	plan   *hushpb.RoundPlan
+	isShed bool
 }
 
 type join struct {
@@ -73,7 +74,7 @@ func NewPlanner(env *role.Environment) *Planner {
 	for class := onion.ClassWrite + 1; class < onion.ClassCount; class++ {
 		p.classes[uint32(class)] = &classPlanner{
 			rounds:     map[uint64]*joinedRound{},
-			controller: newCapacityController(max(4*env.Network.RoundInterval, env.Network.RoundTimeout/5)),
+			controller: newCapacityController(class, max(4*env.Network.RoundInterval, env.Network.RoundTimeout/5)),
 			capacityGauge: promauto.With(env.Metrics).NewGauge(prometheus.GaugeOpts{
 				Name: dataflow.FormatMetricName(class, "round_capacity"), Help: "Onion limit of the last round that this replica planned.",
 			}),
@@ -100,8 +101,8 @@ func (p *Planner) JoinRound(ctx context.Context, request *hushpb.JoinRoundReques
 	if err := p.env.Clock.WaitUntil(ctx, round.planTime); err != nil {
 		return nil, err
 	}
-	plan := p.getPlan(request, round)
-	if findLane(plan, nodeName) < 0 {
+	plan, isShed := p.getPlan(request, round)
+	if !isShed && findLane(plan, nodeName) < 0 {
 		return nil, status.Errorf(codes.FailedPrecondition, "round %d was skipped, or planned without node %s", request.Round, nodeName)
 	}
 	return &hushpb.JoinRoundResponse{Plan: plan}, nil
@@ -131,22 +132,25 @@ func (p *Planner) addJoin(nodeName string, added join) (*joinedRound, error) {
 }
 
 // getPlan plans round in the first call.
-func (p *Planner) getPlan(request *hushpb.JoinRoundRequest, round *joinedRound) *hushpb.RoundPlan {
+func (p *Planner) getPlan(request *hushpb.JoinRoundRequest, round *joinedRound) (_ *hushpb.RoundPlan, isShed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	maps.DeleteFunc(round.joins, func(_ string, joined join) bool { return joined.callContext.Err() != nil })
 	if len(round.joins) > 0 && p.leader != nil {
-		round.plan = p.buildPlan(request.TrafficClass, request.Round, round.joins)
+		round.plan, round.isShed = p.buildPlan(request.TrafficClass, request.Round, round.joins)
 	}
 	round.joins = nil
-	return round.plan
+	return round.plan, round.isShed
 }
 
 // buildPlan returns nil without a directory or a recent committed write round. Hops erase their bindings only while rounds are decided.
-func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]join) *hushpb.RoundPlan {
+func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]join) (_ *hushpb.RoundPlan, isShed bool) {
 	plan, isWriteBehind := p.leader.DraftPlan(round)
 	if plan == nil {
-		return nil
+		return nil, false
+	}
+	if classNumber == uint32(onion.ClassUpload) && (isWriteBehind || p.classes[uint32(onion.ClassRead)].controller.isRecovering(round)) {
+		return nil, true
 	}
 	class, network, nodeNames := p.classes[classNumber], p.env.Network, slices.Sorted(maps.Keys(joins))
 	class.asOf = max(class.asOf, plan.AsOf)
@@ -157,7 +161,7 @@ func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]j
 		samples, submissionCounts = append(samples, joins[name].Sample), append(submissionCounts, joins[name].SubmissionCount)
 	}
 	if class.asOf == 0 || class.asOf > round || round-class.asOf > network.CountRounds(network.RoundTimeout) {
-		return nil
+		return nil, false
 	}
 	limit := min(cmp.Or(p.env.Topology().RoundCapacity, network.Parameters.MaxRoundSize), network.Parameters.MaxRoundSize)
 	capacity := class.controller.planCapacity(round, samples, isWriteBehind, limit)
@@ -166,7 +170,7 @@ func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]j
 	for index, quota := range divideCapacity(capacity, submissionCounts) {
 		plan.Lanes = append(plan.Lanes, &hushpb.RoundPlan_Lane{NodeName: nodeNames[index], Quota: quota})
 	}
-	return plan
+	return plan, false
 }
 
 // findLane returns the input partition of a node's lane, or -1. plan may be nil.

@@ -47,7 +47,7 @@ type submission[R any] struct {
 // runRound answers every submission of r.
 func (l *Lane[R]) runRound(ctx context.Context, r *round[R]) {
 	plan, refusal := l.joinRound(ctx, r)
-	if plan != nil {
+	if plan != nil && l.WaitForWriteSeal != nil {
 		l.WaitForWriteSeal(ctx, r.number)
 	}
 	refusals, answers := l.closeRound(r, plan, refusal)
@@ -90,6 +90,9 @@ func (l *Lane[R]) joinRound(ctx context.Context, r *round[R]) (*hushpb.RoundPlan
 		}
 		return response.GetPlan(), err
 	})
+	if err == nil && plan == nil {
+		return nil, hushpb.LaneReplies_OUTCOME_OVERLOADED
+	}
 	if err != nil || plan.GetRound() != r.number || findLane(plan, l.Env.NodeName) < 0 {
 		return nil, hushpb.LaneReplies_OUTCOME_ROUND_CLOSED
 	}
@@ -128,7 +131,7 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	defer close(r.closed)
-	submissions, closeTime := r.submissions, l.Env.Network.CloseTime(r.number)
+	submissions := r.submissions
 	r.members, r.submissions, r.plan, r.sealTime = nil, nil, plan, time.Now()
 	l.sealedRound, l.lastSubmissionCount = max(l.sealedRound, plan.GetRound()), len(submissions)
 
@@ -136,7 +139,7 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 	for index, next := range submissions {
 		l.bufferedSize -= len(next.onions)
 		class := next.directory.GetClass(l.Class)
-		permittedCount := min(len(next.onions)/class.Layout.OnionSize(int(directory.Entry)), l.budgets.countSlots(next.member, class, closeTime))
+		permittedCount, _ := l.Budgets.PermitSlots(next.member, class, r.number, len(next.onions)/class.Layout.OnionSize(int(directory.Entry)), 0)
 		switch {
 		case plan == nil:
 			outcomes[index] = refusal
@@ -153,6 +156,7 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 			r.reachedCapacity += planned.Quota
 		}
 	}
+	charges := make([]Charge, 0, len(submissions))
 	for index, next := range submissions {
 		answer, slotCount := Answer[R]{Recipient: next.recipient, round: r.number}, slotCounts[index]
 		if slotCount == 0 {
@@ -162,11 +166,12 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 		}
 		class := next.directory.GetClass(l.Class)
 		onionSize := class.Layout.OnionSize(int(directory.Entry))
-		l.budgets.chargeSlots(next.member, class, closeTime, slotCount)
+		charges = append(charges, Charge{next.member, class, slotCount})
 		r.onions = slices.AppendSeq(r.onions, slices.Chunk(next.onions[:slotCount*onionSize], onionSize))
 		answer.replies = make([][]byte, slotCount)
 		answers = append(answers, answer)
 	}
+	l.Budgets.ChargeRound(r.number, charges)
 	l.metrics.sealedOnions.Add(float64(len(r.onions)))
 	l.metrics.excludedOnions.Add(float64(offeredCount - len(r.onions)))
 	return refusals, answers

@@ -91,10 +91,7 @@ func (c Config) ComputeResults(reader *kv.Reader, round uint64, input *Input, si
 	})
 	selections = sortByPrefix(selections, func(s *selection) uint64 { return s.firstPosition.getApproximateOrder() }, func(_, _ *selection) int { return 0 })
 
-	parts := make(dataflow.Parts, len(input.partSizes))
-	for index, size := range input.partSizes {
-		parts[index].Elements = make([][]byte, size)
-	}
+	parts := input.AllocateResults()
 	kv.RunParallel(reader, selections, func(reader *kv.Reader, selections []selection) {
 		var encoded []byte
 		var acknowledgements []*hushpb.ReportAcknowledgement

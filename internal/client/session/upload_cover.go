@@ -1,0 +1,83 @@
+package session
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/rendition"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	// meanCoverDelay is the mean time in the foreground from a due time to its cover upload. Without it,
+	// the cover of a member who is mostly offline would always leave on connecting, unlike a file.
+	meanCoverDelay = time.Minute
+	// maxUploadDuration ends a cover upload that makes no progress, as a member would end a file's.
+	maxUploadDuration = 2 * time.Minute
+)
+
+// CoverSchedule holds the state of a member's cover uploads, which must outlast its sessions.
+type CoverSchedule struct {
+	// DueTime is the last argument of SaveDueTime, or zero.
+	DueTime     time.Time
+	SaveDueTime func(time.Time) error
+	// TakeReplacement, if set, may return an upload to send instead of the cover, such as a reporter's copy of a file.
+	// It learns the outcome through its SaveProgress.
+	TakeReplacement func() (_ Upload, found bool)
+}
+
+// SendCoverUploads sends uploads that store nothing until ctx ends or SaveDueTime fails. Their times depend only on
+// randomness, and on when the session is online in the foreground (I10). A failed one is not repeated.
+func (s *Session) SendCoverUploads(ctx context.Context, schedule CoverSchedule) error {
+	for notify.Sleep(ctx, drawExponential(meanCoverDelay)) == nil {
+		now, interval, isActive := s.findCoverInterval()
+		if !isActive || schedule.DueTime.After(now) && schedule.DueTime.Before(now.Add(16*interval)) {
+			continue
+		}
+		isDue := !schedule.DueTime.IsZero() && !schedule.DueTime.After(now)
+		// The wait for the foreground does not lower the rate, and a long absence earns at most a day of uploads.
+		if start := now.Add(-24 * time.Hour); !isDue {
+			schedule.DueTime = now
+		} else if schedule.DueTime.Before(start) {
+			schedule.DueTime = start
+		}
+		schedule.DueTime = schedule.DueTime.Add(drawExponential(interval))
+		if err := schedule.SaveDueTime(schedule.DueTime); err != nil {
+			return err
+		}
+		if isDue {
+			s.sendCoverUpload(ctx, schedule)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Session) sendCoverUpload(ctx context.Context, schedule CoverSchedule) {
+	upload := Upload{Operations: rendition.ListCoverSlots(rand.Uint64())}
+	if schedule.TakeReplacement != nil {
+		if replacement, found := schedule.TakeReplacement(); found {
+			upload = replacement
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxUploadDuration)
+	defer cancel()
+	_, _ = s.UploadChunks(ctx, upload) // Nothing depends on a cover upload.
+}
+
+// findCoverInterval returns false unless the session is online in the foreground.
+func (s *Session) findCoverInterval() (now time.Time, interval time.Duration, isActive bool) {
+	now, isActive = s.Now()
+	keys := s.member.store.FindNewestDirectory(s.member.network.RoundAt(now))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !isActive || keys == nil || !s.status.isOnline() || s.schedule.isBackground {
+		return now, 0, false
+	}
+	return now, keys.GetClass(onion.ClassUpload).CoverInterval, true
+}
+
+func drawExponential(mean time.Duration) time.Duration {
+	return time.Duration(rand.ExpFloat64() * float64(mean))
+}

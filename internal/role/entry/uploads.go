@@ -1,0 +1,109 @@
+package entry
+
+import (
+	"context"
+	"sync"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/entry/lane"
+	"hushmarket.example/hush/onion"
+)
+
+// maxUnchargedCount bounds the charges that wait for the shard's log. Beyond it, the replica refuses uploads.
+const maxUnchargedCount = 4096
+
+// newUploadLane connects the lane of the upload class to the parts of s.
+func newUploadLane(s *Shard) *lane.Lane[*connection] {
+	budgets := &uploadBudgets{log: s.log, uncharged: map[lane.MemberKey]uint64{}}
+	return lane.New(lane.Config[*connection]{
+		Env: s.env, Class: onion.ClassUpload, Workers: &s.workers, Budgets: budgets,
+		IsOverloaded: func() bool {
+			return s.registry.slotAllowance.Load() < directory.MaxSlotAllowance || budgets.isBacklogged()
+		},
+		GetCommittedRound: func() uint64 { return findCommittedRound(s.decisions) },
+		SendAnswers: func(answers []lane.Answer[*connection]) {
+			sendToEach(answers, func(answer lane.Answer[*connection]) {
+				answer.Recipient.sendAnswer(&hushpb.ServerFrame{ChunkReplies: answer.BuildMessage()})
+			})
+		},
+	})
+}
+
+// receiveChunks handles a frame that has neither a Submission nor reads.
+func (a *admitter) receiveChunks(ctx context.Context, conn *connection, chunks *hushpb.LaneSubmission) error {
+	if chunks == nil {
+		return errInvalidFrame
+	}
+	if conn.isOpen() {
+		a.uploads.Submit(ctx, conn.member, conn, chunks)
+	}
+	return nil
+}
+
+// uploadBudgets is the lane.Budgets that the shard's log replicates, so a member has one budget on all replicas and
+// connections. It permits all of a submission or none. A round does not wait for the commit of its charges.
+type uploadBudgets struct {
+	log     *shardLog
+	charged notify.Signal
+
+	mutex sync.Mutex
+	// uncharged holds the refill rounds that have not been proposed, of the rounds up to lastRound.
+	uncharged map[lane.MemberKey]uint64
+	lastRound uint64
+}
+
+func (b *uploadBudgets) countRefillRounds(class directory.Class, slotCount int) uint64 {
+	return b.log.env.Network.CountRounds(class.SlotInterval) * uint64(slotCount)
+}
+
+func (b *uploadBudgets) PermitSlots(member lane.MemberKey, class directory.Class, round uint64, slotCount, laterCount int) (int, uint64) {
+	fullRound := max(b.log.state.GetUploadFullRound(member), round)
+	b.mutex.Lock()
+	fullRound += b.uncharged[member] + b.countRefillRounds(class, slotCount+min(laterCount, class.BurstSlots))
+	b.mutex.Unlock()
+	if burstRounds := b.countRefillRounds(class, class.BurstSlots); fullRound > round+burstRounds {
+		return 0, fullRound - burstRounds
+	}
+	return slotCount, 0
+}
+
+func (b *uploadBudgets) ChargeRound(round uint64, charges []lane.Charge) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, charge := range charges {
+		b.uncharged[charge.Member] += b.countRefillRounds(charge.Class, charge.SlotCount)
+		b.lastRound = max(b.lastRound, round)
+	}
+	b.charged.Broadcast()
+}
+
+func (b *uploadBudgets) isBacklogged() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.uncharged) > maxUnchargedCount
+}
+
+// Run proposes one command at a time, each with a newer round than the last.
+func (b *uploadBudgets) Run(ctx context.Context) {
+	var charges *hushpb.UploadCharges
+	takeCharges := func() bool {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if b.lastRound <= charges.GetRound() {
+			return false
+		}
+		charges = &hushpb.UploadCharges{Lane: b.log.getLane(), Round: b.lastRound}
+		for member, refillRounds := range b.uncharged {
+			charges.MemberKeys, charges.RefillRounds = append(charges.MemberKeys, member[:]...), append(charges.RefillRounds, refillRounds)
+		}
+		clear(b.uncharged)
+		return true
+	}
+	for b.charged.WaitUntil(ctx, takeCharges) == nil {
+		b.log.env.RetryStep(ctx, "charge the upload budgets", func(ctx context.Context) error {
+			return b.log.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_UploadCharges{UploadCharges: charges}})
+		})
+	}
+}
