@@ -30,7 +30,8 @@ func TestReadsUseWriteSlotsOnlyIfThoseAcceptThem(t *testing.T) {
 		flows := []Flow{newFlow('r', 9, Flow{Operations: OperationsRead, ReadyRound: 1}), newFlow('w', 1, Flow{})}
 		offer := session.Offer{Round: 5, SlotCounts: [onion.ClassCount]int{onion.ClassWrite: 3, onion.ClassRead: 2}, AcceptsReads: acceptsReads}
 		var classes []string
-		for _, slots := range new(Scheduler).FillRound(offer, flows, nil, nil) {
+		filled := new(Scheduler).FillRound(offer, flows, nil, nil)
+		for _, slots := range filled[:onion.ClassUpload] {
 			var names []byte
 			for _, slot := range slots {
 				names = append(names, slot.Operation.Address[0])
