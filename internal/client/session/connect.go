@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -210,7 +212,14 @@ func (c *connector) sendHello(connection *connection) error {
 	hello.Standby = connection.isStandby
 	hello.TopologyVersion = c.member.store.Topology(directory.Entry).Version
 	hello.DirectorySerials = c.member.store.Summarize().DirectorySerials
-	connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}})
+	frames := []proto.Message{&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}}
+	if !connection.isStandby { // The digests then come with the Welcome.
+		c.mutex.Lock()
+		request := c.uplink.feed.updateSubscription(connection)
+		c.mutex.Unlock()
+		frames = append(frames, &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_IndexRequest{IndexRequest: request}})
+	}
+	connection.sendFrames(frames...)
 	return nil
 }
 

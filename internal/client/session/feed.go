@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -66,35 +67,49 @@ func (f *roundFeed) findMaxPlausibleTime() time.Time {
 	return time.Unix(0, int64(f.decidedOffset+readMonotonic()+f.member.network.RoundTimeout+outcomeTimeout))
 }
 
-// handleIndex gives the Handler the rounds of an index that it has not yet seen.
 func (f *roundFeed) handleIndex(signed *hushpb.Signed) error {
 	verified, err := f.member.shared.indexes.verifyDocument(f.member.network, signed, parseIndex)
 	if err != nil {
 		return err
 	}
-	index, nextRound := verified.Index, &f.nextBroadcastRound
+	return f.deliverIndex(verified, verified.Index)
+}
+
+func (f *roundFeed) handleDigest(signed *hushpb.Signed) error {
+	verified, err := f.member.shared.digests.verifyDocument(f.member.network, signed, parseDigest)
+	if err != nil {
+		return err
+	}
+	index := verified.expandRounds()
+	if len(index.Rounds) > maxPromptIndexRounds {
+		f.member.shared.absenceIndexSize.Add(uint64(len(signed.Payload) + len(signed.Signature)))
+		f.member.shared.absenceRoundCount.Add(uint64(len(index.Rounds)))
+	}
+	return f.deliverIndex(&verified.bucketIndex, index)
+}
+
+// deliverIndex gives the Handler the rounds of index, the content of verified, that it has not yet seen.
+func (f *roundFeed) deliverIndex(verified *bucketIndex, index Index) error {
+	nextRound := &f.nextBroadcastRound
 	if !index.IsBroadcast {
 		nextRound = &f.nextIndexRound
 		if verified.bucket != directory.BucketOf(f.member.bucketValue, verified.bucketBits) {
 			return fmt.Errorf("the entry sent another bucket's index for round %d", index.LastRound)
 		}
-		if len(index.Rounds) > maxPromptIndexRounds {
-			f.member.shared.absenceIndexSize.Add(uint64(len(signed.Payload) + len(signed.Signature)))
-			f.member.shared.absenceRoundCount.Add(uint64(len(index.Rounds)))
-		}
-		ageRounds := max(f.lastDecidedRound, index.LastRound) - index.FirstRound
-		if index.FirstRound > *nextRound && ageRounds < f.member.network.CountRounds(minIndexRetention) {
-			return fmt.Errorf("the entry withheld the index of rounds %d to %d", *nextRound, index.FirstRound-1)
-		}
 		// Every committed round has hints, if only dummies.
-		if len(index.Rounds) > 0 && !f.member.store.HasDirectory(verified.directoryDigest) {
+		isMissing := func(digest []byte) bool { return !f.member.store.HasDirectory(digest) }
+		if len(index.Rounds) > 0 && (len(verified.directoryDigests) == 0 || slices.ContainsFunc(verified.directoryDigests, isMissing)) {
 			return fmt.Errorf("the entry withheld the directory of rounds %d to %d", index.FirstRound, index.LastRound)
 		}
+	}
+	ageRounds := max(f.lastDecidedRound, index.LastRound) - index.FirstRound
+	if index.FirstRound > *nextRound && ageRounds < f.member.network.CountRounds(minIndexRetention) {
+		return fmt.Errorf("the entry withheld the index of rounds %d to %d", *nextRound, index.FirstRound-1)
 	}
 	if index.LastRound < *nextRound {
 		return nil
 	}
-	index.FollowsGap = index.FirstRound > *nextRound || *nextRound == 0
+	index.FollowsGap = index.FirstRound > *nextRound
 	index.DropRoundsBefore(*nextRound)
 	if len(index.Rounds) > 0 {
 		f.status.recordCommit(index.Rounds[len(index.Rounds)-1].Round)
@@ -113,8 +128,8 @@ func (f *roundFeed) handleIndex(signed *hushpb.Signed) error {
 // updateSubscription returns the IndexRequest to send, or nil if connection's is current.
 func (f *roundFeed) updateSubscription(connection *connection) *hushpb.IndexRequest {
 	held, epoch, isForeground := connection.subscription, f.member.network.EpochOf(f.nextIndexRound), !f.schedule.isBackground
-	// A background member would otherwise spend its catch-up waiting for the end of an aligned range.
-	isForeground = isForeground || f.schedule.catchUpRoundsLeft > 0 || f.member.timesDecisions
+	// A background member would otherwise spend its catch-up waiting for the next digests.
+	isForeground = isForeground || !f.status.isOnline() || f.schedule.catchUpRoundsLeft > 0 || f.member.timesDecisions
 	if connection.subscriptionEpoch == epoch+1 && held.GetForeground() == isForeground {
 		return nil
 	}
@@ -127,9 +142,11 @@ func (f *roundFeed) updateSubscription(connection *connection) *hushpb.IndexRequ
 		}
 	}
 	prefix := directory.BucketOf(f.member.bucketValue, bucketBits) << (32 - bucketBits)
-	if held != nil && held.BucketPrefix == prefix && held.Foreground == isForeground {
+	if held != nil && held.GetPrefixBits() == bucketBits && held.Foreground == isForeground {
 		return nil
 	}
-	connection.subscription = &hushpb.IndexRequest{BucketPrefix: prefix, FirstRound: f.nextIndexRound, Foreground: isForeground}
+	connection.subscription = &hushpb.IndexRequest{
+		BucketPrefix: prefix, PrefixBits: &bucketBits, FirstRound: min(f.nextIndexRound, f.nextBroadcastRound), Foreground: isForeground,
+	}
 	return connection.subscription
 }

@@ -111,9 +111,7 @@ type Index struct {
 	IsBroadcast bool
 	// FirstRound is the round after the previous Index of the same kind, unless FollowsGap.
 	FirstRound, LastRound uint64
-	// FollowsGap means that the hints of some rounds before FirstRound will never arrive. For the
-	// member's bucket, they fell out of retention. For the broadcast index, the session was not
-	// streaming it: this is the first Index, or it was offline or in the background.
+	// FollowsGap means that the hints of some rounds before FirstRound will never arrive, because they have expired.
 	FollowsGap bool
 	// IdleRoundCount rounds just before FirstRound did not commit.
 	IdleRoundCount uint64

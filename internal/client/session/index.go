@@ -1,6 +1,9 @@
 package session
 
 import (
+	"iter"
+
+	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
@@ -10,7 +13,7 @@ import (
 type bucketIndex struct {
 	Index
 	bucket, bucketBits uint32
-	directoryDigest    []byte
+	directoryDigests   [][]byte
 }
 
 func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex, error) {
@@ -24,7 +27,39 @@ func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex
 	}
 	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: document.FirstRound, LastRound: document.LastRound, Rounds: rounds}
 	index.IdleRoundCount, index.Losses = min(document.IdleRoundCount, document.FirstRound), document.Losses
-	return &bucketIndex{index, document.Bucket, document.BucketBits, document.DirectoryDigest}, nil
+	return &bucketIndex{index, document.Bucket, document.BucketBits, [][]byte{document.DirectoryDigest}}, nil
+}
+
+// bucketDigest is a verified hushpb.Digest. Its Index has no Rounds, which are far larger than the document.
+type bucketDigest struct {
+	bucketIndex
+	committedRounds iter.Seq[uint64]
+}
+
+func parseDigest(network *directory.Network, signed *hushpb.Signed) (*bucketDigest, error) {
+	document := new(hushpb.Digest)
+	if err := network.Verify(directory.Mailbox, signed, document); err != nil {
+		return nil, err
+	}
+	hints, err := digest.NewSpans(network).Parse(document)
+	if err != nil {
+		return nil, err
+	}
+	span := digest.GetSpan(document)
+	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: span.FirstRound, LastRound: span.LastRound, Digest: hints}
+	index.IdleRoundCount, index.Losses = min(document.IdleRoundCount, document.FirstRound), document.Losses
+	return &bucketDigest{bucketIndex{index, document.Bucket, document.BucketBits, document.DirectoryDigests}, digest.ScanCommittedRounds(document)}, nil
+}
+
+func (d *bucketDigest) expandRounds() Index {
+	index := d.Index
+	if !index.IsBroadcast {
+		index.Rounds = make([]RoundHints, 0, index.LastRound-index.FirstRound+1)
+		for round := range d.committedRounds {
+			index.Rounds = append(index.Rounds, RoundHints{Round: round})
+		}
+	}
+	return index
 }
 
 // DropRoundsBefore makes the index start at round or later. round must be at most LastRound.

@@ -78,6 +78,11 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 			return err
 		}
 	}
+	if frame.Digest != nil {
+		if err := r.feed.handleDigest(frame.Digest); err != nil {
+			return err
+		}
+	}
 	for _, signed := range frame.Indexes {
 		if err := r.feed.handleIndex(signed); err != nil {
 			return err

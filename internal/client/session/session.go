@@ -106,6 +106,7 @@ func New(config Config) (*Session, error) {
 		member: &s.member, dispatcher: &s.dispatcher, status: &s.status, schedule: &s.schedule,
 		nextIndexRound: max(config.NextIndexRound, config.Membership.JoinRound, 1),
 	}
+	s.feed.nextBroadcastRound = s.feed.nextIndexRound
 	s.uplink = uplink{
 		member: &s.member, status: &s.status, clock: &s.clock, schedule: &s.schedule, timing: &s.timing,
 		submissions: &s.submissions, feed: &s.feed, suspicionTimeout: delayEstimate{Value: minSuspicionTimeout},

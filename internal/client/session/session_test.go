@@ -261,7 +261,7 @@ func TestIndexesAreContiguous(t *testing.T) {
 	var subscription received[*hushpb.IndexRequest]
 	expectSubscription := func(firstRound uint64, isForeground bool) {
 		t.Helper()
-		expected := &hushpb.IndexRequest{BucketPrefix: 0xa0000000, FirstRound: firstRound, Foreground: isForeground}
+		expected := &hushpb.IndexRequest{BucketPrefix: 0xa0000000, PrefixBits: proto.Uint32(4), FirstRound: firstRound, Foreground: isForeground}
 		if subscription = testutil.ReceiveValue(t, entry.subscriptions); !proto.Equal(subscription.message, expected) {
 			t.Fatalf("subscription is %v, expected %v", subscription.message, expected)
 		}
@@ -286,6 +286,11 @@ func TestIndexesAreContiguous(t *testing.T) {
 
 	oldest := entry.network.RoundAt(time.Now().Add(-directory.MessageLifetime))
 	recent := entry.network.RoundAt(time.Now().Add(-time.Hour))
+	sendIndex(directory.Mailbox, onion.BucketBroadcast, oldest, recent)
+	expectIndex(Index{
+		IsBroadcast: true, FirstRound: oldest, LastRound: recent, FollowsGap: true,
+		Rounds: []RoundHints{{Round: recent - 1, Hints: hints}, {Round: recent, Hints: hints}},
+	})
 	sendIndex(directory.Mailbox, 0xa, oldest, recent)
 	expectIndex(Index{FirstRound: oldest, LastRound: recent, FollowsGap: true, Rounds: []RoundHints{{Round: recent - 1, Hints: hints}, {Round: recent, Hints: hints}}})
 
@@ -300,8 +305,9 @@ func TestIndexesAreContiguous(t *testing.T) {
 	sendIndex(directory.Mailbox, 0xa, recent+1, recent+3)
 	expectSubscription(recent+1, true)
 
-	sendIndex(directory.Mailbox, onion.BucketBroadcast, 20, 21)
-	expectIndex(Index{IsBroadcast: true, FirstRound: 20, LastRound: 21, FollowsGap: true, Rounds: []RoundHints{{Round: 20, Hints: hints}, {Round: 21, Hints: hints}}})
+	// So does a withheld round of the broadcast index, which would make the member probe its groups.
+	sendIndex(directory.Mailbox, onion.BucketBroadcast, recent+2, recent+3)
+	expectSubscription(recent+1, true)
 	session.SetBackground(true)
 	expectSubscription(recent+1, false)
 }

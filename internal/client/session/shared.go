@@ -38,6 +38,7 @@ type Shared struct {
 	receiptRoots documentCache[*hushpb.ReceiptRoot]
 	decisions    documentCache[*hushpb.Decision]
 	indexes      documentCache[*bucketIndex]
+	digests      documentCache[*bucketDigest]
 	// replicaActivity maps an address to the *atomic.Int64 instant at which any session last read from it.
 	replicaActivity sync.Map
 	// fillDuration is the newest timing.fillDuration of any session.

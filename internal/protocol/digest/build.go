@@ -20,12 +20,16 @@ const (
 	maxGroupFloor   = 1024
 	// Each further level of a group digest is larger by one part in groupLevelDivisor.
 	groupLevelDivisor = 16
+	// A digest of more mailboxes is incomplete, so that it fits a frame. At the first, 1 in 32 addresses matches falsely.
+	maxBucketCount = 1 << 19
+	maxGroupCount  = 1 << 21
 )
 
 // A Draft is a digest without its hints.
 type Draft struct {
 	// Secret never leaves the mailbox tier.
 	Secret []byte
+	Spans  Spans
 	Span   Span
 	// Tokens may repeat. Building a digest reorders them.
 	Tokens []Token
@@ -42,14 +46,16 @@ func (d Draft) BuildBucketDigest(header *hushpb.Digest, committedRounds []uint64
 		header.RunLengths[len(header.RunLengths)-1]++
 		nextRound = round + 1
 	}
-	return d.addHints(header, func(mailboxCount, extraCount int) int { return max(mailboxCount, level, 1) + extraCount })
+	return d.addHints(header, maxBucketCount, func(mailboxCount, extraCount int) int {
+		return max(mailboxCount, min(level, maxBucketCount), 1) + extraCount
+	})
 }
 
 // BuildGroupDigest pads to the least level that holds the mailboxes and some noise.
-func (d Draft) BuildGroupDigest(spans Spans, isIncomplete bool) *hushpb.Digest {
+func (d Draft) BuildGroupDigest(isIncomplete bool) *hushpb.Digest {
 	header := &hushpb.Digest{Bucket: onion.BucketBroadcast, IsIncomplete: isIncomplete}
-	return d.addHints(header, func(mailboxCount, extraCount int) int {
-		return spans.computeGroupLevel(d.Span.CountRounds(), mailboxCount+extraCount)
+	return d.addHints(header, maxGroupCount, func(mailboxCount, extraCount int) int {
+		return d.Spans.computeGroupLevel(d.Span.CountRounds(), mailboxCount+extraCount)
 	})
 }
 
@@ -63,13 +69,16 @@ func (s Spans) computeGroupLevel(roundCount uint64, hintCount int) int {
 
 // addHints derives the salt and the dummies from the secret and from all content. So a repeated build gives the same
 // bytes, and a build with other content, as after a rollback, shares neither its real hints nor its dummies.
-func (d Draft) addHints(document *hushpb.Digest, computeSize func(mailboxCount, extraCount int) int) *hushpb.Digest {
+func (d Draft) addHints(document *hushpb.Digest, maxCount int, computeSize func(mailboxCount, extraCount int) int) *hushpb.Digest {
 	slices.SortFunc(d.Tokens, func(a, b Token) int { return bytes.Compare(a[:], b[:]) })
 	tokens := make([]byte, 0, len(d.Tokens)*TokenSize)
 	for index := range d.Tokens {
 		if index == 0 || d.Tokens[index] != d.Tokens[index-1] {
 			tokens = append(tokens, d.Tokens[index][:]...)
 		}
+	}
+	if document.IsIncomplete = document.IsIncomplete || len(tokens) > maxCount*TokenSize; document.IsIncomplete {
+		tokens = nil
 	}
 	document.Version, document.FirstRound, document.RoundCount = Version, d.Span.FirstRound, uint32(d.Span.CountRounds())
 	document.Hints = tokens
@@ -82,7 +91,7 @@ func (d Draft) addHints(document *hushpb.Digest, computeSize func(mailboxCount, 
 	}
 	document.HintCount = uint32(computeSize(len(tokens)/TokenSize, extraCount))
 
-	hints, values := newHints(document), make([]uint32, 0, document.HintCount)
+	hints, values := d.Spans.newHints(document), make([]uint32, 0, document.HintCount)
 	block := hints.newCipher()
 	for token := range slices.Chunk(tokens, TokenSize) {
 		values = append(values, hints.computeHint(block, (*Token)(token)))

@@ -31,8 +31,10 @@ const (
 	saltSize = 8
 	// A bucket digest's hints are below bucketHintLimit.
 	bucketHintLimit = 1 << 24
-	// A group digest's hints are below groupFalseMatchPeriod times their number.
-	groupFalseMatchPeriod = 64
+	// A group digest's hints are below groupFalseMatchPeriod times their number. A background member tests hundreds of
+	// digests a day, and has few slots to read with, so those up to its span have backgroundFalseMatchPeriod.
+	groupFalseMatchPeriod      = 64
+	backgroundFalseMatchPeriod = 256
 )
 
 const (
@@ -60,12 +62,16 @@ type Hints struct {
 	isIncomplete bool
 }
 
-func newHints(document *hushpb.Digest) *Hints {
+func (s Spans) newHints(document *hushpb.Digest) *Hints {
 	input := binary.BigEndian.AppendUint64(append([]byte(labelHintKey), document.Salt...), document.FirstRound)
 	hash := sha256.Sum256(binary.BigEndian.AppendUint32(input, document.RoundCount))
 	hints := &Hints{key: [16]byte(hash[:]), limit: bucketHintLimit, isIncomplete: document.IsIncomplete}
 	if document.Bucket == onion.BucketBroadcast {
-		hints.limit = min(groupFalseMatchPeriod*uint64(document.HintCount), 1<<32)
+		period := uint64(groupFalseMatchPeriod)
+		if uint64(document.RoundCount) <= backgroundShortCount*s.ShortRounds {
+			period = backgroundFalseMatchPeriod
+		}
+		hints.limit = min(period*uint64(document.HintCount), 1<<32)
 	}
 	return hints
 }
@@ -83,7 +89,7 @@ func (h *Hints) computeHint(block cipher.Block, token *Token) uint32 {
 }
 
 // Contains is true for each address that was written in the digest's span, and for each address if the digest is
-// incomplete. For another address, it is true in 1 of 64 group digests, or with probability Count / 2^24.
+// incomplete. For another address, it is true in at most 1 of 64 group digests, or with probability Count / 2^24.
 func (h *Hints) Contains(address [onion.AddressSize]byte) bool {
 	if h.isIncomplete {
 		return true
@@ -110,11 +116,10 @@ func (s Spans) Parse(document *hushpb.Digest) (hints *Hints, err error) {
 	}
 	roundCount := uint64(document.RoundCount)
 	if roundCount == 0 || roundCount > maxRoundCount || runTotal > roundCount || document.FirstRound > math.MaxInt64 ||
-		len(document.Salt) != saltSize || document.HintCount == 0 || document.BucketBits > directory.MaxBucketBits ||
-		document.IsIncomplete && !isGroup {
+		len(document.Salt) != saltSize || document.HintCount == 0 || document.BucketBits > directory.MaxBucketBits {
 		return nil, fmt.Errorf("the digest of %d rounds from %d is malformed", roundCount, document.FirstRound)
 	}
-	hints = newHints(document)
+	hints = s.newHints(document)
 	if hints.values, err = golomb.Decode(document.Hints, int(document.HintCount), hints.limit); err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func drawAddresses(source *rand.ChaCha8, count int) []address {
 }
 
 func newDraft(span Span, addresses []address) Draft {
-	draft := Draft{Secret: []byte("secret"), Span: span}
+	draft := Draft{Secret: []byte("secret"), Spans: defaultSpans, Span: span}
 	for _, written := range addresses {
 		draft.Tokens = append(draft.Tokens, DeriveToken(written))
 	}
@@ -50,7 +50,7 @@ func TestDigestListsEachWrittenMailboxAndFewOthers(t *testing.T) {
 	for _, writtenCount := range []int{0, 1, 700, 20_000} {
 		written := drawAddresses(source, writtenCount)
 		draft := newDraft(Span{1200, 2399}, written)
-		bucket, group := draft.BuildBucketDigest(new(hushpb.Digest), nil, 701), draft.BuildGroupDigest(defaultSpans, false)
+		bucket, group := draft.BuildBucketDigest(new(hushpb.Digest), nil, 701), draft.BuildGroupDigest(false)
 		for document, falseRate := range map[*hushpb.Digest]float64{bucket: float64(bucket.HintCount) / (1 << 24), group: 1.0 / 64} {
 			if count := countMatches(document, written); count != writtenCount {
 				t.Errorf("the digest of bucket %d lists %d of %d mailboxes", document.Bucket, count, writtenCount)
@@ -61,7 +61,7 @@ func TestDigestListsEachWrittenMailboxAndFewOthers(t *testing.T) {
 			}
 		}
 	}
-	if count := countMatches(newDraft(Span{0, 59}, nil).BuildGroupDigest(defaultSpans, true), others); count != len(others) {
+	if count := countMatches(newDraft(Span{0, 59}, nil).BuildGroupDigest(true), others); count != len(others) {
 		t.Errorf("an incomplete digest lists %d of %d mailboxes", count, len(others))
 	}
 }
@@ -130,7 +130,7 @@ func TestSpansCoverEveryAbsence(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	draft := newDraft(Span{60, 119}, []address{{1}})
 	f.Add(hushpb.Marshal(draft.BuildBucketDigest(new(hushpb.Digest), []uint64{60, 62}, 3)))
-	f.Add(hushpb.Marshal(draft.BuildGroupDigest(defaultSpans, false)))
+	f.Add(hushpb.Marshal(draft.BuildGroupDigest(false)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		document, err := hushpb.Unmarshal[hushpb.Digest](payload)
 		if err != nil {

@@ -13,6 +13,9 @@ const (
 	dayDuration   = 24 * time.Hour
 )
 
+// backgroundShortCount is the number of short spans whose digests a background member gets together.
+const backgroundShortCount = 2
+
 // A Span is a range of rounds, both ends included.
 type Span struct{ FirstRound, LastRound uint64 }
 
@@ -51,13 +54,19 @@ func (s Spans) FindIssueRound(decidedRound uint64) uint64 {
 	return max(s.FindShort(decidedRound+1).FirstRound, 1) - 1
 }
 
+// FindBackgroundIssueRound is FindIssueRound for a background member, who gets only some of the issues.
+func (s Spans) FindBackgroundIssueRound(decidedRound uint64) uint64 {
+	s.ShortRounds *= backgroundShortCount
+	return s.FindIssueRound(decidedRound)
+}
+
 // FindBucketSpan returns the span of the next bucket digest for a member who lacks the rounds from firstRound to
-// issueRound. Short spans serve the unfinished long span, and the last short span of the newest finished one.
+// issueRound. Short spans serve the unfinished long span, and a member who lacks no more than a background one does.
 func (s Spans) FindBucketSpan(firstRound, issueRound uint64) Span {
-	if long, short := s.FindLong(firstRound), s.FindShort(firstRound); long.LastRound > issueRound || short.LastRound == issueRound {
-		return short
+	if long := s.FindLong(firstRound); long.LastRound <= issueRound && issueRound-firstRound >= backgroundShortCount*s.ShortRounds {
+		return long
 	}
-	return s.FindLong(firstRound)
+	return s.FindShort(firstRound)
 }
 
 // FindGroupSpan is FindBucketSpan for the next group digest. It ends at issueRound, or with the day of firstRound.

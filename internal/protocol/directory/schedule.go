@@ -1,9 +1,6 @@
 package directory
 
-import (
-	"math/bits"
-	"time"
-)
+import "time"
 
 // The slot schedule (I10) is defined in time, so that its cost to a member is the same at any round
 // interval. Every client must use the same numbers, or the entry could tell them apart.
@@ -34,9 +31,6 @@ type Schedule struct {
 	CatchUpRounds int
 	// BackgroundRounds is the number of rounds in which a background member has one slot.
 	BackgroundRounds uint64
-	// BackgroundIndexRounds is the length of the aligned ranges in which a background member gets its
-	// index. It is a power of two.
-	BackgroundIndexRounds uint64
 }
 
 func (n *Network) deriveSchedule() Schedule {
@@ -44,13 +38,12 @@ func (n *Network) deriveSchedule() Schedule {
 	slotLimit := min(max(int(boostSlotsPerSecond*n.RoundInterval/time.Second), foregroundSlots), MaxSlotsPerRound)
 	peakSlots := min(int(peakSlotsPerSecond*n.RoundInterval/time.Second), maxPeakSlots, maxPeakOnionBytes/n.OnionLayout.OnionSize(int(Entry)))
 	return Schedule{
-		ForegroundSlots:       foregroundSlots,
-		SlotLimit:             slotLimit,
-		PeakSlots:             max(peakSlots, slotLimit),
-		DayRounds:             n.CountRoundsCeil(24 * time.Hour),
-		CatchUpRounds:         int(n.CountRoundsCeil(catchUpDuration)),
-		BackgroundRounds:      backgroundRounds,
-		BackgroundIndexRounds: 1 << bits.Len64(backgroundRounds/2), // The largest that is at most the period.
+		ForegroundSlots:  foregroundSlots,
+		SlotLimit:        slotLimit,
+		PeakSlots:        max(peakSlots, slotLimit),
+		DayRounds:        n.CountRoundsCeil(24 * time.Hour),
+		CatchUpRounds:    int(n.CountRoundsCeil(catchUpDuration)),
+		BackgroundRounds: backgroundRounds,
 	}
 }
 

@@ -37,7 +37,7 @@ type Digest struct {
 	HintCount uint32 `protobuf:"varint,7,opt,name=hint_count,json=hintCount,proto3" json:"hint_count,omitempty"`
 	// In the format of package golomb.
 	Hints []byte `protobuf:"bytes,8,opt,name=hints,proto3" json:"hints,omitempty"`
-	// Only in a group digest: the span has rounds of an earlier release, whose mailboxes are not listed.
+	// Any mailbox may have been written: there were too many, or the span has rounds whose mailboxes are unknown.
 	IsIncomplete bool `protobuf:"varint,9,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The remaining fields are only in a bucket digest.
 	// The lengths of the span's runs of rounds that alternately did not and did commit. The rounds after them did not.
@@ -177,7 +177,7 @@ type GetBucketDigestsRequest struct {
 	// Left-aligned, as in IndexRequest.
 	BucketPrefix uint32 `protobuf:"varint,1,opt,name=bucket_prefix,json=bucketPrefix,proto3" json:"bucket_prefix,omitempty"`
 	FirstRound   uint64 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	// The last round of a short span.
+	// The last round of a long span.
 	LastRound     uint64 `protobuf:"varint,3,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -287,68 +287,26 @@ func (x *GetIssuedDigestsRequest) GetOmitsBuckets() bool {
 	return false
 }
 
-type GetDigestsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spans         []*DigestSpan          `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetDigestsResponse) Reset() {
-	*x = GetDigestsResponse{}
-	mi := &file_hush_v1_digest_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetDigestsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetDigestsResponse) ProtoMessage() {}
-
-func (x *GetDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_digest_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetDigestsResponse.ProtoReflect.Descriptor instead.
-func (*GetDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_digest_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *GetDigestsResponse) GetSpans() []*DigestSpan {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
 // DigestSpan holds what a member of one bucket is sent for a range of rounds.
 type DigestSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in Digest. A span without a committed round has 0 for both, and is every member's.
+	// As in Digest. A range without a committed round has 0 for both, and is every member's.
 	Bucket     uint32  `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	BucketBits uint32  `protobuf:"varint,2,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
 	FirstRound uint64  `protobuf:"varint,3,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
 	LastRound  uint64  `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	Digest     *Signed `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	// They replace digest if no round committed, or if one precedes the network's upgrade to digests.
+	// A long span's may cover many spans without a decision, or end early at a size limit.
 	Indexes       []*Signed `protobuf:"bytes,6,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	IsLong        bool      `protobuf:"varint,7,opt,name=is_long,json=isLong,proto3" json:"is_long,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DigestSpan) Reset() {
 	*x = DigestSpan{}
-	mi := &file_hush_v1_digest_proto_msgTypes[4]
+	mi := &file_hush_v1_digest_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +318,7 @@ func (x *DigestSpan) String() string {
 func (*DigestSpan) ProtoMessage() {}
 
 func (x *DigestSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_digest_proto_msgTypes[4]
+	mi := &file_hush_v1_digest_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +331,7 @@ func (x *DigestSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestSpan.ProtoReflect.Descriptor instead.
 func (*DigestSpan) Descriptor() ([]byte, []int) {
-	return file_hush_v1_digest_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_digest_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DigestSpan) GetBucket() uint32 {
@@ -418,6 +376,13 @@ func (x *DigestSpan) GetIndexes() []*Signed {
 	return nil
 }
 
+func (x *DigestSpan) GetIsLong() bool {
+	if x != nil {
+		return x.IsLong
+	}
+	return false
+}
+
 var File_hush_v1_digest_proto protoreflect.FileDescriptor
 
 const file_hush_v1_digest_proto_rawDesc = "" +
@@ -452,9 +417,7 @@ const file_hush_v1_digest_proto_rawDesc = "" +
 	"\x17GetIssuedDigestsRequest\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x01 \x01(\x04R\tlastRound\x12#\n" +
-	"\romits_buckets\x18\x02 \x01(\bR\fomitsBuckets\"?\n" +
-	"\x12GetDigestsResponse\x12)\n" +
-	"\x05spans\x18\x01 \x03(\v2\x13.hush.v1.DigestSpanR\x05spans\"\xd9\x01\n" +
+	"\romits_buckets\x18\x02 \x01(\bR\fomitsBuckets\"\xf2\x01\n" +
 	"\n" +
 	"DigestSpan\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x1f\n" +
@@ -465,10 +428,11 @@ const file_hush_v1_digest_proto_rawDesc = "" +
 	"\n" +
 	"last_round\x18\x04 \x01(\x04R\tlastRound\x12'\n" +
 	"\x06digest\x18\x05 \x01(\v2\x0f.hush.v1.SignedR\x06digest\x12)\n" +
-	"\aindexes\x18\x06 \x03(\v2\x0f.hush.v1.SignedR\aindexes2\xb6\x01\n" +
-	"\x0eMailboxDigests\x12Q\n" +
-	"\x10GetBucketDigests\x12 .hush.v1.GetBucketDigestsRequest\x1a\x1b.hush.v1.GetDigestsResponse\x12Q\n" +
-	"\x10GetIssuedDigests\x12 .hush.v1.GetIssuedDigestsRequest\x1a\x1b.hush.v1.GetDigestsResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\aindexes\x18\x06 \x03(\v2\x0f.hush.v1.SignedR\aindexes\x12\x17\n" +
+	"\ais_long\x18\a \x01(\bR\x06isLong2\xaa\x01\n" +
+	"\x0eMailboxDigests\x12K\n" +
+	"\x10GetIssuedDigests\x12 .hush.v1.GetIssuedDigestsRequest\x1a\x13.hush.v1.DigestSpan0\x01\x12K\n" +
+	"\x10GetBucketDigests\x12 .hush.v1.GetBucketDigestsRequest\x1a\x13.hush.v1.DigestSpan0\x01B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_digest_proto_rawDescOnce sync.Once
@@ -482,30 +446,28 @@ func file_hush_v1_digest_proto_rawDescGZIP() []byte {
 	return file_hush_v1_digest_proto_rawDescData
 }
 
-var file_hush_v1_digest_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_hush_v1_digest_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_hush_v1_digest_proto_goTypes = []any{
 	(*Digest)(nil),                  // 0: hush.v1.Digest
 	(*GetBucketDigestsRequest)(nil), // 1: hush.v1.GetBucketDigestsRequest
 	(*GetIssuedDigestsRequest)(nil), // 2: hush.v1.GetIssuedDigestsRequest
-	(*GetDigestsResponse)(nil),      // 3: hush.v1.GetDigestsResponse
-	(*DigestSpan)(nil),              // 4: hush.v1.DigestSpan
-	(*AcceptedLoss)(nil),            // 5: hush.v1.AcceptedLoss
-	(*Signed)(nil),                  // 6: hush.v1.Signed
+	(*DigestSpan)(nil),              // 3: hush.v1.DigestSpan
+	(*AcceptedLoss)(nil),            // 4: hush.v1.AcceptedLoss
+	(*Signed)(nil),                  // 5: hush.v1.Signed
 }
 var file_hush_v1_digest_proto_depIdxs = []int32{
-	5, // 0: hush.v1.Digest.losses:type_name -> hush.v1.AcceptedLoss
-	4, // 1: hush.v1.GetDigestsResponse.spans:type_name -> hush.v1.DigestSpan
-	6, // 2: hush.v1.DigestSpan.digest:type_name -> hush.v1.Signed
-	6, // 3: hush.v1.DigestSpan.indexes:type_name -> hush.v1.Signed
+	4, // 0: hush.v1.Digest.losses:type_name -> hush.v1.AcceptedLoss
+	5, // 1: hush.v1.DigestSpan.digest:type_name -> hush.v1.Signed
+	5, // 2: hush.v1.DigestSpan.indexes:type_name -> hush.v1.Signed
+	2, // 3: hush.v1.MailboxDigests.GetIssuedDigests:input_type -> hush.v1.GetIssuedDigestsRequest
 	1, // 4: hush.v1.MailboxDigests.GetBucketDigests:input_type -> hush.v1.GetBucketDigestsRequest
-	2, // 5: hush.v1.MailboxDigests.GetIssuedDigests:input_type -> hush.v1.GetIssuedDigestsRequest
-	3, // 6: hush.v1.MailboxDigests.GetBucketDigests:output_type -> hush.v1.GetDigestsResponse
-	3, // 7: hush.v1.MailboxDigests.GetIssuedDigests:output_type -> hush.v1.GetDigestsResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 5: hush.v1.MailboxDigests.GetIssuedDigests:output_type -> hush.v1.DigestSpan
+	3, // 6: hush.v1.MailboxDigests.GetBucketDigests:output_type -> hush.v1.DigestSpan
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_digest_proto_init() }
@@ -521,7 +483,7 @@ func file_hush_v1_digest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_digest_proto_rawDesc), len(file_hush_v1_digest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

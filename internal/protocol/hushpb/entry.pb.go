@@ -73,6 +73,8 @@ type WatchPlansResponse struct {
 	LastDecision *Signed `protobuf:"bytes,2,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
 	// The most slots that any member may use in 64 rounds. 0 before the first round.
 	SlotAllowance uint32 `protobuf:"varint,3,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
+	// An entry of the first three releases does not, and so needs every round's index.
+	ServesDigests bool `protobuf:"varint,4,opt,name=serves_digests,json=servesDigests,proto3" json:"serves_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *WatchPlansResponse) GetSlotAllowance() uint32 {
 		return x.SlotAllowance
 	}
 	return 0
+}
+
+func (x *WatchPlansResponse) GetServesDigests() bool {
+	if x != nil {
+		return x.ServesDigests
+	}
+	return false
 }
 
 type ShardReport struct {
@@ -924,11 +933,12 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\x13hush/v1/entry.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x13hush/v1/round.proto\x1a\x1bhush/v1/upload_budget.proto\"4\n" +
 	"\x11WatchPlansRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
-	"afterRound\"\x99\x01\n" +
+	"afterRound\"\xc0\x01\n" +
 	"\x12WatchPlansResponse\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x124\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12%\n" +
-	"\x0eslot_allowance\x18\x03 \x01(\rR\rslotAllowance\"\x98\x03\n" +
+	"\x0eslot_allowance\x18\x03 \x01(\rR\rslotAllowance\x12%\n" +
+	"\x0eserves_digests\x18\x04 \x01(\bR\rservesDigests\"\x98\x03\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

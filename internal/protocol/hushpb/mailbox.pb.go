@@ -203,10 +203,12 @@ func (x *AcceptedLoss) GetAnnouncedRound() uint64 {
 type WatchDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 starts at the newest decision.
-	AfterRound    uint64 `protobuf:"varint,1,opt,name=after_round,json=afterRound,proto3" json:"after_round,omitempty"`
-	WithIndexes   bool   `protobuf:"varint,2,opt,name=with_indexes,json=withIndexes,proto3" json:"with_indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterRound  uint64 `protobuf:"varint,1,opt,name=after_round,json=afterRound,proto3" json:"after_round,omitempty"`
+	WithIndexes bool   `protobuf:"varint,2,opt,name=with_indexes,json=withIndexes,proto3" json:"with_indexes,omitempty"`
+	// With after_round 0: start at the first decision that no digest covers, if there is one.
+	StartsAfterDigests bool `protobuf:"varint,3,opt,name=starts_after_digests,json=startsAfterDigests,proto3" json:"starts_after_digests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchDecisionsRequest) Reset() {
@@ -253,10 +255,17 @@ func (x *WatchDecisionsRequest) GetWithIndexes() bool {
 	return false
 }
 
+func (x *WatchDecisionsRequest) GetStartsAfterDigests() bool {
+	if x != nil {
+		return x.StartsAfterDigests
+	}
+	return false
+}
+
 type WatchDecisionsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Decision *Signed                `protobuf:"bytes,1,opt,name=decision,proto3" json:"decision,omitempty"`
-	// Signed Indexes from the previous decided round + 1 to this round, by bucket number.
+	// Signed Indexes from the previous decided round + 1 to this round, by bucket number. Absent once digests have replaced them.
 	Indexes        []*Signed `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	BroadcastIndex *Signed   `protobuf:"bytes,3,opt,name=broadcast_index,json=broadcastIndex,proto3" json:"broadcast_index,omitempty"`
 	// The key of the round's rows. Set only if the round committed.
@@ -1102,11 +1111,12 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12'\n" +
-	"\x0fannounced_round\x18\x03 \x01(\x04R\x0eannouncedRound\"[\n" +
+	"\x0fannounced_round\x18\x03 \x01(\x04R\x0eannouncedRound\"\x8d\x01\n" +
 	"\x15WatchDecisionsRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\x12!\n" +
-	"\fwith_indexes\x18\x02 \x01(\bR\vwithIndexes\"\xc7\x01\n" +
+	"\fwith_indexes\x18\x02 \x01(\bR\vwithIndexes\x120\n" +
+	"\x14starts_after_digests\x18\x03 \x01(\bR\x12startsAfterDigests\"\xc7\x01\n" +
 	"\x16WatchDecisionsResponse\x12+\n" +
 	"\bdecision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bdecision\x12)\n" +
 	"\aindexes\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\aindexes\x128\n" +

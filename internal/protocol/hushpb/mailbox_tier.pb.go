@@ -529,8 +529,12 @@ type StagedReport struct {
 	// The replica that reports. Control sets it.
 	NodeName string `protobuf:"bytes,7,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// The shard's MailboxShardHead.own_loss and losses.
-	Loss          *AcceptedLoss   `protobuf:"bytes,20,opt,name=loss,proto3" json:"loss,omitempty"`
-	Losses        []*AcceptedLoss `protobuf:"bytes,21,rep,name=losses,proto3" json:"losses,omitempty"`
+	Loss   *AcceptedLoss   `protobuf:"bytes,20,opt,name=loss,proto3" json:"loss,omitempty"`
+	Losses []*AcceptedLoss `protobuf:"bytes,21,rep,name=losses,proto3" json:"losses,omitempty"`
+	// For each write of hints: bucket (4 bytes), the digest.Token of its address.
+	Tokens []byte `protobuf:"bytes,22,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// If it is not 0, the report has only tokens, which did not fit the one that follows.
+	TokenPart     uint32 `protobuf:"varint,23,opt,name=token_part,json=tokenPart,proto3" json:"token_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +630,20 @@ func (x *StagedReport) GetLosses() []*AcceptedLoss {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *StagedReport) GetTokens() []byte {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *StagedReport) GetTokenPart() uint32 {
+	if x != nil {
+		return x.TokenPart
+	}
+	return 0
 }
 
 type ReportStagedResponse struct {
@@ -1404,6 +1422,8 @@ type MailboxControlHead struct {
 	Losses []*AcceptedLoss `protobuf:"bytes,30,rep,name=losses,proto3" json:"losses,omitempty"`
 	// The end_answer_key of the last opened round.
 	NextAnswerKey []byte `protobuf:"bytes,31,opt,name=next_answer_key,json=nextAnswerKey,proto3" json:"next_answer_key,omitempty"`
+	// Absent until digests start.
+	Digests       *MailboxControlHead_Digests `protobuf:"bytes,32,opt,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1573,13 @@ func (x *MailboxControlHead) GetLosses() []*AcceptedLoss {
 func (x *MailboxControlHead) GetNextAnswerKey() []byte {
 	if x != nil {
 		return x.NextAnswerKey
+	}
+	return nil
+}
+
+func (x *MailboxControlHead) GetDigests() *MailboxControlHead_Digests {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -1884,7 +1911,9 @@ type MailboxControlCommand_Open struct {
 	// By shard.
 	WriteLimits map[uint32]WriteLimit `protobuf:"bytes,20,rep,name=write_limits,json=writeLimits,proto3" json:"write_limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=hush.v1.WriteLimit"`
 	// The number of due answers from which the rest wait for later rounds. Versions 1 and 2 wrote 0, for no limit.
-	AnswerLimit   uint32 `protobuf:"varint,21,opt,name=answer_limit,json=answerLimit,proto3" json:"answer_limit,omitempty"`
+	AnswerLimit uint32 `protobuf:"varint,21,opt,name=answer_limit,json=answerLimit,proto3" json:"answer_limit,omitempty"`
+	// The entry serves digests. They start with the first such round that commits. Versions 1 to 3 did not set this.
+	HasDigests    bool `protobuf:"varint,22,opt,name=has_digests,json=hasDigests,proto3" json:"has_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1987,6 +2016,13 @@ func (x *MailboxControlCommand_Open) GetAnswerLimit() uint32 {
 		return x.AnswerLimit
 	}
 	return 0
+}
+
+func (x *MailboxControlCommand_Open) GetHasDigests() bool {
+	if x != nil {
+		return x.HasDigests
+	}
+	return false
 }
 
 // Resume ends a halt with what the other groups still hold.
@@ -2269,6 +2305,95 @@ func (x *MailboxControlHead_Load) GetRoundCount() uint64 {
 	return 0
 }
 
+type MailboxControlHead_Digests struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Determines the salts and the dummies.
+	Secret []byte `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	// A span that starts earlier has committed rounds without tokens.
+	FirstRound uint64 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	// It follows the same totals as the other, from a lower floor.
+	Load *MailboxControlHead_Load `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	// The long digests that precede unstored_round are stored, and so are stored_slice_count slices of the next.
+	UnstoredRound    uint64 `protobuf:"varint,4,opt,name=unstored_round,json=unstoredRound,proto3" json:"unstored_round,omitempty"`
+	StoredSliceCount uint32 `protobuf:"varint,5,opt,name=stored_slice_count,json=storedSliceCount,proto3" json:"stored_slice_count,omitempty"`
+	// The per-round hints of the spans that have digests may be erased before this round.
+	FirstIndexRound uint64 `protobuf:"varint,6,opt,name=first_index_round,json=firstIndexRound,proto3" json:"first_index_round,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MailboxControlHead_Digests) Reset() {
+	*x = MailboxControlHead_Digests{}
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MailboxControlHead_Digests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MailboxControlHead_Digests) ProtoMessage() {}
+
+func (x *MailboxControlHead_Digests) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MailboxControlHead_Digests.ProtoReflect.Descriptor instead.
+func (*MailboxControlHead_Digests) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19, 5}
+}
+
+func (x *MailboxControlHead_Digests) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *MailboxControlHead_Digests) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *MailboxControlHead_Digests) GetLoad() *MailboxControlHead_Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *MailboxControlHead_Digests) GetUnstoredRound() uint64 {
+	if x != nil {
+		return x.UnstoredRound
+	}
+	return 0
+}
+
+func (x *MailboxControlHead_Digests) GetStoredSliceCount() uint32 {
+	if x != nil {
+		return x.StoredSliceCount
+	}
+	return 0
+}
+
+func (x *MailboxControlHead_Digests) GetFirstIndexRound() uint64 {
+	if x != nil {
+		return x.FirstIndexRound
+	}
+	return 0
+}
+
 // Stage stores one chunk of a round's writes.
 type MailboxShardCommand_Stage struct {
 	state      protoimpl.MessageState  `protogen:"open.v1"`
@@ -2282,7 +2407,7 @@ type MailboxShardCommand_Stage struct {
 
 func (x *MailboxShardCommand_Stage) Reset() {
 	*x = MailboxShardCommand_Stage{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2419,7 @@ func (x *MailboxShardCommand_Stage) String() string {
 func (*MailboxShardCommand_Stage) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2469,7 @@ type MailboxShardCommand_Decide struct {
 
 func (x *MailboxShardCommand_Decide) Reset() {
 	*x = MailboxShardCommand_Decide{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2481,7 @@ func (x *MailboxShardCommand_Decide) String() string {
 func (*MailboxShardCommand_Decide) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2531,7 @@ type MailboxShardCommand_Import struct {
 
 func (x *MailboxShardCommand_Import) Reset() {
 	*x = MailboxShardCommand_Import{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2543,7 @@ func (x *MailboxShardCommand_Import) String() string {
 func (*MailboxShardCommand_Import) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Import) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2596,7 @@ type MailboxShardCommand_Erase struct {
 
 func (x *MailboxShardCommand_Erase) Reset() {
 	*x = MailboxShardCommand_Erase{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2608,7 @@ func (x *MailboxShardCommand_Erase) String() string {
 func (*MailboxShardCommand_Erase) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2640,7 @@ type MailboxShardHead_Round struct {
 
 func (x *MailboxShardHead_Round) Reset() {
 	*x = MailboxShardHead_Round{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2652,7 @@ func (x *MailboxShardHead_Round) String() string {
 func (*MailboxShardHead_Round) ProtoMessage() {}
 
 func (x *MailboxShardHead_Round) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2750,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x03 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\x124\n" +
 	"\vwrite_limit\x18\n" +
 	" \x01(\x0e2\x13.hush.v1.WriteLimitR\n" +
-	"writeLimit\"\xb1\x02\n" +
+	"writeLimit\"\xe8\x02\n" +
 	"\fStagedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
@@ -2636,7 +2761,10 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x1b\n" +
 	"\tnode_name\x18\a \x01(\tR\bnodeName\x12)\n" +
 	"\x04loss\x18\x14 \x01(\v2\x15.hush.v1.AcceptedLossR\x04loss\x12-\n" +
-	"\x06losses\x18\x15 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\"\x16\n" +
+	"\x06losses\x18\x15 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x12\x16\n" +
+	"\x06tokens\x18\x16 \x01(\fR\x06tokens\x12\x1d\n" +
+	"\n" +
+	"token_part\x18\x17 \x01(\rR\ttokenPart\"\x16\n" +
 	"\x14ReportStagedResponse\"I\n" +
 	"\x0eImportedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
@@ -2677,7 +2805,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vnext_owners\x18\x02 \x03(\rR\n" +
 	"nextOwners\x12%\n" +
-	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xcf\b\n" +
+	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xf0\b\n" +
 	"\x15MailboxControlCommand\x129\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenH\x00R\x04open\x12/\n" +
 	"\x06staged\x18\x02 \x01(\v2\x15.hush.v1.StagedReportH\x00R\x06staged\x12!\n" +
@@ -2686,7 +2814,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x04 \x01(\v2\x1c.hush.v1.WriteAnswersRequestH\x00R\aanswers\x125\n" +
 	"\bimported\x18\x05 \x01(\v2\x17.hush.v1.ImportedReportH\x00R\bimported\x12/\n" +
 	"\bevidence\x18\x06 \x01(\v2\x11.hush.v1.DecisionH\x00R\bevidence\x12?\n" +
-	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\xf9\x03\n" +
+	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\x9a\x04\n" +
 	"\x04Open\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -2699,7 +2827,9 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x10directory_digest\x18\a \x01(\fR\x0fdirectoryDigest\x12#\n" +
 	"\rpadding_level\x18\b \x01(\rR\fpaddingLevel\x12W\n" +
 	"\fwrite_limits\x18\x14 \x03(\v24.hush.v1.MailboxControlCommand.Open.WriteLimitsEntryR\vwriteLimits\x12!\n" +
-	"\fanswer_limit\x18\x15 \x01(\rR\vanswerLimit\x1aS\n" +
+	"\fanswer_limit\x18\x15 \x01(\rR\vanswerLimit\x12\x1f\n" +
+	"\vhas_digests\x18\x16 \x01(\bR\n" +
+	"hasDigests\x1aS\n" +
 	"\x10WriteLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x13.hush.v1.WriteLimitR\x05value:\x028\x01\x1a\xbc\x01\n" +
@@ -2709,7 +2839,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12&\n" +
 	"\x0flast_lost_round\x18\x04 \x01(\x04R\rlastLostRoundB\t\n" +
-	"\acommand\"\xf2\f\n" +
+	"\acommand\"\xad\x0f\n" +
 	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
@@ -2729,7 +2859,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\rdecided_opens\x18\x0f \x03(\v2#.hush.v1.MailboxControlCommand.OpenR\fdecidedOpens\x12O\n" +
 	"\fstager_names\x18\x10 \x03(\v2,.hush.v1.MailboxControlHead.StagerNamesEntryR\vstagerNames\x12-\n" +
 	"\x06losses\x18\x1e \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x12&\n" +
-	"\x0fnext_answer_key\x18\x1f \x01(\fR\rnextAnswerKey\x1a\x84\x02\n" +
+	"\x0fnext_answer_key\x18\x1f \x01(\fR\rnextAnswerKey\x12=\n" +
+	"\adigests\x18  \x01(\v2#.hush.v1.MailboxControlHead.DigestsR\adigests\x1a\x84\x02\n" +
 	"\fPendingRound\x127\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenR\x04open\x12,\n" +
 	"\x12first_answer_round\x18\x02 \x01(\x04R\x10firstAnswerRound\x12#\n" +
@@ -2753,7 +2884,15 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"roundCount\x1a>\n" +
 	"\x10StagerNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\xf9\x01\n" +
+	"\aDigests\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1f\n" +
+	"\vfirst_round\x18\x02 \x01(\x04R\n" +
+	"firstRound\x124\n" +
+	"\x04load\x18\x03 \x01(\v2 .hush.v1.MailboxControlHead.LoadR\x04load\x12%\n" +
+	"\x0eunstored_round\x18\x04 \x01(\x04R\runstoredRound\x12,\n" +
+	"\x12stored_slice_count\x18\x05 \x01(\rR\x10storedSliceCount\x12*\n" +
+	"\x11first_index_round\x18\x06 \x01(\x04R\x0ffirstIndexRound\"\xd0\x06\n" +
 	"\x13MailboxShardCommand\x12:\n" +
 	"\x05stage\x18\x01 \x01(\v2\".hush.v1.MailboxShardCommand.StageH\x00R\x05stage\x12=\n" +
 	"\x06decide\x18\x02 \x01(\v2#.hush.v1.MailboxShardCommand.DecideH\x00R\x06decide\x12<\n" +
@@ -2838,7 +2977,7 @@ func file_hush_v1_mailbox_tier_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_mailbox_tier_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	(WriteLimit)(0),                            // 0: hush.v1.WriteLimit
 	(*DiskReport)(nil),                         // 1: hush.v1.DiskReport
@@ -2871,97 +3010,100 @@ var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	nil,                                // 28: hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
 	(*MailboxControlHead_Load)(nil),    // 29: hush.v1.MailboxControlHead.Load
 	nil,                                // 30: hush.v1.MailboxControlHead.StagerNamesEntry
-	(*MailboxShardCommand_Stage)(nil),  // 31: hush.v1.MailboxShardCommand.Stage
-	(*MailboxShardCommand_Decide)(nil), // 32: hush.v1.MailboxShardCommand.Decide
-	(*MailboxShardCommand_Import)(nil), // 33: hush.v1.MailboxShardCommand.Import
-	(*MailboxShardCommand_Erase)(nil),  // 34: hush.v1.MailboxShardCommand.Erase
-	(*MailboxShardHead_Round)(nil),     // 35: hush.v1.MailboxShardHead.Round
-	nil,                                // 36: hush.v1.MailboxShardHead.ImportCursorsEntry
-	(*Decision)(nil),                   // 37: hush.v1.Decision
-	(*AnswerRecord)(nil),               // 38: hush.v1.AnswerRecord
-	(*RoundPlan)(nil),                  // 39: hush.v1.RoundPlan
-	(*AcceptedLoss)(nil),               // 40: hush.v1.AcceptedLoss
-	(*ReportRecord)(nil),               // 41: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),        // 42: hush.v1.WriteAnswersRequest
+	(*MailboxControlHead_Digests)(nil), // 31: hush.v1.MailboxControlHead.Digests
+	(*MailboxShardCommand_Stage)(nil),  // 32: hush.v1.MailboxShardCommand.Stage
+	(*MailboxShardCommand_Decide)(nil), // 33: hush.v1.MailboxShardCommand.Decide
+	(*MailboxShardCommand_Import)(nil), // 34: hush.v1.MailboxShardCommand.Import
+	(*MailboxShardCommand_Erase)(nil),  // 35: hush.v1.MailboxShardCommand.Erase
+	(*MailboxShardHead_Round)(nil),     // 36: hush.v1.MailboxShardHead.Round
+	nil,                                // 37: hush.v1.MailboxShardHead.ImportCursorsEntry
+	(*Decision)(nil),                   // 38: hush.v1.Decision
+	(*AnswerRecord)(nil),               // 39: hush.v1.AnswerRecord
+	(*RoundPlan)(nil),                  // 40: hush.v1.RoundPlan
+	(*AcceptedLoss)(nil),               // 41: hush.v1.AcceptedLoss
+	(*ReportRecord)(nil),               // 42: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),        // 43: hush.v1.WriteAnswersRequest
 }
 var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	0,  // 0: hush.v1.DiskReport.write_limit:type_name -> hush.v1.WriteLimit
 	23, // 1: hush.v1.OpenedRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	37, // 2: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
-	38, // 3: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
-	37, // 4: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
-	37, // 5: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
+	38, // 2: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
+	39, // 3: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
+	38, // 4: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
+	38, // 5: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
 	17, // 6: hush.v1.WatchShardRoundsResponse.partition_map:type_name -> hush.v1.PartitionMap
 	7,  // 7: hush.v1.WatchShardRoundsResponse.assignment:type_name -> hush.v1.RoundAssignment
-	39, // 8: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
-	38, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
+	40, // 8: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
+	39, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
 	0,  // 10: hush.v1.RoundAssignment.write_limit:type_name -> hush.v1.WriteLimit
-	40, // 11: hush.v1.StagedReport.loss:type_name -> hush.v1.AcceptedLoss
-	40, // 12: hush.v1.StagedReport.losses:type_name -> hush.v1.AcceptedLoss
+	41, // 11: hush.v1.StagedReport.loss:type_name -> hush.v1.AcceptedLoss
+	41, // 12: hush.v1.StagedReport.losses:type_name -> hush.v1.AcceptedLoss
 	15, // 13: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
 	16, // 14: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
-	41, // 15: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
+	42, // 15: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
 	15, // 16: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
-	40, // 17: hush.v1.ExportRecordsResponse.losses:type_name -> hush.v1.AcceptedLoss
+	41, // 17: hush.v1.ExportRecordsResponse.losses:type_name -> hush.v1.AcceptedLoss
 	18, // 18: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
 	23, // 19: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
 	8,  // 20: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
-	42, // 21: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
+	43, // 21: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
 	10, // 22: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
-	37, // 23: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
+	38, // 23: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
 	24, // 24: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
-	37, // 25: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
+	38, // 25: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
 	26, // 26: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
 	27, // 27: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
 	17, // 28: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
 	28, // 29: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	37, // 30: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
+	38, // 30: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
 	29, // 31: hush.v1.MailboxControlHead.load:type_name -> hush.v1.MailboxControlHead.Load
 	23, // 32: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
 	30, // 33: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
-	40, // 34: hush.v1.MailboxControlHead.losses:type_name -> hush.v1.AcceptedLoss
-	31, // 35: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
-	32, // 36: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
-	17, // 37: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
-	33, // 38: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
-	34, // 39: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
-	37, // 40: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
-	35, // 41: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	35, // 42: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	17, // 43: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
-	36, // 44: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
-	40, // 45: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
-	40, // 46: hush.v1.MailboxShardHead.losses:type_name -> hush.v1.AcceptedLoss
-	39, // 47: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
-	25, // 48: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
-	37, // 49: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
-	17, // 50: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
-	0,  // 51: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
-	23, // 52: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	35, // 53: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	37, // 54: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	13, // 55: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	14, // 56: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	15, // 57: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	5,  // 58: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	8,  // 59: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	10, // 60: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	3,  // 61: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
-	1,  // 62: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
-	12, // 63: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	13, // 64: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	6,  // 65: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	9,  // 66: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	11, // 67: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	4,  // 68: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
-	2,  // 69: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
-	22, // 70: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	14, // 71: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	65, // [65:72] is the sub-list for method output_type
-	58, // [58:65] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	41, // 34: hush.v1.MailboxControlHead.losses:type_name -> hush.v1.AcceptedLoss
+	31, // 35: hush.v1.MailboxControlHead.digests:type_name -> hush.v1.MailboxControlHead.Digests
+	32, // 36: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
+	33, // 37: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
+	17, // 38: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
+	34, // 39: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
+	35, // 40: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
+	38, // 41: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
+	36, // 42: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	36, // 43: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	17, // 44: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
+	37, // 45: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
+	41, // 46: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
+	41, // 47: hush.v1.MailboxShardHead.losses:type_name -> hush.v1.AcceptedLoss
+	40, // 48: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
+	25, // 49: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
+	38, // 50: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
+	17, // 51: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
+	0,  // 52: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
+	23, // 53: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	29, // 54: hush.v1.MailboxControlHead.Digests.load:type_name -> hush.v1.MailboxControlHead.Load
+	36, // 55: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	38, // 56: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	13, // 57: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	14, // 58: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	15, // 59: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	5,  // 60: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	8,  // 61: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	10, // 62: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	3,  // 63: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
+	1,  // 64: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
+	12, // 65: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	13, // 66: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	6,  // 67: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	9,  // 68: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	11, // 69: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	4,  // 70: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
+	2,  // 71: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
+	22, // 72: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	14, // 73: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	67, // [67:74] is the sub-list for method output_type
+	60, // [60:67] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }
@@ -2994,7 +3136,7 @@ func file_hush_v1_mailbox_tier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_tier_proto_rawDesc), len(file_hush_v1_mailbox_tier_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -292,6 +292,8 @@ type ServerFrame struct {
 	Pages *LaneReplies `protobuf:"bytes,15,opt,name=pages,proto3" json:"pages,omitempty"`
 	// The answer to ClientFrame.chunks.
 	ChunkReplies *LaneReplies `protobuf:"bytes,50,opt,name=chunk_replies,json=chunkReplies,proto3" json:"chunk_replies,omitempty"`
+	// A signed Digest, which takes the place of the indexes of its rounds.
+	Digest *Signed `protobuf:"bytes,17,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With Welcome, and with the refusal of a submission: the member's directory.SlotBudget. 0 is full.
 	SlotBudget uint64 `protobuf:"varint,40,opt,name=slot_budget,json=slotBudget,proto3" json:"slot_budget,omitempty"`
 	// With warned_unix_ms.
@@ -440,6 +442,13 @@ func (x *ServerFrame) GetPages() *LaneReplies {
 func (x *ServerFrame) GetChunkReplies() *LaneReplies {
 	if x != nil {
 		return x.ChunkReplies
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetDigest() *Signed {
+	if x != nil {
+		return x.Digest
 	}
 	return nil
 }
@@ -1190,16 +1199,18 @@ func (x *Replies) GetData() []byte {
 	return nil
 }
 
-// IndexRequest subscribes to a bucket's index. It replaces the connection's previous subscription.
+// IndexRequest subscribes to a bucket's index and to the broadcast index. It replaces the connection's previous
+// subscription, but the entry sends no round twice on one connection. It may follow Hello at once.
 type IndexRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The member's bucket value, cut to bucket_bits bits and left-aligned.
 	BucketPrefix uint32 `protobuf:"varint,1,opt,name=bucket_prefix,json=bucketPrefix,proto3" json:"bucket_prefix,omitempty"`
-	// The first round to cover. 0 means the next decided round. The first Index may start earlier.
+	// The first round to cover. 0 means the next decided round. The first Index or Digest may start earlier.
 	FirstRound uint64 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	// Foreground: one Index per decided round, and the broadcast index from now on.
-	// Background: one Index per aligned range of about 32 s, and no broadcast index.
-	Foreground    bool `protobuf:"varint,3,opt,name=foreground,proto3" json:"foreground,omitempty"`
+	// Foreground: the digests that exist, and then the indexes of each decided round. Background: only digests.
+	Foreground bool `protobuf:"varint,3,opt,name=foreground,proto3" json:"foreground,omitempty"`
+	// The length of bucket_prefix. The subscription pauses at a round that has more bucket_bits.
+	PrefixBits    *uint32 `protobuf:"varint,4,opt,name=prefix_bits,json=prefixBits,proto3,oneof" json:"prefix_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1266,13 @@ func (x *IndexRequest) GetForeground() bool {
 	return false
 }
 
+func (x *IndexRequest) GetPrefixBits() uint32 {
+	if x != nil && x.PrefixBits != nil {
+		return *x.PrefixBits
+	}
+	return 0
+}
+
 var File_hush_v1_member_proto protoreflect.FileDescriptor
 
 const file_hush_v1_member_proto_rawDesc = "" +
@@ -1271,7 +1289,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectory\x12-\n" +
 	"\x05reads\x18\a \x01(\v2\x17.hush.v1.LaneSubmissionR\x05reads\x12/\n" +
 	"\x06chunks\x18\x1e \x01(\v2\x17.hush.v1.LaneSubmissionR\x06chunksB\a\n" +
-	"\x05frame\"\xd0\x06\n" +
+	"\x05frame\"\xf9\x06\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1290,7 +1308,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"sendLeadMs\x12#\n" +
 	"\rstalled_round\x18\x0e \x01(\x04R\fstalledRound\x12*\n" +
 	"\x05pages\x18\x0f \x01(\v2\x14.hush.v1.LaneRepliesR\x05pages\x129\n" +
-	"\rchunk_replies\x182 \x01(\v2\x14.hush.v1.LaneRepliesR\fchunkReplies\x12\x1f\n" +
+	"\rchunk_replies\x182 \x01(\v2\x14.hush.v1.LaneRepliesR\fchunkReplies\x12'\n" +
+	"\x06digest\x18\x11 \x01(\v2\x0f.hush.v1.SignedR\x06digest\x12\x1f\n" +
 	"\vslot_budget\x18( \x01(\x04R\n" +
 	"slotBudget\x12+\n" +
 	"\awarning\x18\x1e \x01(\v2\x11.hush.v1.SanctionR\awarning\x121\n" +
@@ -1358,14 +1377,17 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\acontact\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\acontact\"3\n" +
 	"\aReplies\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"t\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xaa\x01\n" +
 	"\fIndexRequest\x12#\n" +
 	"\rbucket_prefix\x18\x01 \x01(\rR\fbucketPrefix\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1e\n" +
 	"\n" +
 	"foreground\x18\x03 \x01(\bR\n" +
-	"foregroundB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"foreground\x12$\n" +
+	"\vprefix_bits\x18\x04 \x01(\rH\x00R\n" +
+	"prefixBits\x88\x01\x01B\x0e\n" +
+	"\f_prefix_bitsB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_member_proto_rawDescOnce sync.Once
@@ -1422,18 +1444,19 @@ var file_hush_v1_member_proto_depIdxs = []int32{
 	15, // 16: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
 	18, // 17: hush.v1.ServerFrame.pages:type_name -> hush.v1.LaneReplies
 	18, // 18: hush.v1.ServerFrame.chunk_replies:type_name -> hush.v1.LaneReplies
-	12, // 19: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
-	15, // 20: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
-	15, // 21: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
-	15, // 22: hush.v1.Receipt.root:type_name -> hush.v1.Signed
-	0,  // 23: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
-	12, // 24: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
-	15, // 25: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 19: hush.v1.ServerFrame.digest:type_name -> hush.v1.Signed
+	12, // 20: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
+	15, // 21: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
+	15, // 22: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
+	15, // 23: hush.v1.Receipt.root:type_name -> hush.v1.Signed
+	0,  // 24: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
+	12, // 25: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
+	15, // 26: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_member_proto_init() }
@@ -1451,6 +1474,7 @@ func file_hush_v1_member_proto_init() {
 		(*ClientFrame_Ping)(nil),
 		(*ClientFrame_Directory)(nil),
 	}
+	file_hush_v1_member_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -20,8 +20,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	MailboxDigests_GetBucketDigests_FullMethodName = "/hush.v1.MailboxDigests/GetBucketDigests"
 	MailboxDigests_GetIssuedDigests_FullMethodName = "/hush.v1.MailboxDigests/GetIssuedDigests"
+	MailboxDigests_GetBucketDigests_FullMethodName = "/hush.v1.MailboxDigests/GetBucketDigests"
 )
 
 // MailboxDigestsClient is the client API for MailboxDigests service.
@@ -30,10 +30,10 @@ const (
 //
 // MailboxDigests is served by the mailbox control replicas to the entry.
 type MailboxDigestsClient interface {
-	// Returns contiguous spans of one bucket, from the one that contains first_round. A response is bounded, so it may end early.
-	GetBucketDigests(ctx context.Context, in *GetBucketDigestsRequest, opts ...grpc.CallOption) (*GetDigestsResponse, error)
-	// Returns all that ends with a round: one span for each bucket and each length, and the group digest of each length.
-	GetIssuedDigests(ctx context.Context, in *GetIssuedDigestsRequest, opts ...grpc.CallOption) (*GetDigestsResponse, error)
+	// Streams all that ends with a round: each bucket's short and long span, and the group digest of each length.
+	GetIssuedDigests(ctx context.Context, in *GetIssuedDigestsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DigestSpan], error)
+	// Streams contiguous long spans of one bucket, from the one that contains first_round. It is bounded, so it may end early.
+	GetBucketDigests(ctx context.Context, in *GetBucketDigestsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DigestSpan], error)
 }
 
 type mailboxDigestsClient struct {
@@ -44,25 +44,43 @@ func NewMailboxDigestsClient(cc grpc.ClientConnInterface) MailboxDigestsClient {
 	return &mailboxDigestsClient{cc}
 }
 
-func (c *mailboxDigestsClient) GetBucketDigests(ctx context.Context, in *GetBucketDigestsRequest, opts ...grpc.CallOption) (*GetDigestsResponse, error) {
+func (c *mailboxDigestsClient) GetIssuedDigests(ctx context.Context, in *GetIssuedDigestsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DigestSpan], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(GetDigestsResponse)
-	err := c.cc.Invoke(ctx, MailboxDigests_GetBucketDigests_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &MailboxDigests_ServiceDesc.Streams[0], MailboxDigests_GetIssuedDigests_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[GetIssuedDigestsRequest, DigestSpan]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
 
-func (c *mailboxDigestsClient) GetIssuedDigests(ctx context.Context, in *GetIssuedDigestsRequest, opts ...grpc.CallOption) (*GetDigestsResponse, error) {
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type MailboxDigests_GetIssuedDigestsClient = grpc.ServerStreamingClient[DigestSpan]
+
+func (c *mailboxDigestsClient) GetBucketDigests(ctx context.Context, in *GetBucketDigestsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DigestSpan], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(GetDigestsResponse)
-	err := c.cc.Invoke(ctx, MailboxDigests_GetIssuedDigests_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &MailboxDigests_ServiceDesc.Streams[1], MailboxDigests_GetBucketDigests_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[GetBucketDigestsRequest, DigestSpan]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type MailboxDigests_GetBucketDigestsClient = grpc.ServerStreamingClient[DigestSpan]
 
 // MailboxDigestsServer is the server API for MailboxDigests service.
 // All implementations must embed UnimplementedMailboxDigestsServer
@@ -70,10 +88,10 @@ func (c *mailboxDigestsClient) GetIssuedDigests(ctx context.Context, in *GetIssu
 //
 // MailboxDigests is served by the mailbox control replicas to the entry.
 type MailboxDigestsServer interface {
-	// Returns contiguous spans of one bucket, from the one that contains first_round. A response is bounded, so it may end early.
-	GetBucketDigests(context.Context, *GetBucketDigestsRequest) (*GetDigestsResponse, error)
-	// Returns all that ends with a round: one span for each bucket and each length, and the group digest of each length.
-	GetIssuedDigests(context.Context, *GetIssuedDigestsRequest) (*GetDigestsResponse, error)
+	// Streams all that ends with a round: each bucket's short and long span, and the group digest of each length.
+	GetIssuedDigests(*GetIssuedDigestsRequest, grpc.ServerStreamingServer[DigestSpan]) error
+	// Streams contiguous long spans of one bucket, from the one that contains first_round. It is bounded, so it may end early.
+	GetBucketDigests(*GetBucketDigestsRequest, grpc.ServerStreamingServer[DigestSpan]) error
 	mustEmbedUnimplementedMailboxDigestsServer()
 }
 
@@ -84,11 +102,11 @@ type MailboxDigestsServer interface {
 // pointer dereference when methods are called.
 type UnimplementedMailboxDigestsServer struct{}
 
-func (UnimplementedMailboxDigestsServer) GetBucketDigests(context.Context, *GetBucketDigestsRequest) (*GetDigestsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetBucketDigests not implemented")
+func (UnimplementedMailboxDigestsServer) GetIssuedDigests(*GetIssuedDigestsRequest, grpc.ServerStreamingServer[DigestSpan]) error {
+	return status.Error(codes.Unimplemented, "method GetIssuedDigests not implemented")
 }
-func (UnimplementedMailboxDigestsServer) GetIssuedDigests(context.Context, *GetIssuedDigestsRequest) (*GetDigestsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetIssuedDigests not implemented")
+func (UnimplementedMailboxDigestsServer) GetBucketDigests(*GetBucketDigestsRequest, grpc.ServerStreamingServer[DigestSpan]) error {
+	return status.Error(codes.Unimplemented, "method GetBucketDigests not implemented")
 }
 func (UnimplementedMailboxDigestsServer) mustEmbedUnimplementedMailboxDigestsServer() {}
 func (UnimplementedMailboxDigestsServer) testEmbeddedByValue()                        {}
@@ -111,41 +129,27 @@ func RegisterMailboxDigestsServer(s grpc.ServiceRegistrar, srv MailboxDigestsSer
 	s.RegisterService(&MailboxDigests_ServiceDesc, srv)
 }
 
-func _MailboxDigests_GetBucketDigests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetBucketDigestsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _MailboxDigests_GetIssuedDigests_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(GetIssuedDigestsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(MailboxDigestsServer).GetBucketDigests(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: MailboxDigests_GetBucketDigests_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MailboxDigestsServer).GetBucketDigests(ctx, req.(*GetBucketDigestsRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(MailboxDigestsServer).GetIssuedDigests(m, &grpc.GenericServerStream[GetIssuedDigestsRequest, DigestSpan]{ServerStream: stream})
 }
 
-func _MailboxDigests_GetIssuedDigests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetIssuedDigestsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type MailboxDigests_GetIssuedDigestsServer = grpc.ServerStreamingServer[DigestSpan]
+
+func _MailboxDigests_GetBucketDigests_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(GetBucketDigestsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(MailboxDigestsServer).GetIssuedDigests(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: MailboxDigests_GetIssuedDigests_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MailboxDigestsServer).GetIssuedDigests(ctx, req.(*GetIssuedDigestsRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(MailboxDigestsServer).GetBucketDigests(m, &grpc.GenericServerStream[GetBucketDigestsRequest, DigestSpan]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type MailboxDigests_GetBucketDigestsServer = grpc.ServerStreamingServer[DigestSpan]
 
 // MailboxDigests_ServiceDesc is the grpc.ServiceDesc for MailboxDigests service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -153,16 +157,18 @@ func _MailboxDigests_GetIssuedDigests_Handler(srv interface{}, ctx context.Conte
 var MailboxDigests_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "hush.v1.MailboxDigests",
 	HandlerType: (*MailboxDigestsServer)(nil),
-	Methods: []grpc.MethodDesc{
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
 		{
-			MethodName: "GetBucketDigests",
-			Handler:    _MailboxDigests_GetBucketDigests_Handler,
+			StreamName:    "GetIssuedDigests",
+			Handler:       _MailboxDigests_GetIssuedDigests_Handler,
+			ServerStreams: true,
 		},
 		{
-			MethodName: "GetIssuedDigests",
-			Handler:    _MailboxDigests_GetIssuedDigests_Handler,
+			StreamName:    "GetBucketDigests",
+			Handler:       _MailboxDigests_GetBucketDigests_Handler,
+			ServerStreams: true,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
 	Metadata: "hush/v1/digest.proto",
 }

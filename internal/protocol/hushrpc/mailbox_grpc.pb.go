@@ -146,7 +146,7 @@ type MailboxRoundsClient interface {
 	AbortRound(ctx context.Context, in *AbortRoundRequest, opts ...grpc.CallOption) (*AbortRoundResponse, error)
 	// Returns contiguous signed Indexes from first_round (or from the start of retention, if that is
 	// later). They are split only at multiples of 1024 rounds and where the directory changes.
-	// A response is bounded, so it may end before last_round.
+	// A response is bounded, so it may end before last_round. Only an entry that is not yet upgraded to digests calls it.
 	GetIndexes(ctx context.Context, in *GetIndexesRequest, opts ...grpc.CallOption) (*GetIndexesResponse, error)
 	// Returns the last round that the mailbox tier has opened, from which the entry detects its own rollback.
 	GetLastOpenedRound(ctx context.Context, in *GetLastOpenedRoundRequest, opts ...grpc.CallOption) (*GetLastOpenedRoundResponse, error)
@@ -200,7 +200,7 @@ type MailboxRoundsServer interface {
 	AbortRound(context.Context, *AbortRoundRequest) (*AbortRoundResponse, error)
 	// Returns contiguous signed Indexes from first_round (or from the start of retention, if that is
 	// later). They are split only at multiples of 1024 rounds and where the directory changes.
-	// A response is bounded, so it may end before last_round.
+	// A response is bounded, so it may end before last_round. Only an entry that is not yet upgraded to digests calls it.
 	GetIndexes(context.Context, *GetIndexesRequest) (*GetIndexesResponse, error)
 	// Returns the last round that the mailbox tier has opened, from which the entry detects its own rollback.
 	GetLastOpenedRound(context.Context, *GetLastOpenedRoundRequest) (*GetLastOpenedRoundResponse, error)

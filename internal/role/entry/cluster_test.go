@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/node/server"
+	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
@@ -166,45 +167,43 @@ func checkJoin(t *testing.T, member *testMember) {
 	})
 }
 
+// checkIndexes subscribes between two writes. The first is in a digest if the network is older than a short span by then.
 func checkIndexes(t *testing.T, member *testMember) {
-	subscribe := func(nodeName string, isForeground bool) *testLink {
-		link := member.connectNode(nodeName)
-		link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_IndexRequest{IndexRequest: &hushpb.IndexRequest{FirstRound: 1, Foreground: isForeground}}})
-		return link
-	}
-	writer := member.connectNode("hop1-1")
+	writer, link, network := member.connectNode("hop1-1"), member.connectNode("hop1-2"), member.cluster.Network
 	writes := []*testSubmission{writer.deliverWrite()}
-	foreground, background := subscribe("hop1-2", true), subscribe("hop1-3", false)
+	link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_IndexRequest{IndexRequest: &hushpb.IndexRequest{FirstRound: 1, Foreground: true}}})
 	writes = append(writes, writer.deliverWrite())
-	for _, link := range []*testLink{foreground, background} {
-		hints := map[uint64][]byte{}
-		var previousDigest []byte
-		for nextRound := uint64(1); nextRound <= writes[1].Round; {
-			// A frame holds one range. That is divided where the directory changes, as it does after an aborted first round.
-			indexes := link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Indexes != nil }).Indexes
-			for position, signed := range indexes {
-				var index hushpb.Index
-				testutil.RequireNoError(t, member.cluster.Network.Verify(directory.Mailbox, signed, &index))
-				if index.Bucket == onion.BucketBroadcast && link == foreground {
-					continue
-				}
-				endsBackgroundRange := link == background && position == len(indexes)-1
-				if index.Bucket != 0 || index.FirstRound != nextRound || endsBackgroundRange && index.LastRound%32 != 31 {
-					t.Fatalf("index of bucket %d covers rounds %d to %d, expected round %d next", index.Bucket, index.FirstRound, index.LastRound, nextRound)
-				}
-				if link == background && position > 0 && index.FirstRound%32 != 0 && bytes.Equal(index.DirectoryDigest, previousDigest) {
-					t.Fatalf("a background range is divided at round %d, where the directory does not change", index.FirstRound)
-				}
-				for _, round := range testutil.RequireValue(directory.SplitIndex(&index)) {
-					hints[round.Round] = round.Hints
-				}
-				nextRound, previousDigest = index.LastRound+1, index.DirectoryDigest
+	for nextRound := uint64(1); nextRound <= writes[1].Round; {
+		advance := func(bucket uint32, firstRound, lastRound uint64, isListed func(*testSubmission) bool) {
+			if bucket == onion.BucketBroadcast {
+				return
 			}
+			if bucket != 0 || firstRound > nextRound || lastRound < nextRound {
+				t.Fatalf("index of bucket %d covers rounds %d to %d, expected round %d next", bucket, firstRound, lastRound, nextRound)
+			}
+			for _, write := range writes {
+				if nextRound <= write.Round && write.Round <= lastRound && !isListed(write) {
+					t.Errorf("the index lacks the write of round %d", write.Round)
+				}
+			}
+			nextRound = lastRound + 1
 		}
-		for _, write := range writes {
-			if !bytes.Contains(hints[write.Round], write.hint[:]) {
-				t.Errorf("the index lacks the hint of round %d", write.Round)
-			}
+		frame := link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Indexes != nil || frame.Digest != nil })
+		if document := new(hushpb.Digest); frame.Digest != nil {
+			testutil.RequireNoError(t, network.Verify(directory.Mailbox, frame.Digest, document))
+			hints := testutil.RequireValue(digest.NewSpans(network).Parse(document))
+			advance(document.Bucket, document.FirstRound, digest.GetSpan(document).LastRound, func(write *testSubmission) bool {
+				return hints.Contains(write.address)
+			})
+		}
+		for _, signed := range frame.Indexes {
+			index := new(hushpb.Index)
+			testutil.RequireNoError(t, network.Verify(directory.Mailbox, signed, index))
+			advance(index.Bucket, index.FirstRound, index.LastRound, func(write *testSubmission) bool {
+				return slices.ContainsFunc(testutil.RequireValue(directory.SplitIndex(index)), func(hints directory.RoundHints) bool {
+					return hints.Round == write.Round && bytes.Contains(hints.Hints, write.hint[:])
+				})
+			})
 		}
 	}
 }

@@ -127,9 +127,4 @@ const (
 
 	maxConcurrentLookups = 16
 	recentDecisionCount  = 256
-	indexCacheSize       = 1024
-	// maxIndexAlignment is a power of two. It bounds the rounds that a returning member receives again.
-	maxIndexAlignment = 1024
-	// maxCachedIndexBytes is the size of the largest response that the index cache keeps.
-	maxCachedIndexBytes = 64 << 10
 )

@@ -148,7 +148,9 @@ func (c *Control) WatchPlans(request *hushpb.WatchPlansRequest, stream grpc.Serv
 			}
 		}
 		for _, plan := range unsent {
-			if err := stream.Send(&hushpb.WatchPlansResponse{Plan: plan, LastDecision: state.LastDecision, SlotAllowance: state.SlotAllowance}); err != nil {
+			response := &hushpb.WatchPlansResponse{Plan: plan, LastDecision: state.LastDecision, SlotAllowance: state.SlotAllowance}
+			response.ServesDigests = true
+			if err := stream.Send(response); err != nil {
 				return err
 			}
 		}

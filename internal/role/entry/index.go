@@ -2,43 +2,108 @@ package entry
 
 import (
 	"context"
-	"math/bits"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
 )
 
-// indexSubscription is a connection's cursor in its bucket's index. A foreground cursor at the head
-// is fed from the decision stream. Every other cursor is fed by catchUpIndex.
-type indexSubscription struct {
-	mutex sync.Mutex
+const (
+	// A foreground member who lacks fewer than replayRoundCount rounds of the newest issue gets their indexes instead.
+	replayRoundCount = 16
+	// maxDigestAge is less than the mailbox tier's retention, and more than that of records.
+	maxDigestAge = directory.MessageLifetime + 24*time.Hour
+)
+
+// indexCursor is a member's position in its bucket's index and in the broadcast index.
+type indexCursor struct {
 	// request is nil until the member subscribes.
 	request *hushpb.IndexRequest
 	// nextRound is the first round that the member has not been sent, or 0 for the next decided round.
-	nextRound    uint64
+	nextRound uint64
+	// Group digests go first. They have covered the rounds from nextRound to before nextGroupRound.
+	nextGroupRound uint64
+}
+
+// hasPrefix reports whether the member has named its bucket among 2^bucketBits.
+func (c *indexCursor) hasPrefix(bucketBits uint32) bool {
+	return c.request.PrefixBits == nil || bucketBits <= *c.request.PrefixBits
+}
+
+// indexSubscription is a connection's cursor. A foreground cursor at the head is fed from the decision stream.
+// Every other cursor is fed by catchUpIndex.
+type indexSubscription struct {
+	mutex sync.Mutex
+	indexCursor
 	isCatchingUp bool
 }
 
-// findMissingLocked returns the rounds, up to decidedRound, that the member is due.
-func (u *indexSubscription) findMissingLocked(network *directory.Network, decidedRound uint64) (missing indexRange, found bool) {
-	end := decidedRound + 1
-	if !u.request.Foreground {
-		end -= end % network.Schedule.BackgroundIndexRounds
-	}
-	return indexRange{u.request.BucketPrefix, u.nextRound, end - 1}, 0 < u.nextRound && u.nextRound < end
+// indexSource finds the frames that a cursor is due.
+type indexSource struct {
+	spans        digest.Spans
+	maxAgeRounds uint64
+	rounds       indexCache
+	digests      *digestCache
+	// issueRound ends the newest issue that digests has loaded, so no member waits for one to be built.
+	issueRound atomic.Uint64
 }
 
-// advanceLocked moves a foreground cursor past indexes and returns its frame, or nil if they are not next.
-func (u *indexSubscription) advanceLocked(indexes *roundIndexes) *hushpb.ServerFrame {
-	if !u.request.Foreground || !indexes.decided.settlesRound(u.nextRound) || len(indexes.bucketFrames) == 0 {
-		return nil
+func newIndexSource(network *directory.Network, source digestSource) *indexSource {
+	spans := digest.NewSpans(network)
+	return &indexSource{
+		spans: spans, maxAgeRounds: network.CountRounds(maxDigestAge), digests: newDigestCache(spans, source),
+		rounds: indexCache{capacity: int(2*spans.ShortRounds) + replayRoundCount},
 	}
-	u.nextRound = indexes.decided.Round + 1
-	bucketBits := uint32(bits.Len(uint(len(indexes.bucketFrames) / 2)))
-	return indexes.bucketFrames[directory.BucketOf(u.request.BucketPrefix, bucketBits)]
+}
+
+// findIssueRound returns the last round that digests cover for cursor.
+func (s *indexSource) findIssueRound(cursor *indexCursor) uint64 {
+	if cursor.request.Foreground {
+		return s.issueRound.Load()
+	}
+	return s.spans.FindBackgroundIssueRound(s.issueRound.Load())
+}
+
+// getProgress returns a value that increases with each issue and each decided round.
+func (s *indexSource) getProgress() uint64 { return s.issueRound.Load() + s.rounds.addedCount.Load() }
+
+// listFrames advances cursor by up to about maxReplayBytes. It returns frames or an error, or neither if nothing is due.
+func (s *indexSource) listFrames(ctx context.Context, cursor *indexCursor) (frames []*hushpb.ServerFrame, err error) {
+	issueRound := s.findIssueRound(cursor)
+	if cursor.nextRound+replayRoundCount <= issueRound || !cursor.request.Foreground {
+		cursor.nextRound = max(cursor.nextRound, issueRound-min(issueRound, s.maxAgeRounds))
+	} else if frames = s.rounds.replayRounds(cursor); len(frames) > 0 {
+		return frames, nil
+	}
+	for size := 0; cursor.nextRound <= issueRound && size < maxReplayBytes; {
+		var span *hushpb.DigestSpan
+		nextRound := &cursor.nextRound
+		if cursor.nextGroupRound = max(cursor.nextGroupRound, cursor.nextRound); cursor.nextGroupRound <= issueRound {
+			nextRound = &cursor.nextGroupRound
+			span, err = s.digests.getGroupSpan(ctx, *nextRound, issueRound)
+		} else {
+			span, err = s.digests.getBucketSpan(ctx, cursor.request.BucketPrefix, *nextRound, issueRound)
+		}
+		if err != nil || !cursor.hasPrefix(span.BucketBits) {
+			break
+		}
+		// A range without a decision can end after issueRound, which the group digests have not passed.
+		*nextRound, size = min(span.LastRound, issueRound)+1, size+proto.Size(span)
+		frames = append(frames, &hushpb.ServerFrame{Digest: span.Digest, Indexes: span.Indexes})
+	}
+	if len(frames) > 0 {
+		return frames, nil
+	}
+	return nil, err
 }
 
 // indexPublisher feeds the indexSubscription of every connection.
@@ -49,77 +114,97 @@ type indexPublisher struct {
 	flushes   *flushSchedule
 	workers   *sync.WaitGroup
 
-	cache *indexCache
+	source *indexSource
+}
+
+func newIndexPublisher(env *role.Environment, decisions *decisionFeed, members *memberTable, flushes *flushSchedule, workers *sync.WaitGroup) *indexPublisher {
+	source := newIndexSource(env.Network, newControlDigestSource(env))
+	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "hush_entry_digest_cache_bytes", Help: "Memory of the cached digests."},
+		func() float64 { return float64(source.digests.recent.getSize() + source.digests.history.getSize()) })
+	return &indexPublisher{env, decisions, members, flushes, workers, source}
 }
 
 func (p *indexPublisher) subscribeToIndex(ctx context.Context, conn *connection, request *hushpb.IndexRequest) {
 	subscription := &conn.subscription
 	subscription.mutex.Lock()
 	defer subscription.mutex.Unlock()
-	subscription.request, subscription.nextRound = request, request.FirstRound
-	p.startCatchUpLocked(ctx, conn, p.decisions.getNewest().GetRound())
+	subscription.request, subscription.nextRound = request, max(subscription.nextRound, request.FirstRound)
+	p.startCatchUpLocked(ctx, conn)
 }
 
 // publishIndexes sends the indexes of a round that has just been decided.
 func (p *indexPublisher) publishIndexes(ctx context.Context, decided decision, response *hushpb.WatchDecisionsResponse) {
 	indexes := newRoundIndexes(decided, response)
-	p.cache.addRound(indexes)
-	sendToEach(p.members.listConnections(), func(conn *connection) {
-		subscription := &conn.subscription
-		subscription.mutex.Lock()
-		defer subscription.mutex.Unlock()
-		if request := subscription.request; request != nil {
-			if subscription.nextRound == 0 {
-				subscription.nextRound = decided.PreviousRound + 1
-			}
-			if frame := subscription.advanceLocked(indexes); frame != nil {
-				p.flushes.scheduleFlush(conn, conn.sendIndex(frame, p.env.Network.RoundInterval))
-			} else if request.Foreground {
-				conn.sendFrames(indexes.broadcastFrame)
-			}
-			p.startCatchUpLocked(ctx, conn, decided.Round)
+	p.source.rounds.addRound(indexes)
+	p.visitSubscribers(ctx, func(conn *connection) {
+		if conn.subscription.nextRound == 0 {
+			conn.subscription.nextRound = decided.PreviousRound + 1
+		}
+		if frame := conn.subscription.advance(indexes); frame != nil {
+			p.flushes.scheduleFlush(conn, conn.sendIndex(frame, p.env.Network.RoundInterval))
 		}
 	})
 }
 
-func (p *indexPublisher) startCatchUpLocked(ctx context.Context, conn *connection, decidedRound uint64) {
-	if _, found := conn.subscription.findMissingLocked(p.env.Network, decidedRound); found && !conn.subscription.isCatchingUp {
-		conn.subscription.isCatchingUp = true
+// visitSubscribers calls visit under the lock of each subscription, and then starts a catch-up if one is due.
+func (p *indexPublisher) visitSubscribers(ctx context.Context, visit func(*connection)) {
+	sendToEach(p.members.listConnections(), func(conn *connection) {
+		conn.subscription.mutex.Lock()
+		defer conn.subscription.mutex.Unlock()
+		if conn.subscription.request != nil {
+			visit(conn)
+			p.startCatchUpLocked(ctx, conn)
+		}
+	})
+}
+
+// followIssues loads each issue of digests once its rounds are decided, until ctx ends.
+func (p *indexPublisher) followIssues(ctx context.Context) {
+	source := p.source
+	findIssueRound := func() uint64 { return source.spans.FindIssueRound(p.decisions.getNewest().GetRound()) }
+	for ctx.Err() == nil && p.decisions.WaitUntil(ctx, func() bool { return findIssueRound() > source.issueRound.Load() }) == nil {
+		issueRound := findIssueRound()
+		if _, err := source.digests.loadIssue(ctx, issueRound, false); err != nil {
+			_ = notify.Sleep(ctx, retryInterval)
+			continue
+		}
+		source.issueRound.Store(issueRound)
+		p.visitSubscribers(ctx, func(*connection) {})
+	}
+}
+
+func (p *indexPublisher) startCatchUpLocked(ctx context.Context, conn *connection) {
+	subscription, lastRound := &conn.subscription, p.decisions.getNewest().GetRound()
+	if !subscription.request.Foreground {
+		lastRound = p.source.findIssueRound(&subscription.indexCursor)
+	}
+	if !subscription.isCatchingUp && 0 < subscription.nextRound && subscription.nextRound <= lastRound {
+		subscription.isCatchingUp = true
 		p.workers.Go(func() { p.catchUpIndex(ctx, conn) })
 	}
 }
 
-// catchUpIndex sends one response at a time, as fast as the member reads, until the cursor is at the head.
+// catchUpIndex sends one batch of frames at a time, as fast as the member reads, until none is due.
 func (p *indexPublisher) catchUpIndex(ctx context.Context, conn *connection) {
 	subscription := &conn.subscription
-	var remainder indexRange
-	for conn.waitUntilDrained() && ctx.Err() == nil {
+	for isDue := true; isDue && conn.waitUntilDrained() && ctx.Err() == nil; {
 		subscription.mutex.Lock()
-		request := subscription.request
-		if frames := p.cache.replayRounds(subscription); len(frames) > 0 {
-			conn.sendFrames(frames...)
-			subscription.mutex.Unlock()
-			continue
-		}
-		missing, found := subscription.findMissingLocked(p.env.Network, p.decisions.getNewest().GetRound())
-		subscription.isCatchingUp = found
+		previous := subscription.indexCursor
 		subscription.mutex.Unlock()
-		if !found {
-			return
-		}
-		requested := missing.chooseRequest(remainder, p.env.Network.Parameters.EpochRounds)
-		response, err := p.cache.getIndexes(ctx, requested)
+		cursor, progress := previous, p.source.getProgress()
+		frames, err := p.source.listFrames(ctx, &cursor)
 		if err != nil {
 			_ = notify.Sleep(ctx, retryInterval)
 			continue
 		}
-		if remainder = (indexRange{requested.bucketPrefix, response.LastRound + 1, requested.lastRound}); response.LastRound < missing.firstRound {
-			continue
-		}
 		subscription.mutex.Lock()
-		if subscription.request == request && subscription.nextRound == missing.firstRound {
-			conn.sendFrames(&hushpb.ServerFrame{Indexes: response.Indexes})
-			subscription.nextRound = response.LastRound + 1
+		if subscription.indexCursor == previous {
+			if subscription.indexCursor = cursor; len(frames) > 0 {
+				conn.sendFrames(frames...)
+			}
+			// What arrived after listFrames had looked found this catch-up running, and so started none.
+			isDue = len(frames) > 0 || p.source.getProgress() != progress
+			subscription.isCatchingUp = isDue
 		}
 		subscription.mutex.Unlock()
 	}

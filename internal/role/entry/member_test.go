@@ -127,6 +127,7 @@ func (l *testLink) expectRefusal(round uint64, expected hushpb.Refusal_Reason) *
 type testSubmission struct {
 	*hushpb.Submission
 	hint      [onion.HintSize]byte
+	address   [onion.AddressSize]byte // of the last slot
 	replyKeys []onion.ReplyKeys
 	receipt   *hushpb.Receipt
 }
@@ -151,6 +152,7 @@ func (l *testLink) buildSubmission(round uint64, slotCount int) *testSubmission 
 		franking.SignTags(network.ID, []ed25519.PrivateKey{l.key}, tags)
 		write := onion.Operation{Kind: onion.OperationWrite, Hint: built.hint, Body: make([]byte, network.OnionLayout.RecordBodySize)}
 		rand.Read(write.Address[:])
+		built.address = write.Address
 		request := onion.Request{
 			Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: write,
 		}

@@ -81,7 +81,7 @@ func assembleShard(env *role.Environment, log *shardLog) *Shard {
 		env: env, log: log, decisions: s.decisions, timer: s.timer, runner: s.runner, slotAllowance: &s.registry.slotAllowance,
 		load: load, metrics: metrics, workers: &s.workers, queue: newAdmissionQueue(maxBufferedSlots),
 	}
-	s.indexes = &indexPublisher{env: env, decisions: s.decisions, members: &s.registry.members, flushes: flushes, workers: &s.workers, cache: newIndexCache(env)}
+	s.indexes = newIndexPublisher(env, s.decisions, &s.registry.members, flushes, &s.workers)
 	s.server = &memberServer{env: env, registry: s.registry, admitter: s.admitter, indexes: s.indexes, sendWelcome: s.registry.sendWelcome, joins: newJoinForwarder(env)}
 	s.port = memberPort{env: env, serveMember: s.server.serveMember}
 	return s
@@ -96,6 +96,7 @@ func (s *Shard) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	s.workers.Go(func() { s.port.serveConnections(ctx, listener) })
 	s.workers.Go(func() { s.decisions.followDecisions(ctx, true, s.publishDecision) })
+	s.workers.Go(func() { s.indexes.followIssues(ctx) })
 	s.workers.Go(func() { s.server.joins.serveQueue(ctx) })
 	// The node reports a failure of the group, and then ends ctx.
 	if s.log.group.WaitReady(ctx) != nil || s.env.Clock.WaitUntil(ctx, s.env.Network.OpenTime(0)) != nil {

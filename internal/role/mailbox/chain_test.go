@@ -113,7 +113,7 @@ func (c *fakeChain) WatchPlans(request *hushpb.WatchPlansRequest, stream grpc.Se
 		if err := c.changed.WaitUntil(stream.Context(), func() bool {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			if response = (&hushpb.WatchPlansResponse{LastDecision: c.lastDecision}); !isFirst {
+			if response = (&hushpb.WatchPlansResponse{LastDecision: c.lastDecision, ServesDigests: true}); !isFirst {
 				response.Plan = c.plan
 			}
 			return isFirst || response.Plan.GetRound() > afterRound

@@ -43,7 +43,7 @@ type Control struct {
 
 // NewControl starts the replica and registers its services.
 func NewControl(env *role.Environment) (*Control, error) {
-	config := controlstate.Config{RetentionRounds: env.Network.CountRounds(directory.ReportWindow), Padding: controlstate.DerivePadding(env.Network.RoundInterval)}
+	config := controlstate.NewConfig(env.Network)
 	group, err := startGroup[controlstate.Head](env, role.ControlGroup, pebblestate.Config{Apply: config.Apply})
 	if err != nil {
 		return nil, err
@@ -61,6 +61,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 	service := controlService{Control: c}
 	hushrpc.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Operators...), service)
 	hushrpc.RegisterMailboxRoundsServer(env.Server.AllowCallers(directory.Entry), service)
+	hushrpc.RegisterMailboxDigestsServer(env.Server.AllowCallers(directory.Entry), newDigestService(c, config))
 	hushrpc.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), service)
 	hushrpc.RegisterMailboxControlServer(env.Server.AllowCallers(directory.Mailbox), service)
 	hushrpc.RegisterChunkHoldingsServer(env.Server.AllowCallers(directory.Mailbox), &c.chunkHoldings)
@@ -118,11 +119,11 @@ func (c *Control) followPlans(ctx context.Context) error {
 			if err := c.checkSignedEvidence(ctx, response.LastDecision); err != nil || response.Plan == nil {
 				return err
 			}
-			return c.openRound(ctx, response.Plan)
+			return c.openRound(ctx, response.Plan, response.ServesDigests)
 		})
 }
 
-func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan) error {
+func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan, hasDigests bool) error {
 	if plan.Round > c.env.Network.RoundAt(c.env.Clock.Now().Add(maxClockSkew)) {
 		c.futurePlanCount.Inc()
 		return fmt.Errorf("the entry opened round %d, which is in the future: check both operators' clocks", plan.Round)
@@ -130,6 +131,7 @@ func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan) error {
 	topology := c.env.Topology()
 	open := &hushpb.MailboxControlCommand_Open{
 		Plan:            plan,
+		HasDigests:      hasDigests,
 		NoiseSeed:       make([]byte, controlstate.NoiseSeedSize),
 		TopologyVersion: topology.Version,
 		ActiveShards:    topology.ListActiveShards(),

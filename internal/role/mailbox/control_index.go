@@ -6,8 +6,11 @@ import (
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/kv"
@@ -43,7 +46,9 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 		if err := s.waitForRelease(stream.Context(), 1); err != nil {
 			return err
 		}
-		afterRound = s.releasedRound.Load() - 1
+		if afterRound = s.releasedRound.Load() - 1; request.StartsAfterDigests {
+			afterRound = digest.NewSpans(s.env.Network).FindIssueRound(afterRound)
+		}
 	}
 	for {
 		if err := s.waitForRelease(stream.Context(), afterRound+1); err != nil {
@@ -64,7 +69,9 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 			if err != nil {
 				return err
 			}
-			response.Indexes, response.BroadcastIndex = indexes[:len(indexes)-1], indexes[len(indexes)-1]
+			if len(indexes) > 0 {
+				response.Indexes, response.BroadcastIndex = indexes[:len(indexes)-1], indexes[len(indexes)-1]
+			}
 		}
 		if err := stream.Send(response); err != nil {
 			return err
@@ -76,7 +83,9 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 func (c *Control) signRoundIndexes(decision *hushpb.Decision) ([]*hushpb.Signed, error) {
 	var indexes []*hushpb.Index
 	if err := c.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
-		indexes = controlstate.BuildRoundIndexes(reader, head, decision)
+		if controlstate.HasRoundHints(head, decision.Round) {
+			indexes = controlstate.BuildRoundIndexes(reader, head, decision)
+		}
 	}); err != nil {
 		return nil, err
 	}
@@ -101,6 +110,10 @@ func (s controlService) GetIndexes(ctx context.Context, request *hushpb.GetIndex
 	var indexes []*hushpb.Index
 	response := &hushpb.GetIndexesResponse{LastRound: max(request.FirstRound, 1) - 1}
 	if err := s.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
+		if !controlstate.HasRoundHints(head, request.FirstRound) {
+			reader.SetError(status.Errorf(codes.FailedPrecondition, "digests have replaced the index of round %d", request.FirstRound))
+			return
+		}
 		for size := 0; size < maxIndexResponseBytes; {
 			index := controlstate.BuildRangeIndex(reader, head, request.BucketPrefix, response.LastRound+1, lastRound)
 			if index == nil {

@@ -18,14 +18,13 @@ import (
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 	"hushmarket.example/hush/internal/role/mailbox/statehead"
 )
 
 // groupVersion is the replica.GroupConfig.Version of the control group and the shards. Version 1 stores other
 // dummy hints, and neither records accepted losses nor defers imported ones. Version 2 announces only the
-// committed rounds that a shard has skipped.
-const groupVersion = shardstate.Version
+// committed rounds that a shard has skipped. Version 3 has no digests, and its shards report no tokens.
+const groupVersion = 4
 
 var (
 	errNotReady = status.Error(codes.Unavailable, "the mailbox replica is recovering or has no leader")

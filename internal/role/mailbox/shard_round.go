@@ -36,10 +36,15 @@ func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignme
 			}
 			head := s.group.head.Load()
 			report.Loss, report.Losses = head.OwnLoss, s.chunks.AppendLosses(head.Losses)
-			_, err = role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-				return hushrpc.NewMailboxControlClient(connection).ReportStaged(ctx, report)
-			})
-			return err
+			for _, part := range controlstate.SplitReport(report) {
+				_, err = role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
+					return hushrpc.NewMailboxControlClient(connection).ReportStaged(ctx, part)
+				})
+				if err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	})
 }
@@ -63,6 +68,7 @@ func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssig
 	input = input.LimitWrites(assignment.WriteLimit)
 	for _, operation := range input.Operations {
 		report.Hints = controlstate.AppendStagedHint(report.Hints, &operation.Operation)
+		report.Tokens = controlstate.AppendStagedToken(report.Tokens, &operation.Operation)
 	}
 	return report, s.stageWrites(ctx, assignment, input)
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // NewDraft returns a draft that lists addresses, with a constant secret.
-func NewDraft(span digest.Span, addresses ...[onion.AddressSize]byte) digest.Draft {
-	draft := digest.Draft{Secret: []byte("test"), Span: span}
+func NewDraft(spans digest.Spans, span digest.Span, addresses ...[onion.AddressSize]byte) digest.Draft {
+	draft := digest.Draft{Secret: []byte("test"), Spans: spans, Span: span}
 	for _, address := range addresses {
 		draft.Tokens = append(draft.Tokens, digest.DeriveToken(address))
 	}
@@ -19,10 +19,10 @@ func NewDraft(span digest.Span, addresses ...[onion.AddressSize]byte) digest.Dra
 
 // NewBucketHints returns the hints of a bucket digest of span, which is at most a long one, without padding.
 func NewBucketHints(spans digest.Spans, span digest.Span, addresses ...[onion.AddressSize]byte) *digest.Hints {
-	return testutil.RequireValue(spans.Parse(NewDraft(span, addresses...).BuildBucketDigest(new(hushpb.Digest), nil, 0)))
+	return testutil.RequireValue(spans.Parse(NewDraft(spans, span, addresses...).BuildBucketDigest(new(hushpb.Digest), nil, 0)))
 }
 
 // NewGroupHints returns the hints of a group digest of span, which is at most a day.
 func NewGroupHints(spans digest.Spans, span digest.Span, addresses ...[onion.AddressSize]byte) *digest.Hints {
-	return testutil.RequireValue(spans.Parse(NewDraft(span, addresses...).BuildGroupDigest(spans, false)))
+	return testutil.RequireValue(spans.Parse(NewDraft(spans, span, addresses...).BuildGroupDigest(false)))
 }

@@ -46,12 +46,13 @@ func AppendStagedHint(hints []byte, write *onion.Operation) []byte {
 	return append(binary.BigEndian.AppendUint32(hints, write.Bucket), write.Hint[:]...)
 }
 
-func (t transaction) takeStagedHints(round uint64) (hints []byte) {
-	for key, loadValue := range t.Scan(kv.BuildKey(stagedHintTable, round), kv.BuildKey(stagedHintTable, round+1)) {
-		hints = append(hints, loadValue()...)
+// takeStaged concatenates and deletes the values of round in table.
+func (t transaction) takeStaged(table byte, round uint64) (values []byte) {
+	for key, loadValue := range t.Scan(kv.BuildKey(table, round), kv.BuildKey(table, round+1)) {
+		values = append(values, loadValue()...)
 		t.Delete(key)
 	}
-	return hints
+	return values
 }
 
 // storeHints adds dummies to the hints of a committed round, and stores them by bucket.

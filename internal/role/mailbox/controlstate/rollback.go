@@ -75,6 +75,7 @@ func (t transaction) resumeAfterLoss(resume *hushpb.MailboxControlCommand_Resume
 	t.head.LostDecision, t.head.AcceptedLossRound, t.head.PendingRounds = nil, t.head.LastDecision.Round, nil
 	t.head.DecidedOpens = nil // The new partition map does not know their owners.
 	t.DeleteRange([]byte{stagedHintTable}, []byte{stagedHintTable + 1})
+	t.DeleteRange([]byte{stagedTokenTable}, []byte{stagedTokenTable + 1})
 	t.settleAnswers(t.Scan([]byte{answerTable}, kv.BuildKey(answerTable, t.head.LastDecision.Round+1)), false)
 	t.head.NextAnswerKey = nil
 	t.head.PartitionMap = &hushpb.PartitionMap{

@@ -71,6 +71,9 @@ func (t transaction) recordStaged(report *hushpb.StagedReport) {
 		t.abortRound(report.Round)
 		return
 	}
+	if t.stageTokens(report); report.TokenPart != 0 {
+		return
+	}
 	pending.StagedShards = append(pending.StagedShards, report.Shard)
 	t.recordStager(report)
 	t.recordLoss(report)
@@ -102,12 +105,14 @@ func (t transaction) decideRounds() {
 		t.recordDecision(decision)
 		t.retainOpen(pending.Open)
 		t.settleAnswers(scanAnswers(t.Reader, pending), decision.Committed)
-		hints := t.takeStagedHints(decision.Round)
+		hints, tokens := t.takeStaged(stagedHintTable, decision.Round), t.takeStaged(stagedTokenTable, decision.Round)
 		if decision.Committed {
+			t.storeTokens(decision, pending.Open, tokens)
 			t.storeHints(decision, pending.Open, hints)
 			t.finishMigration()
 			t.eraseExpired(decision.Round)
 		}
+		t.storeDigestSlice()
 	}
 }
 
@@ -132,6 +137,7 @@ func (t transaction) eraseExpired(committedRound uint64) {
 		t.head.FirstRetainedRound = segment * SegmentRounds
 		t.DeleteRange([]byte{decisionTable}, kv.BuildKey(decisionTable, t.head.FirstRetainedRound))
 		t.DeleteRange([]byte{indexTable}, kv.BuildKey(indexTable, segment))
+		t.eraseExpiredDigests()
 		for len(t.head.DirectoryChanges) > 1 && t.head.DirectoryChanges[1].FirstRound <= t.head.FirstRetainedRound {
 			t.head.DirectoryChanges = t.head.DirectoryChanges[1:]
 		}

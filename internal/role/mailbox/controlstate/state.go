@@ -1,7 +1,7 @@
 // Package controlstate is the replicated state machine of the mailbox control group.
 //
-// It makes one decision for each opened round, in round order, and stores the decisions, the hints
-// of committed rounds, the partition map and moderation's queued answers. It uses no clock, socket or
+// It makes one decision for each opened round, in round order, and stores the decisions, the hints and
+// digests of committed rounds, the partition map and moderation's queued answers. It uses no clock, socket or
 // randomness. Applying a command again, at any later time, is harmless.
 package controlstate
 
@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"hushmarket.example/hush/internal/protocol/digest"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/statehead"
@@ -21,6 +23,12 @@ const (
 	decisionTable   = 'd' // round: Decision
 	indexTable      = 'i' // segment, bucket, offset of the round in the segment: sorted hints
 	stagedHintTable = 's' // round, shard: StagedReport.hints
+
+	stagedTokenTable = 't' // round, shard, part: StagedReport.tokens
+	bucketTokenTable = 'b' // first round of the long span, slice, round: for each write, its bucket's prefix and its token
+	groupTokenTable  = 'g' // round: the tokens of its broadcast writes
+	digestLoadTable  = 'r' // committed round: the load that its digests are padded for
+	longDigestTable  = 'l' // first round of the span: its bucket_bits. The same, bucket: Digest
 )
 
 // Short names for the generated types.
@@ -39,6 +47,17 @@ type Config struct {
 	// RetentionRounds is how long decisions and hints are kept.
 	RetentionRounds uint64
 	Padding         Padding
+	// Spans and MinDigestLoad, which is like Padding.MinBucketLoad, apply once digests have started.
+	Spans         digest.Spans
+	MinDigestLoad int64
+}
+
+// NewConfig returns the configuration of network.
+func NewConfig(network *directory.Network) Config {
+	return Config{
+		RetentionRounds: network.CountRounds(directory.ReportWindow), Padding: DerivePadding(network.RoundInterval),
+		Spans: digest.NewSpans(network), MinDigestLoad: loadScale * network.RoundInterval.Milliseconds() / 1000, // One write a second.
+	}
 }
 
 // transaction is the application of one command.
