@@ -6,6 +6,8 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
+
+	"hushmarket.example/hush/internal/base/preempt"
 )
 
 // A browser has no file locks. The worker that runs this module holds an exclusive Web Lock for the whole profile instead.
@@ -41,8 +43,14 @@ func (unlockedFile) Lock(vfs.LockLevel) error         { return nil }
 func (unlockedFile) Unlock(vfs.LockLevel) error       { return nil }
 func (unlockedFile) CheckReservedLock() (bool, error) { return false, nil }
 
+func (f unlockedFile) Sync(flags vfs.SyncFlag) error {
+	preempt.Yield()
+	return f.File.Sync(flags)
+}
+
 // WriteAt reports a full quota as the library reports a full disk on Unix.
 func (f unlockedFile) WriteAt(data []byte, offset int64) (int, error) {
+	preempt.Yield()
 	size, err := f.File.WriteAt(data, offset)
 	if errors.Is(err, syscall.ENOSPC) {
 		return size, sqlite3.FULL

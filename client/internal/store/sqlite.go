@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"hushmarket.example/hush/internal/base/preempt"
 )
 
 // Deleted rows are overwritten, and the journal is emptied at each commit. A write-ahead log would
@@ -83,6 +85,7 @@ func (s *sqliteStore) executeQuery(query string, handleRow func(*sqlite3.Stmt) b
 	if s.err != nil {
 		return
 	}
+	preempt.Yield()
 	statement := s.idleStatements[query]
 	delete(s.idleStatements, query)
 	if statement == nil {
@@ -95,6 +98,7 @@ func (s *sqliteStore) executeQuery(query string, handleRow func(*sqlite3.Stmt) b
 		s.err = cmp.Or(s.err, statement.BindBlob(i+1, argument))
 	}
 	for s.err == nil && statement.Step() && handleRow(statement) {
+		preempt.Yield()
 	}
 	if s.err = cmp.Or(s.err, statement.Err(), statement.Reset()); s.err != nil {
 		s.err = s.classifyError(s.err)

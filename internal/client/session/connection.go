@@ -42,7 +42,7 @@ type socket struct {
 func (s *socket) Read(buffer []byte) (int, error) {
 	size, err := s.Socket.Read(buffer)
 	if size > 0 {
-		now := readMonotonic()
+		now := readArrival()
 		s.traffic.receivedBytes.Add(uint64(size))
 		s.activity.Store(int64(now))
 		if now-instant(s.replicaActivity.Load()) > time.Millisecond { // Stores from all cores would contend.
@@ -86,6 +86,8 @@ type connection struct {
 	expectedSince                instant
 	// pings holds the send instants of the unanswered pings, oldest first.
 	pings []instant
+	// releaseAt is the earliest instant at which the next frame leaves.
+	releaseAt instant
 	// failure is the reason for which this side closed the link.
 	failure error
 }
@@ -98,6 +100,17 @@ func (c *connection) sendFrames(frames ...proto.Message) {
 	if err := c.link.WriteFrame(frames...); err != nil {
 		c.close(err)
 	}
+}
+
+// holdFrames precedes the frames of a step that was due at dueAt, so that their time does not show how late it ran.
+func (c *connection) holdFrames(dueAt instant) {
+	if releaseDelay == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.releaseAt = max(c.releaseAt, dueAt+releaseDelay)
+	holdSocketWrites(c.socket.Conn, c.releaseAt)
 }
 
 func (c *connection) readFrame() (*hushpb.ServerFrame, error) {
@@ -156,7 +169,7 @@ func (c *connection) closeWithContext(ctx context.Context) func() {
 func (c *connection) startPing() proto.Message {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.pings = append(c.pings, readMonotonic())
+	c.pings = append(c.pings, max(readMonotonic(), c.releaseAt))
 	c.armWatchdog()
 	return pingFrame
 }
@@ -180,7 +193,7 @@ func (c *connection) expectAnswer(probeDelay, suspicionTimeout time.Duration) {
 	defer c.mutex.Unlock()
 	// Silence counts from the oldest request since the replica last sent anything.
 	if c.probeDelay == 0 || instant(c.socket.activity.Load()) > c.expectedSince {
-		c.expectedSince = readMonotonic()
+		c.expectedSince = max(readMonotonic(), c.releaseAt)
 	}
 	// With the same probeDelay, the watchdog is already armed, for no later than its new deadline.
 	if c.suspicionTimeout = suspicionTimeout; c.probeDelay != probeDelay {
@@ -220,6 +233,7 @@ func (c *connection) checkSilence() {
 	case isDue && isPinging:
 		c.close(errUnresponsive)
 	case isDue:
+		c.holdFrames(deadline)
 		c.sendFrames(c.startPing())
 	}
 }

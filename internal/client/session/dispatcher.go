@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/base/preempt"
 	"hushmarket.example/hush/onion"
 )
 
@@ -75,6 +76,7 @@ func (d *dispatcher) flushCalls() {
 func (d *dispatcher) runCalls() {
 	for calls := d.takeCalls(); len(calls) > 0; calls = d.takeCalls() {
 		for index := 0; index < len(calls) && d.err == nil; index++ {
+			preempt.Yield()
 			if d.err = calls[index](); d.err != nil {
 				d.cancelRun()
 			}

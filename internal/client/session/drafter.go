@@ -185,6 +185,9 @@ func (r *drafter) finishDraft(d *draft, sealed *submission, reads *readSubmissio
 		return // Run has ended.
 	}
 	defer r.dispatcher.flushCalls()
+	if r.uplink.connection != nil {
+		r.uplink.connection.holdFrames(d.sendAt)
+	}
 	r.submissions.expireSubmissions()
 	// If the process was short of CPU time, later rounds than that of d have closed.
 	r.submissions.checkDeadlines(max(d.round+1, r.member.network.RoundAt(r.clock.estimateTime(readMonotonic()))) - 1)
@@ -193,7 +196,7 @@ func (r *drafter) finishDraft(d *draft, sealed *submission, reads *readSubmissio
 		reads = nil
 		r.reportUnsent(onion.ClassRead, len(d.filledReads))
 	} else {
-		r.submissions.reads.addReads(reads)
+		r.submissions.reads.addReads(reads, readStepTime(d.sendAt))
 	}
 	if sealed == nil {
 		r.reportUnsent(onion.ClassWrite, len(d.filled))

@@ -120,7 +120,7 @@ func (f *roundFeed) deliverIndex(verified *bucketIndex, index Index) error {
 		f.dispatcher.enqueueCall(call)
 		return nil
 	}
-	f.schedule.catchUp.recordIndex(readMonotonic(), index.LastRound)
+	f.schedule.catchUp.recordIndex(readArrival(), index.LastRound)
 	f.dispatcher.enqueueBulkCall(call, len(index.Rounds) > maxPromptIndexRounds)
 	return nil
 }

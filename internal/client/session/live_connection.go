@@ -71,6 +71,7 @@ type frontConnection struct {
 type pendingQuery struct {
 	front         *frontConnection
 	round         uint64
+	dueAt         instant
 	isExtra       bool
 	tableDigest   live.Digest
 	tableRowCount int
@@ -103,7 +104,7 @@ func (f *frontConnection) sendHello() {
 
 // readFrames gives one timestamp to all frames that are available at once.
 func (f *frontConnection) readFrames() (err error) {
-	receivedAt, frame, needsOpening := readMonotonic(), new(hushpb.LiveServerFrame), false
+	receivedAt, frame, needsOpening := readArrival(), new(hushpb.LiveServerFrame), false
 	// The front sees when the acknowledgement leaves, so only the first frame, which follows no processing, may flush it.
 	if err = f.link.ReadFrame(frame); err == nil && frame.Offer == nil {
 		f.socket.FlushAck()
@@ -176,7 +177,8 @@ func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt inst
 	}
 	addQuery := func(isExtra bool) *pendingQuery {
 		added := &pendingQuery{
-			front: f, round: offer.Round, isExtra: isExtra, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys,
+			front: f, round: offer.Round, dueAt: sendAt, isExtra: isExtra,
+			tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys,
 		}
 		f.queries = append(slices.Delete(f.queries, 0, max(len(f.queries)+1-maxPendingQueryCount, 0)), added)
 		return added
@@ -217,6 +219,7 @@ func (q *pendingQuery) sendFrame(frame *hushpb.LiveClientFrame) {
 	if frame.Query.Round, frame.Query.IsExtra = q.round, q.isExtra; err != nil {
 		return // A later query has overtaken it.
 	}
+	q.front.holdFrames(q.dueAt)
 	q.front.sendFrames(frame)
 	if m := q.front.live.member; m.shared.frontTap != nil {
 		m.shared.frontTap.RecordQuery(TappedQuery{m.publicKey, frame, q.selection.ListPositions()})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"hushmarket.example/hush/internal/base/preempt"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
 )
@@ -29,9 +30,9 @@ type readTable struct {
 	pending []*readSubmission
 }
 
-func (t *readTable) addReads(sent *readSubmission) {
+func (t *readTable) addReads(sent *readSubmission, sentAt instant) {
 	if t.pending = append(t.pending, sent); sent.isWave {
-		t.schedule.catchUp.recordWave(readMonotonic(), sent.slotCount)
+		t.schedule.catchUp.recordWave(sentAt, sent.slotCount)
 	}
 }
 
@@ -42,7 +43,7 @@ func (t *readTable) takeReads(answeredCount int, isFinished func(round uint64) b
 			return false
 		}
 		if taken = append(taken, pending); pending.isWave {
-			t.schedule.catchUp.finishWave(readMonotonic(), pending.slotCount, answeredCount)
+			t.schedule.catchUp.finishWave(readArrival(), pending.slotCount, answeredCount)
 		}
 		return true
 	})
@@ -84,6 +85,7 @@ func (t *readTable) handlePages(pages *hushpb.LaneReplies) {
 func (s *readSubmission) openPages(data []byte) Outcome {
 	results := make([]onion.Result, s.filledCount)
 	for index, page := range slices.Collect(slices.Chunk(data, s.layout.ReplySize())) {
+		preempt.Yield()
 		if result, err := s.layout.OpenReply(s.replyKeys[index], page); err == nil && result.AsOf <= s.round {
 			results[index] = result
 		}

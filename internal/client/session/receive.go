@@ -62,7 +62,7 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 		if err != nil {
 			return err
 		}
-		r.clock.addSample(frame.Pong.UnixNs, sent, readMonotonic())
+		r.clock.addSample(frame.Pong.UnixNs, sent, readArrival())
 	}
 	submissionAge := time.Duration(frame.SubmissionAgeMs) * time.Millisecond
 	if frame.Receipt != nil {

@@ -63,7 +63,7 @@ type submissionTable struct {
 
 // addSubmission takes the submission of a later round than any pending one.
 func (t *submissionTable) addSubmission(sent *submission) {
-	sent.sentAt, t.pending = readMonotonic(), append(t.pending, sent)
+	sent.sentAt, t.pending = readStepTime(sent.sendAt), append(t.pending, sent)
 }
 
 // allocateSubmission returns memory for a submission, with arbitrary contents.
@@ -173,7 +173,7 @@ func (t *submissionTable) handleReceipt(proof *hushpb.Receipt, submissionAge tim
 func (t *submissionTable) sampleAnswerDelay(answered *submission, submissionAge time.Duration) {
 	if !answered.isDelayedByFailover {
 		// The send lead is bounded, so a larger sample would only lengthen the decay.
-		delay, maxDelay := readMonotonic()-answered.sendAt, t.clock.estimateRoundTrip()+t.member.network.RoundInterval
+		delay, maxDelay := readArrival()-answered.sendAt, t.clock.estimateRoundTrip()+t.member.network.RoundInterval
 		addDelaySample(&t.timing.answerDelay, min(delay, maxDelay))
 		addDelaySample(&t.timing.transitDelay, min(max(delay-submissionAge, 0), maxDelay))
 	}

@@ -58,8 +58,8 @@ func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 		position = 1
 	}
 	spreadOffset := time.Duration(position * sendSpread * float64(t.roundInterval))
-	loadDelay := t.transitDelay.Value - roundTrip
-	oneWayAllowance := min(roundTrip, roundTrip/2+maxJitterAllowance)
+	loadDelay := t.transitDelay.Value - roundTrip - releaseDelay
+	oneWayAllowance := releaseDelay + min(roundTrip, roundTrip/2+maxJitterAllowance)
 	return minSendAllowance + oneWayAllowance + min(max(spreadOffset, loadDelay)+t.refusalLead+min(t.replicaLead, t.roundInterval/4), t.roundInterval)
 }
 

@@ -2,6 +2,7 @@ package browsersocket
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall/js"
 	"time"
 
@@ -17,11 +18,12 @@ type socketWorker struct {
 	origin   time.Time
 	originMs float64
 	resumed  notify.Signal
+	// lastArrival is a duration since origin.
+	lastArrival atomic.Int64
 
 	mutex       sync.Mutex
 	connections map[int]*Conn
 	lastID      int
-	lastArrival time.Time
 }
 
 var getWorker = sync.OnceValue(func() *socketWorker {
@@ -39,23 +41,17 @@ var getWorker = sync.OnceValue(func() *socketWorker {
 // WatchResumption returns a channel that is closed when the device next wakes or changes its network. Every Conn then closes.
 func WatchResumption() <-chan struct{} { return getWorker().resumed.Changed() }
 
-// GetLastArrival returns when the socket worker received the newest data that has reached this module. The runtime takes the next
-// message only when every goroutine is blocked, so for a reader that has not blocked since its Read, it is the arrival of that data.
+// GetLastArrival returns when the socket worker received the last byte of the latest Read of any Conn. The module has one thread, so
+// for a reader that has not blocked since, that Read is its own.
 func GetLastArrival() time.Time {
 	w := getWorker()
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.lastArrival
+	return w.origin.Add(time.Duration(w.lastArrival.Load()))
 }
 
 func (w *socketWorker) postCommand(posted command) { w.port.Call("postMessage", posted) }
 
 func (w *socketWorker) encodeTime(at time.Time) float64 {
 	return w.originMs + float64(at.Sub(w.origin))/float64(time.Millisecond)
-}
-
-func (w *socketWorker) decodeTime(milliseconds float64) time.Time {
-	return w.origin.Add(time.Duration((milliseconds - w.originMs) * float64(time.Millisecond)))
 }
 
 func (w *socketWorker) addConnection(added *Conn) {
@@ -79,8 +75,7 @@ func (w *socketWorker) handleMessage(message js.Value) {
 	case "opened":
 		close(connection.opened)
 	case "data":
-		w.lastArrival = w.decodeTime(message.Get("arrivedAt").Float())
-		connection.receiveData(message.Get("data"))
+		connection.receiveData(message.Get("data"), time.Duration((message.Get("arrivedAt").Float()-w.originMs)*float64(time.Millisecond)))
 	case "closed":
 		delete(w.connections, connection.id)
 		connection.markClosed()

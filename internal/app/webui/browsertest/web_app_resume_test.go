@@ -13,6 +13,7 @@ import (
 
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -23,24 +24,20 @@ type entryRelay struct {
 	isRefusing atomic.Bool
 }
 
-// relayEntry must precede startBrowser. copyStreams forwards both directions of a connection, until either ends.
-func (p *phone) relayEntry(cluster *nodetest.Cluster, copyStreams func(browser, entry net.Conn)) *entryRelay {
+// relayEntry must precede startBrowser. forwardConnection returns when the connection has ended.
+func (p *phone) relayEntry(cluster *nodetest.Cluster, forwardConnection func(browser net.Conn, entry *hushpb.Node)) *entryRelay {
 	relay, listener := new(entryRelay), testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	p.t.Cleanup(func() { listener.Close() })
-	entryAddress := strings.TrimPrefix(cluster.Store.Topology(directory.Entry).Nodes[0].WebsocketUrl, "ws://")
-	rules := fmt.Sprintf("MAP %s %s, MAP %[3]s %[3]s, MAP * ~NOTFOUND", entryAddress, listener.Addr(), p.site.Listener.Addr())
+	entry := cluster.Store.Topology(directory.Entry).Nodes[0]
+	rules := fmt.Sprintf("MAP %s %s, MAP %[3]s %[3]s, MAP * ~NOTFOUND", getWebSocketAddress(entry), listener.Addr(), p.site.Listener.Addr())
 	p.browserOptions = append(p.browserOptions, chromedp.Flag("host-resolver-rules", rules))
 	go func() {
 		for browser, err := listener.Accept(); err == nil; browser, err = listener.Accept() {
 			relay.acceptedAt.Store(new(time.Now()))
 			go func() {
 				defer browser.Close()
-				if relay.isRefusing.Load() {
-					return
-				}
-				if entry, err := net.Dial("tcp", entryAddress); err == nil {
-					defer entry.Close()
-					copyStreams(browser, entry)
+				if !relay.isRefusing.Load() {
+					forwardConnection(browser, entry)
 				}
 			}()
 		}
@@ -48,7 +45,16 @@ func (p *phone) relayEntry(cluster *nodetest.Cluster, copyStreams func(browser, 
 	return relay
 }
 
-func copyUnchanged(browser, entry net.Conn) {
+func getWebSocketAddress(entry *hushpb.Node) string {
+	return strings.TrimPrefix(entry.WebsocketUrl, "ws://")
+}
+
+func forwardUnchanged(browser net.Conn, node *hushpb.Node) {
+	entry, err := net.Dial("tcp", getWebSocketAddress(node))
+	if err != nil {
+		return
+	}
+	defer entry.Close()
 	go func() {
 		_, _ = io.Copy(browser, entry)
 		browser.Close()

@@ -60,9 +60,9 @@ func (w countingWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-func serveWebApp(t *testing.T) (siteURL string) { return startWebSite(t).URL + "/" }
+func serveWebApp(t testing.TB) (siteURL string) { return startWebSite(t).URL + "/" }
 
-func startWebSite(t *testing.T) *webSite {
+func startWebSite(t testing.TB) *webSite {
 	if testing.Short() {
 		t.Skip("it builds the WebAssembly module")
 	}
@@ -80,7 +80,7 @@ func startWebSite(t *testing.T) *webSite {
 func (s *webSite) setHandler(handler http.Handler) { s.handler.Store(&handler) }
 
 // buildChangedRelease returns the built app, with the result of changeFile in place of each file.
-func buildChangedRelease(t *testing.T, changeFile func(name string, contents []byte) []byte) *website.Site {
+func buildChangedRelease(t testing.TB, changeFile func(name string, contents []byte) []byte) *website.Site {
 	outputDirectory := t.TempDir()
 	for name, file := range testutil.RequireValue(buildWebApp()) {
 		if extension := path.Ext(name); extension != ".br" && extension != ".gz" && name != "SHA256SUMS" && name != "service_worker.js" {

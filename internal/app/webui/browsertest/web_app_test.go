@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -28,22 +27,18 @@ import (
 
 const webAppWidth, webAppHeight = 390, 844
 
-var (
-	killCount = flag.Int("kills", 3, "kill the web app this many `times` during writes")
-
-	residentSizePattern = regexp.MustCompile(`Vm(HWM|RSS):\s+\d+ kB`)
-)
+var killCount = flag.Int("kills", 3, "kill the web app this many `times` during writes")
 
 // phone is a browser profile that outlives its browser, and the site that it opens.
 type phone struct {
 	*tab
-	t                         *testing.T
+	t                         testing.TB
 	site                      *webSite
 	siteURL, browserDirectory string
 	browserOptions            []chromedp.ExecAllocatorOption
 }
 
-func newPhone(t *testing.T) *phone {
+func newPhone(t testing.TB) *phone {
 	site := startWebSite(t)
 	return &phone{t: t, site: site, siteURL: site.URL + "/", browserDirectory: filepath.Join(t.TempDir(), "browser")}
 }
@@ -52,10 +47,8 @@ func (p *phone) startBrowser() {
 	options := append(p.browserOptions, chromedp.UserDataDir(p.browserDirectory))
 	p.tab = startBrowser(p.t, p.siteURL, func(context.Context) error { return nil }, options...)
 	p.runActions(chromedp.EmulateViewport(webAppWidth, webAppHeight, chromedp.EmulateMobile, chromedp.EmulateTouch))
-	startTime := time.Now()
 	p.runActions(chromedp.Navigate(p.siteURL))
 	p.waitUntil("document.querySelector('main.setup')")
-	p.t.Logf("navigation to the first form: %v", time.Since(startTime).Round(time.Millisecond))
 }
 
 // quitBrowser lets the browser save its state, as closeBrowser does not.
@@ -80,10 +73,8 @@ func (p *phone) joinWithContact(console *modclient.Client) (contact *client.Clie
 
 func (p *phone) unlockProfile() {
 	p.fillField("Passphrase", passphrase)
-	startTime := time.Now()
 	p.clickControls("Unlock")
 	p.waitUntil("findControl('New chat')")
-	p.t.Logf("unlock to the chat list: %v", time.Since(startTime).Round(time.Millisecond))
 }
 
 func (p *phone) listRenderers() (processIDs []int) {
@@ -93,14 +84,6 @@ func (p *phone) listRenderers() (processIDs []int) {
 		}
 	}
 	return processIDs
-}
-
-// logMemory prints the peak and the current resident size of each renderer, on Linux.
-func (p *phone) logMemory(step string) {
-	for _, processID := range p.listRenderers() {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
-		p.t.Logf("renderer after %s: %s", step, residentSizePattern.FindAll(status, -1))
-	}
 }
 
 // runCall returns the result of a JavaScript expression in which call(method, parameters) reaches the client.
@@ -232,14 +215,13 @@ func (p *phone) exchangeMessages(contact *client.Client, conversationID, label s
 	}
 }
 
-// TestWebApp runs the built app, with its client as WebAssembly, against the entry's WebSockets. With -v, it logs times and memory.
+// TestWebApp runs the built app, with its client as WebAssembly, against the entry's WebSockets.
 func TestWebApp(t *testing.T) {
 	p := newPhone(t)
 	cluster, console := startNetwork(t)
-	relay := p.relayEntry(cluster, copyUnchanged)
+	relay := p.relayEntry(cluster, forwardUnchanged)
 	p.startBrowser()
 	contact, conversationID := p.joinWithContact(console)
-	p.logMemory("the join")
 	if usage := p.readDataUsage(); usage != string(client.DataLow) {
 		t.Errorf("the data setting is %q, expected low", usage)
 	}
@@ -257,7 +239,6 @@ func TestWebApp(t *testing.T) {
 	p.unlockProfile()
 	p.openChat("Steward")
 	p.waitUntil("hasText('.message.out', 'From the phone, first') && hasText('.message.in', 'While the browser was closed')")
-	p.logMemory("an unlock")
 	p.clickControls("Back")
 
 	// A change of the passphrase renames a file over another.
