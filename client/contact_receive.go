@@ -66,7 +66,7 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 		return false
 	}
 	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
-	if err != nil {
+	if err != nil || envelope.isAhead && d.contacts.messages.movesManyRows(conversation, contact.MemberKey, payload.Sequence, envelope) {
 		return false
 	}
 	var message *messageRecord

@@ -78,7 +78,8 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		post.role = post.laterRole
 	}
 	isAuthenticated := p.authors.authenticateAuthor(conversation, state, author, payload.AuthorProof) || p.profile.precedesProofs(envelope)
-	if envelope.isAhead && (!isAuthenticated || payload.Control != nil || !isTextPayload(payload)) {
+	if envelope.isAhead && (!isAuthenticated || payload.Control != nil || !isTextPayload(payload) ||
+		p.messages.movesManyRows(conversation, author.MemberKey, payload.Sequence, envelope)) {
 		return false // Its effect may depend on the backlog.
 	}
 	p.observePost(conversation, post)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/history"
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
@@ -42,9 +43,9 @@ func (h *historyReader) listPage(conversationID string, page Page) ([]Message, e
 		}
 		span.End = boundary.buildKey()
 	}
-	messages := []Message{}
+	messages, cache := []Message{}, history.Cache{}
 	for stored := range database.ScanValues[messageRecord](&h.db, span) {
-		if messages = append(messages, h.presenter.presentMessage(stored)); len(messages) == page.Limit {
+		if messages = append(messages, h.presenter.presentListedMessage(stored, cache)); len(messages) == page.Limit {
 			break
 		}
 	}

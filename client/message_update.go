@@ -89,6 +89,19 @@ func (t *messageTable) showText(conversation *conversationRecord, message *messa
 	t.emitMessage(kind, message)
 }
 
+// maxAheadMoveCount bounds the rows that a text may move by being shown before its turn.
+const maxAheadMoveCount = 16
+
+// movesManyRows reports whether author's text in envelope must wait for its turn. Retransmissions are written newest first, so
+// a backlog of them that is shown from its end would move each text once for each later one. In order, each moves at most once.
+func (t *messageTable) movesManyRows(conversation *conversationRecord, author [32]byte, sequence uint64, envelope *receivedEnvelope) bool {
+	text := update.Update{
+		Reference: update.Reference{Author: author, ID: envelope.id}, Kind: update.KindText, Sequence: sequence,
+		StoredRound: envelope.completionRound,
+	}
+	return t.openLog(conversation.ID).CountMoves(text, maxAheadMoveCount) == maxAheadMoveCount
+}
+
 // storeText stores u, and message as its row.
 func (t *messageTable) storeText(conversation *conversationRecord, message *messageRecord, u update.Update) {
 	changes := t.openLog(conversation.ID).Merge(u, nil)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/history"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 )
@@ -20,6 +21,11 @@ type presenter struct {
 }
 
 func (p *presenter) presentMessage(stored *messageRecord) Message {
+	return p.presentListedMessage(stored, nil)
+}
+
+// presentListedMessage takes the cache of a listing, or nil.
+func (p *presenter) presentListedMessage(stored *messageRecord, cache history.Cache) Message {
 	message := Message{
 		ID: stored.ID.String(), ConversationID: stored.ConversationID.String(), Kind: stored.Content.Kind.String(),
 		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: p.profile.Name,
@@ -27,10 +33,12 @@ func (p *presenter) presentMessage(stored *messageRecord) Message {
 		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds, IsCancelling: stored.IsCancelling,
 	}
 	if stored.Author != p.profile.MemberKey {
-		message.Direction, message.SenderName = Incoming, p.findSenderName(stored)
+		log := p.openLog(stored.ConversationID)
+		log.Cache = cache
+		message.Direction, message.SenderName = Incoming, p.findSenderName(stored, log)
 		message.ReportableUntil, message.IsLate = p.messages.findReportDeadline(stored), stored.IsLate
 		message.IsAfterRemoval = stored.isInHistory() && p.conversations.byID[stored.ConversationID].Group != nil &&
-			p.openLog(stored.ConversationID).WasRemoved(stored.Author, stored.Round)
+			log.WasRemoved(stored.Author, stored.Round)
 	}
 	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
 	if stored.ExpiryMs != 0 {
@@ -39,7 +47,7 @@ func (p *presenter) presentMessage(stored *messageRecord) Message {
 	return message
 }
 
-func (p *presenter) findSenderName(message *messageRecord) string {
+func (p *presenter) findSenderName(message *messageRecord, log history.Log) string {
 	if message.Content.Kind == franking.KindContactRequest {
 		return message.Content.Name
 	}
@@ -50,7 +58,7 @@ func (p *presenter) findSenderName(message *messageRecord) string {
 	case message.AuthorName != "":
 		return message.AuthorName
 	case message.Content.Kind == franking.KindText:
-		return p.openLog(message.ConversationID).FindAuthorName(message.Author, cmp.Or(message.OriginalRound, message.Round), message.Sequence)
+		return log.FindAuthorName(message.Author, cmp.Or(message.OriginalRound, message.Round), message.Sequence)
 	}
 	return p.authors.loadAuthor(message.ConversationID, message.Author).Name
 }

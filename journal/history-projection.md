@@ -50,4 +50,17 @@ A text's content is now stored three times: in its update, its row and its evide
 - The events for timers, and whether a rename of a group to its present name has an event.
 - Posts are judged, and direct texts decrypted, before they become updates. Those steps still need their channel's earlier records.
 
-Reading a backlog of retransmissions from its newest round to its oldest moves each text once for each later one, since those were written newest first. A catch-up that reads in that order should insert a page at a time.
+## Two costs that were removed later
+
+**Listing.** A seek for each text's name was half of the time of a listing. A listing now keeps, for each author, the range of positions in which its last result holds. Loading all of an author's names
+instead would let a flood of renames slow every page. Three alternate runs of `LargeHistory/OpenAndListAll`, at a load of 17: 1.72, 1.36 and 1.52 s before, and 0.96, 0.92 and 1.00 s after. One page takes 0.1 s either way.
+
+**Row moves.** Retransmissions are written newest first. A catch-up that shows the end of the mailbox first therefore gets ever later texts with ever earlier rounds, and each page moved all earlier ones: 14,710 moves for 300 texts.
+The first test of that passed. Its mailbox began with the newest text, and the page that tells a mailbox's size had thus fixed the round of all the others.
+
+| Option | Result |
+| --- | --- |
+| Insert a page at a time | Divides the moves by 3, and stays quadratic. Not built |
+| Defer the moves until the next listing | Needs a stored marker, and is quadratic again while the chat is open. Not built |
+| Let every text that would move a row wait for its turn | One retried text would hide its successor until the whole backlog is read. Not built |
+| Let a text wait if it would move 16 rows (chosen) | 58 moves. A text that is read in its turn has no earlier round than those before it, so it moves only rows that were shown ahead |

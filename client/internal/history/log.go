@@ -26,6 +26,8 @@ const MaxUnknownCount = 1024
 type Log struct {
 	DB     *database.DB
 	Prefix []byte
+	// Cache may be nil.
+	Cache Cache
 }
 
 // Entry is a stored update.
@@ -167,6 +169,17 @@ func (l Log) reorderBefore(u update.Update, round uint64) (changes []Change) {
 		l.storeChange(change)
 	}
 	return changes
+}
+
+// CountMoves returns the number of stored texts whose rows a Merge of u would move, or maxCount if that is less.
+func (l Log) CountMoves(u update.Update, maxCount int) (count int) {
+	for entry := range database.ScanValues[Entry](l.DB, l.selectBefore(u)) {
+		if count == maxCount || entry.OrderRound <= u.StoredRound {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 func (l Log) storeChange(change Change) {

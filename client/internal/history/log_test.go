@@ -45,8 +45,9 @@ func (r rows) applyChanges(changes []history.Change) {
 	}
 }
 
-func (r rows) buildHistory(policy projection.Policy) projection.History {
+func (r rows) buildHistory(policy projection.Policy, cache history.Cache) projection.History {
 	result := projection.History{Names: map[[32]byte]string{}, GroupName: r.log.FindGroupName()}
+	r.log.Cache = cache
 	for _, position := range slices.SortedFunc(maps.Keys(r.texts), projection.Position.Compare) {
 		text := r.texts[position]
 		author, seconds := text.Reference.Author, projection.FindTimer(text, policy.OwnTimers)
@@ -83,9 +84,11 @@ func TestRowsEqualTheProjectionAfterEachCall(t *testing.T) {
 				maps.DeleteFunc(r.texts, func(_ projection.Position, text update.Update) bool { return text.Reference == erased.Reference })
 				r.applyChanges(r.log.DeleteText(erased))
 			}
-			actual, expected := r.buildHistory(policy), projection.Project(schedule[:index+1], policy)
-			if !reflect.DeepEqual(actual, expected) {
-				t.Fatalf("after reading %d, the rows are\n%+v, expected\n%+v", index, actual, expected)
+			expected := projection.Project(schedule[:index+1], policy)
+			for _, cache := range []history.Cache{nil, {}} {
+				if actual := r.buildHistory(policy, cache); !reflect.DeepEqual(actual, expected) {
+					t.Fatalf("after reading %d, the rows are\n%+v, expected\n%+v", index, actual, expected)
+				}
 			}
 		}
 	})
@@ -139,4 +142,20 @@ func TestMemberIsRemovedFromTheNextRoundUntilItsAddition(t *testing.T) {
 			t.Errorf("WasRemoved in round %d is %t, expected %t", round, wasRemoved, expected)
 		}
 	}
+}
+
+func TestCachedMembershipIsCorrectInAnyOrderOfRounds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		log, member, rounds := newLog(), projectiontest.Authors[0], rapid.SliceOf(rapid.Uint64Range(0, 20))
+		for _, round := range rounds.Draw(t, "rounds of the changes") {
+			log.RecordMembership(member, round, rapid.Bool().Draw(t, "isRemoved"))
+		}
+		cached := log
+		cached.Cache = history.Cache{}
+		for _, round := range rounds.Draw(t, "rounds of the posts") {
+			if actual, expected := cached.WasRemoved(member, round), log.WasRemoved(member, round); actual != expected {
+				t.Fatalf("WasRemoved(%d) = %t with a cache, expected %t", round, actual, expected)
+			}
+		}
+	})
 }

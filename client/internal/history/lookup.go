@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/projection"
@@ -21,21 +22,46 @@ func (l Log) indexName(change Change) {
 	l.DB.Put(slices.Concat(prefix, EncodePosition(change.GetPosition())), []byte(projection.GetName(change.Update)))
 }
 
-func (l Log) findValue(span store.Span) []byte {
-	for _, value := range l.DB.Scan(span) {
-		return value
+// Cache saves the seeks of a listing, whose neighbouring texts mostly have the same name and membership.
+// It maps a prefix to its last result, and is valid until the next write.
+type Cache map[string]step
+
+// step is the value that applies from the key start until the key end. Either is nil at that end of the prefix.
+// nextValue is that of end.
+type step struct{ start, end, value, nextValue []byte }
+
+func (l Log) findFirstKey(span store.Span) (key, value []byte) {
+	for key, value := range l.DB.Scan(span) {
+		return slices.Clone(key), slices.Clone(value)
 	}
-	return nil
+	return nil, nil
+}
+
+// findStep returns the step of the last key of prefix that precedes bound. Without a cache, it has an end only if it has no start.
+func (l Log) findStep(prefix, bound []byte) step {
+	found, isCached := l.Cache[string(prefix)]
+	if isCached && bytes.Compare(found.start, bound) < 0 && (found.end == nil || bytes.Compare(bound, found.end) <= 0) {
+		return found
+	}
+	found.start, found.value = l.findFirstKey(store.Span{Start: prefix, End: bound, IsDescending: true})
+	if l.Cache != nil || found.start == nil {
+		found.end, found.nextValue = l.findFirstKey(store.Span{Start: bound, End: store.SelectPrefix(prefix).End})
+	}
+	if l.Cache != nil {
+		l.Cache[string(prefix)] = found
+	}
+	return found
 }
 
 // FindAuthorName returns the name of author's text with originalRound and sequence, or "" if author has no name.
 func (l Log) FindAuthorName(author [32]byte, originalRound, sequence uint64) string {
 	prefix := l.buildNamePrefix(author)
 	end := slices.Concat(prefix, EncodePosition(projection.GetLastPosition(originalRound, sequence)), []byte{0})
-	if name := l.findValue(store.Span{Start: prefix, End: end, IsDescending: true}); name != nil {
-		return string(name)
+	found := l.findStep(prefix, end)
+	if found.start == nil {
+		return string(found.nextValue)
 	}
-	return string(l.findValue(store.SelectPrefix(prefix)))
+	return string(found.value)
 }
 
 // FindRename returns the event of name, a KindName, if it has one.
@@ -75,5 +101,5 @@ func (l Log) RecordMembership(member [32]byte, round uint64, isRemoved bool) {
 // WasRemoved reports whether the last change of member before round removed it.
 func (l Log) WasRemoved(member [32]byte, round uint64) bool {
 	prefix := l.buildMembershipPrefix(member)
-	return slices.Equal(l.findValue(store.Span{Start: prefix, End: slices.Concat(prefix, encodeUint64(round)), IsDescending: true}), []byte{1})
+	return slices.Equal(l.findStep(prefix, slices.Concat(prefix, encodeUint64(round))).value, []byte{1})
 }
