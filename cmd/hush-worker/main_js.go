@@ -41,8 +41,7 @@ func main() {
 	}))
 	isNew := !client.HasProfile(profileDirectory)
 	postMessage(message{"kind": "ready"})
-	member := api.WaitMember(ctx)
-	postError("failure", 0, errors.Join(runMember(ctx, member, isNew), member.Close()))
+	postError("failure", 0, api.RunMember(ctx, func(ctx context.Context, member *client.Client) error { return runMember(ctx, member, isNew) }))
 	select {} // The page terminates the worker. Until then, a callback into an exited module would throw.
 }
 

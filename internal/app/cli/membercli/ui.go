@@ -1,6 +1,7 @@
 package membercli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -37,7 +38,6 @@ func servePage(command *cobra.Command, port int) (err error) {
 	var member *client.Client
 	defer func() {
 		if member != nil {
-			warnOfUnsentTexts(command, member.GetStatus())
 			err = errors.Join(err, member.Close())
 		}
 	}()
@@ -56,8 +56,12 @@ func servePage(command *cobra.Command, port int) (err error) {
 	fmt.Fprintln(command.OutOrStdout(), server.URL())
 	group, ctx := errgroup.WithContext(command.Context())
 	group.Go(func() error { return server.Serve(ctx) })
-	if member = api.WaitMember(ctx); member != nil {
-		group.Go(func() error { return RunAgent(ctx, home, member) })
-	}
+	member = nil // RunMember closes it.
+	group.Go(func() error {
+		return api.RunMember(ctx, func(ctx context.Context, member *client.Client) error {
+			defer func() { warnOfUnsentTexts(command, member.GetStatus()) }()
+			return RunAgent(ctx, home, member)
+		})
+	})
 	return group.Wait()
 }

@@ -222,6 +222,7 @@ func (b *tab) checkScreen(name string) {
 
 func (b *tab) checkOverflow(name string, width int64) {
 	b.t.Helper()
+	evaluateScript[float64](b, "new Promise(requestAnimationFrame)") // The page learns of a new size in its next frame.
 	if evaluateScript[bool](b, "[...document.querySelectorAll('html, dialog, .pane-body, .history')].some((e) => e.scrollWidth > e.clientWidth)") {
 		b.t.Errorf("screen %s scrolls horizontally at width %d", name, width)
 	}

@@ -21,7 +21,7 @@ func TestGroupEventsAndAuthors(t *testing.T) {
 	page.clickControls("Requests", "Accept 2 requests to join \u2068Building\u2069")
 	page.openChat("Building")
 	shortID := tenant.GetProfile().Member[:16]
-	page.waitForText(".history", "added Tenant ("+shortID+")")
+	page.waitForText(".history", "added Tenant.")
 
 	page.sendMessage("Welcome")
 	nodetest.WaitUntil(t, "the tenant can post", func() bool { return testutil.RequireValue(tenant.FindConversation(groupID)).CanSend })
@@ -31,6 +31,8 @@ func TestGroupEventsAndAuthors(t *testing.T) {
 	testutil.RequireValue(tenant.Send(groupID, "After"))
 	page.waitForText(".history", "is now called")
 	page.waitUntil("hasText('.author', 'Tenant%s') && hasText('.author', 'Steward%s')", shortID, shortID)
+	page.waitForText(".history", "added Tenant ("+shortID+")")
+	page.waitForText(".sidebar", shortID+" Steward: After")
 
 	testutil.PanicOnError(steward.RemoveGroupMember(groupID, guest.GetProfile().Member))
 	page.waitForText(".history", "removed Guest")

@@ -55,11 +55,8 @@ func acceptNewcomer(admin, newcomer *tab) {
 }
 
 func TestNewcomerJoinsByOneLinkOnAnIPhone(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds the WebAssembly module")
-	}
-	_, console := startNetwork(t)
 	siteURL := serveWebApp(t)
+	_, console := startNetwork(t)
 	admin, link := showJoinLink(t, console, siteURL)
 	admin.checkScreen("join-link")
 	newcomer := startBrowser(t, siteURL, func(context.Context) error { return nil })
@@ -150,7 +147,7 @@ func TestScannerReadsAJoinLink(t *testing.T) {
 	withoutCamera.closeBrowser()
 
 	api := memberapi.New(t.TempDir(), nil)
-	runMember(t, func() *client.Client { return api.WaitMember(t.Context()) })
+	runAPI(t, api)
 	server := testutil.RequireValue(webui.Listen(0, webui.MemberPage, api))
 	newcomer := startBrowser(t, server.URL(), server.Serve, chromedp.Flag("use-fake-device-for-media-stream", true),
 		chromedp.Flag("use-fake-ui-for-media-stream", true), chromedp.Flag("use-file-for-fake-video-capture", videoPath))

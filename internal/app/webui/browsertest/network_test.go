@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"context"
 	"sync"
 	"testing"
 
@@ -64,8 +65,20 @@ func runMember(t testing.TB, getMember func() *client.Client) {
 // openMemberTab does what hush ui does. member may be nil.
 func openMemberTab(t *testing.T, home string, member *client.Client) *tab {
 	api := memberapi.New(home, member)
-	runMember(t, func() *client.Client { return api.WaitMember(t.Context()) })
+	runAPI(t, api)
 	return openTab(t, webui.MemberPage, api)
+}
+
+// runAPI keeps each profile that api opens online until the test ends.
+func runAPI(t *testing.T, api *memberapi.API) {
+	var running sync.WaitGroup
+	running.Go(func() {
+		testutil.PanicOnError(api.RunMember(t.Context(), func(ctx context.Context, member *client.Client) error {
+			_ = member.Run(ctx)
+			return nil
+		}))
+	})
+	t.Cleanup(running.Wait)
 }
 
 func (b *tab) fillNewPassphrase() {

@@ -22,6 +22,8 @@ type EventBatch struct {
 	Events           []client.Event `json:"events,omitempty"`
 	HasDraftChange   bool           `json:"has_draft_change,omitempty"`
 	HasProfileChange bool           `json:"has_profile_change,omitempty"`
+	// IsLocked means that the screen is locked. Events then name nothing.
+	IsLocked bool `json:"is_locked,omitempty"`
 }
 
 // FollowEvents calls send until that fails, ctx ends, or the page falls behind. The first batch has the status, and follows the
@@ -35,12 +37,20 @@ func (a *API) FollowEvents(ctx context.Context, send func(EventBatch) error) {
 	defer unsubscribe()
 	draftChanged, profileChanged := a.page.draftSignal.Changed(), a.page.profileSignal.Changed()
 	batch := EventBatch{Events: []client.Event{{Kind: client.EventStatus, Status: new(member.GetStatus())}}, HasDraftChange: true}
-	for send(batch) == nil {
+	for {
+		lockChanged := a.page.screenLock.signal.Changed()
+		if batch.IsLocked = a.page.screenLock.isLocked(); batch.IsLocked {
+			batch.Events = redactEvents(batch.Events)
+		}
+		if send(batch) != nil {
+			return
+		}
 		batch = EventBatch{}
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(heartbeatInterval):
+		case <-lockChanged:
 		case <-draftChanged:
 			draftChanged, batch.HasDraftChange = a.page.draftSignal.Changed(), true
 		case <-profileChanged:

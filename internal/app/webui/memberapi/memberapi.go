@@ -16,6 +16,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/webui/apicall"
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/joinlink"
 )
@@ -28,6 +29,7 @@ var errorCodes = []struct {
 	code string
 }{
 	{syscall.ENOSPC, "device_full"},
+	{errScreenLocked, "screen_locked"},
 	{client.ErrDraftChanged, "draft_changed"},
 	{client.ErrOwnLink, "own_link"},
 	{client.ErrOtherNetwork, "other_network"},
@@ -48,6 +50,7 @@ var errorCodes = []struct {
 	{client.ErrLimitExceeded, "limit_exceeded"},
 	{context.DeadlineExceeded, "timeout"},
 	{errNotOpen, "not_allowed"},
+	{client.ErrClosed, "not_allowed"},
 }
 
 type method func(ctx context.Context, body io.Reader) (any, error)
@@ -57,16 +60,17 @@ type API struct {
 	home    string
 	page    *pageState
 	methods map[string]method
-	// openMutex serializes the attempts to open the profile. member is set once, and then opened is closed.
-	openMutex sync.Mutex
-	member    atomic.Pointer[client.Client]
-	opened    chan struct{}
+	// openMutex serializes opening, moving and erasing the profile. member is nil while that is not open.
+	openMutex  sync.Mutex
+	member     atomic.Pointer[client.Client]
+	openSignal notify.Signal
+	isErasing  atomic.Bool
 }
 
 // New returns the API of the profile in the directory home. If member is nil, the page offers to
-// join, restore or unlock. The caller runs and closes the client: see WaitMember.
+// join, restore or unlock. The caller runs and closes the client: see RunMember.
 func New(home string, member *client.Client) *API {
-	a := &API{home: home, page: newPageState(), opened: make(chan struct{})}
+	a := &API{home: home, page: newPageState()}
 	if member != nil {
 		a.setMember(member)
 	}
@@ -76,13 +80,17 @@ func New(home string, member *client.Client) *API {
 		"join":             decodeArguments(a.joinNetwork),
 		"unlock":           decodeArguments(a.unlockProfile),
 		"restore":          a.restoreProfile,
+		"moveProfile":      decodeArguments(a.moveProfile),
+		"readMovedBackup":  a.readMovedBackup,
+		"eraseProfile":     a.eraseProfile,
 		"changePassphrase": decodeArguments(a.changePassphrase),
 	}
 	for name, memberMethod := range memberMethods {
-		a.methods[name] = decodeArguments(func(ctx context.Context, arguments call) (any, error) {
-			if arguments.ctx, arguments.page, arguments.Client = ctx, a.page, a.member.Load(); arguments.Client == nil {
-				return nil, errNotOpen
+		a.methods[name] = decodeArguments(func(ctx context.Context, arguments call) (_ any, err error) {
+			if arguments.Client, err = a.getUnlockedMember(); err != nil {
+				return nil, err
 			}
+			arguments.ctx, arguments.page = ctx, a.page
 			return memberMethod(arguments)
 		})
 	}

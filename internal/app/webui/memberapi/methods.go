@@ -56,6 +56,8 @@ var memberMethods = map[string]func(call) (any, error){
 	"setBlocked":     withProfileSignal(func(c call) (any, error) { return nil, c.SetBlocked(c.Member, c.IsEnabled) }),
 	"setDataUsage":   withProfileSignal(func(c call) (any, error) { return nil, c.SetDataUsage(c.DataUsage) }),
 	"boost":          func(c call) (any, error) { c.Boost(boostDuration); return nil, nil },
+	"recordActivity": func(c call) (any, error) { c.page.screenLock.recordActivity(); return nil, nil },
+	"lockScreen":     func(c call) (any, error) { c.page.screenLock.setLocked(true); return nil, nil },
 	"createBackup":   createBackup,
 	"confirmRestore": func(c call) (any, error) { return nil, c.ConfirmRestore() },
 
@@ -84,6 +86,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"expandMessage":       func(c call) (any, error) { return c.ExpandMessage(c.ID) },
 
 	"getDetails":         getDetails,
+	"listKnownNames":     listKnownNames,
 	"setLocalName":       func(c call) (any, error) { return nil, c.SetLocalName(c.ConversationID, c.Name) },
 	"setPinned":          func(c call) (any, error) { return nil, c.SetPinned(c.ConversationID, c.IsEnabled) },
 	"setVerified":        func(c call) (any, error) { return nil, c.SetVerified(c.ConversationID, c.IsEnabled) },

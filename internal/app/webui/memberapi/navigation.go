@@ -17,6 +17,7 @@ type pageState struct {
 	draftSignal notify.Signal
 	// profileSignal announces a change for which the client has no event.
 	profileSignal notify.Signal
+	screenLock    screenLock
 	sendMutex     sync.Mutex
 	// lastSends is by tab ID.
 	lastSends map[string]completedSend

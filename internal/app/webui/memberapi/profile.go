@@ -32,6 +32,12 @@ type preferences struct {
 	IsMuted  bool   `json:"is_muted"`
 	// NeedsBackup is set from a join on a phone until the first backup.
 	NeedsBackup bool `json:"needs_backup,omitzero"`
+	// LockSeconds is the time without input after which the screen locks, or 0.
+	LockSeconds uint32 `json:"lock_seconds,omitzero"`
+}
+
+func (p preferences) getLockTimeout() time.Duration {
+	return time.Duration(p.LockSeconds) * time.Second
 }
 
 type credentials struct {
@@ -43,37 +49,54 @@ type credentials struct {
 
 // WaitMember returns the client once the profile is open, or nil if ctx ends first.
 func (a *API) WaitMember(ctx context.Context) *client.Client {
-	select {
-	case <-a.opened:
-	case <-ctx.Done():
-	}
+	_ = a.openSignal.WaitUntil(ctx, func() bool { return a.member.Load() != nil })
 	return a.member.Load()
 }
 
 func (a *API) setMember(member *client.Client) {
+	a.page.screenLock.setTimeout(a.loadPreferences().getLockTimeout())
+	a.page.screenLock.setLocked(false)
 	a.member.Store(member)
-	close(a.opened)
+	a.openSignal.Broadcast()
+}
+
+func (a *API) getPhase() string {
+	_, err := a.getUnlockedMember()
+	switch {
+	case err == nil:
+		return "open"
+	case errors.Is(err, errScreenLocked):
+		return "screen_locked"
+	case !a.isErasing.Load() && client.HasProfile(a.home):
+		return "locked"
+	}
+	if _, err := os.Stat(a.getMovedPath()); err == nil {
+		return "moved"
+	}
+	return "new"
 }
 
 func (a *API) getSession(context.Context, io.Reader) (any, error) {
-	phase := "new"
-	if a.member.Load() != nil {
-		phase = "open"
-	} else if client.HasProfile(a.home) {
-		phase = "locked"
-	}
-	var stored preferences
+	return map[string]any{"phase": a.getPhase(), "home": a.home, "preferences": a.loadPreferences()}, nil
+}
+
+func (a *API) loadPreferences() (stored preferences) {
 	if encoded, err := os.ReadFile(filepath.Join(a.home, preferencesFileName)); err == nil {
 		_ = json.Unmarshal(encoded, &stored) // A missing or corrupt file means the defaults.
 	}
-	return map[string]any{"phase": phase, "home": a.home, "preferences": stored}, nil
+	return stored
 }
 
 func (a *API) setPreferences(_ context.Context, updated preferences) (any, error) {
+	if a.getPhase() != "open" { // The language can change without the passphrase, and the lock cannot.
+		updated.LockSeconds = a.loadPreferences().LockSeconds
+	}
 	encoded, err := json.Marshal(updated)
 	if err = errors.Join(err, os.MkdirAll(a.home, 0o700)); err != nil {
 		return nil, err
 	}
+	defer a.page.profileSignal.Broadcast()
+	a.page.screenLock.setTimeout(updated.getLockTimeout())
 	return nil, durable.WriteFile(filepath.Join(a.home, preferencesFileName), encoded)
 }
 
@@ -91,7 +114,16 @@ func (a *API) openProfile(passphrase string, open func(client.Options) (*client.
 }
 
 func (a *API) unlockProfile(_ context.Context, given credentials) (any, error) {
-	return nil, a.openProfile(given.Passphrase, client.Open)
+	if a.getPhase() != "screen_locked" {
+		return nil, a.openProfile(given.Passphrase, client.Open)
+	}
+	a.openMutex.Lock() // Each check takes as much memory as opening the profile.
+	defer a.openMutex.Unlock()
+	err := client.CheckPassphrase(client.Options{Directory: a.home, Passphrase: given.Passphrase})
+	if err == nil {
+		a.page.screenLock.setLocked(false)
+	}
+	return nil, err
 }
 
 func (a *API) changePassphrase(_ context.Context, given credentials) (any, error) {
@@ -124,6 +156,10 @@ func (a *API) restoreProfile(_ context.Context, body io.Reader) (any, error) {
 		return nil, apicall.NewError("invalid_argument", err)
 	}
 	return nil, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
-		return client.Restore(options, io.MultiReader(decoder.Buffered(), body), given.Passphrase)
+		member, err := client.Restore(options, io.MultiReader(decoder.Buffered(), body), given.Passphrase)
+		if err == nil {
+			_ = a.removeMovedBackup() // If it stays, the profile takes precedence.
+		}
+		return member, err
 	})
 }

@@ -191,3 +191,19 @@ func getDetails(c call) (any, error) {
 	}
 	return view, err
 }
+
+// listKnownNames returns each fingerprint and name that a group's roster or history has had, so that the page can find confusable ones.
+func listKnownNames(c call) (any, error) {
+	names, err := c.ListNames(c.ConversationID)
+	pairs := [][2]string{}
+	for _, name := range names {
+		if name.Kind == "display_name" {
+			pairs = append(pairs, [2]string{name.Sender, name.Text})
+		}
+	}
+	members, _ := c.ListGroupMembers(c.ConversationID) // A former member has no roster.
+	for _, member := range members {
+		pairs = append(pairs, [2]string{member.Member, member.DisplayName})
+	}
+	return pairs, err
+}

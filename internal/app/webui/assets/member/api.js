@@ -2,14 +2,14 @@
 
 import { postJSON } from '../shared/rpc.js';
 
-/** @typedef {{language: string, theme: string, is_muted: boolean, needs_backup?: boolean}} Preferences */
-/** @typedef {{phase: 'new' | 'locked' | 'open', home: string, preferences: Preferences}} Session */
+/** @typedef {{language: string, theme: string, is_muted: boolean, needs_backup?: boolean, lock_seconds?: number}} Preferences */
+/** @typedef {{phase: 'new' | 'moved' | 'locked' | 'screen_locked' | 'open', home: string, preferences: Preferences}} Session */
 /** @typedef {'text' | 'display_name' | 'group_name' | 'contact_request'} MessageKind */
 /** @typedef {'threat' | 'harassment' | 'spam' | 'other'} Category */
 /**
  * @typedef {{
  *   state: 'connecting' | 'online' | 'offline' | 'suspended', is_catching_up: boolean, pending_index_rounds: number,
- *   unsent_text_count?: number,
+ *   unsent_text_count?: number, outbox_size: number,
  *   completed_read_count: number, pending_read_count: number, is_background: boolean, is_boosted: boolean, is_overloaded: boolean,
  *   data_usage: string, is_budget_spent: boolean, is_storage_full: boolean, is_stalled: boolean, is_suspended: boolean, suspension?: Sanction,
  *   is_recovering_reports?: boolean,
@@ -26,7 +26,7 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   id: string, route_key: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed' | 'returned', name: string, display_name: string,
  *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number, held_count?: number,
- *   member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
+ *   is_behind?: boolean, member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean, is_name_unshared?: boolean,
  * }} Conversation
  */
@@ -73,7 +73,7 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {{messages: Message[], page_index: number, first_index: number, total_count: number}} SearchResults */
 /** @typedef {{safety_number?: string, members?: GroupMember[], changes?: GroupChange[], names: Message[]}} Details */
 /** @typedef {{kind: string, conversation_id?: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
-/** @typedef {{events?: ClientEvent[], has_draft_change?: boolean, has_profile_change?: boolean}} EventBatch */
+/** @typedef {{events?: ClientEvent[], has_draft_change?: boolean, has_profile_change?: boolean, is_locked?: boolean}} EventBatch */
 
 /** @typedef {{id: string}} ById */
 /** @typedef {{conversation_id: string}} InConversation */
@@ -87,6 +87,10 @@ import { postJSON } from '../shared/rpc.js';
  *   join: [{invite_code: string, name: string, passphrase: string}, string],
  *   unlock: [{passphrase: string}, null],
  *   changePassphrase: [{passphrase: string, new_passphrase: string}, null],
+ *   moveProfile: [{passphrase: string}, null],
+ *   eraseProfile: [{}, null],
+ *   recordActivity: [{}, null],
+ *   lockScreen: [{}, null],
  *   confirmRestore: [{}, null],
  *   getOverview: [{is_partial: boolean, lists: OverviewList[], conversation_ids: string[]}, OverviewUpdate],
  *   setDisplayName: [{name: string}, null],
@@ -117,6 +121,7 @@ import { postJSON } from '../shared/rpc.js';
  *   expandMessage: [ById, Message],
  *   markRead: [InConversation & ById & {first_id?: string}, null],
  *   getDetails: [InConversation, Details],
+ *   listKnownNames: [InConversation, [member: string, name: string][]],
  *   setLocalName: [InConversation & {name: string}, null],
  *   setPinned: [InConversation & Toggle, null],
  *   setVerified: [InConversation & Toggle, null],

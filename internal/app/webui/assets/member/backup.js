@@ -6,6 +6,7 @@ import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { postRequest } from '../shared/rpc.js';
 import { h } from '../shared/vendor/preact.js';
 import { readNewPassphrase, renderNewPassphraseFields } from './fields.js';
+import { listDisclosures } from './settings.js';
 import { state } from './state.js';
 import { savePreferences } from './store.js';
 import { strings } from './strings/index.js';
@@ -50,5 +51,6 @@ export function renderFirstBackup(passphrase) {
     h('p', {}, strings.firstBackupHint),
     renderButton(strings.saveBackup, saveFirstBackup, { class: 'button primary slow' }),
     renderButton(strings.later, finishStep, { class: 'link-button' }),
+    h('div', { class: 'stack compact dialog-section' }, listDisclosures().map((text) => h('small', {}, text))),
   ];
 }

@@ -1,25 +1,72 @@
 // The state of the connection, the progress of a catch-up, and the client's notices.
 
 import { confirmAction, renderBanner, renderButton } from '../shared/controls.js';
+import { renderIcon } from '../shared/icons.js';
 import { formatTime, sharedStrings } from '../shared/locale.js';
+import { openDialog } from '../shared/page.js';
+import { platform } from '../shared/platform.js';
+import { isClientInPage } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { openBackupDialog } from './backup.js';
 import { renderOtherUnsentTexts } from './conversation.js';
+import { renderUpdateButton } from './install.js';
 import { getConversationName } from './names.js';
 import { renderRestoreBanner } from './recovery.js';
 import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
+import { phoneWidthQuery } from './touch.js';
+/** @import { TransportCode } from '../shared/transport.js' */
 /** @import { Notice, Sanction, Status } from './api.js' */
 
 export function renderBanners() {
   return h('div', { class: 'banners', role: 'status', 'aria-atomic': 'false' },
-    state.disconnection ? renderBanner('danger', sharedStrings[state.disconnection]) : state.status && renderStatusBanner(state.status),
+    state.disconnection ? renderDisconnection(state.disconnection) : state.status && [renderUnsent(state.status), renderStatusBanner(state.status)],
     Boolean(state.disconnection) && renderOtherUnsentTexts(),
-    state.overview.notices.map(renderNotice), renderRestoreBanner(),
-    state.isLoaded && state.view === 'home' && state.session?.preferences.needs_backup &&
-      renderBanner('neutral', strings.backupReminder, renderButton(strings.saveNow, openBackupDialog, { class: 'button small' })));
+    phoneWidthQuery.matches && state.view !== 'home' ? renderNoticeSummary() : renderNotices(),
+    state.isLoaded && state.view === 'home' && renderReminders());
+}
+
+/** @param {TransportCode} code */
+function renderDisconnection(code) {
+  const reloadButton = isClientInPage && renderButton(strings.reload, () => location.reload(), { class: 'button small' });
+  // A newer release may be the repair for a client that cannot start.
+  return renderBanner('danger', sharedStrings[code], [reloadButton, code === 'stopped' && renderUpdateButton()]);
+}
+
+/** @param {Status} status The web app sends nothing once the member leaves it. */
+function renderUnsent({ unsent_text_count = 0, is_suspended }) {
+  if (!isClientInPage || !state.isOutboxDelayed || is_suspended) return null;
+  const { conversations, reports } = state.overview;
+  if (unsent_text_count > 0) return renderBanner('neutral', strings.unsentTexts(unsent_text_count));
+  const hasOtherWork = reports.some((report) => report.state === 'queued') ||
+    conversations.some((conversation) => conversation.state === 'pending' || conversation.pending_change_count);
+  return hasOtherWork && renderBanner('neutral', strings.unsentOthers);
+}
+
+function renderNotices() {
+  return [state.overview.notices.map(renderNotice), renderRestoreBanner()];
+}
+
+/** On a phone, the notices would cover the open view, so one line stands for them. */
+function renderNoticeSummary() {
+  const { notices, profile } = state.overview;
+  const newest = notices.at(-1), count = notices.length + (profile.restored_from ? 1 : 0);
+  const openNotices = () => openDialog(strings.noticesTitle, () =>
+    (state.overview.notices.length > 0 || state.overview.profile.restored_from ? renderNotices() : h('p', {}, strings.noNotices)));
+  return count > 0 && renderButton([
+    renderIcon('alert'), h('span', { class: 'grow truncate' }, newest ? describeNotice(newest) : strings.linksPaused),
+    h('strong', {}, strings.showNotices(count)),
+  ], openNotices, { class: 'banner warning' });
+}
+
+function renderReminders() {
+  return [
+    state.session?.preferences.needs_backup &&
+      renderBanner('neutral', strings.backupReminder, renderButton(strings.saveNow, openBackupDialog, { class: 'button small' })),
+    platform.isUpdateReady && renderBanner('success', strings.updateReady, renderUpdateButton()),
+  ];
 }
 
 /** @param {Status} status */
@@ -37,15 +84,24 @@ function renderStatusBanner(status) {
 }
 
 /** @param {Notice} notice */
-function renderNotice({ id, kind, time, conversation_id, warning }) {
-  const subject = conversation_id ? isolateText(getConversationName(findConversation(conversation_id))) : formatTime(time);
-  const explanation = kind === 'warning' ? ` ${formatSanction(warning)}` : '';
+function describeSubject({ conversation_id, time }) {
+  return conversation_id ? isolateText(getConversationName(findConversation(conversation_id))) : formatTime(time);
+}
+
+/** @param {Notice} notice */
+function describeNotice(notice) {
+  return strings.notices[notice.kind](describeSubject(notice)) + (notice.kind === 'warning' ? ` ${formatSanction(notice.warning)}` : '');
+}
+
+/** @param {Notice} notice */
+function renderNotice(notice) {
+  const { id, kind, conversation_id = '' } = notice;
   const postAnyway = () => confirmAction(strings.postAnyway, strings.postAnywayHint,
-    () => applyChange('confirmGroupVersion', { conversation_id: conversation_id ?? '' }), h('p', {}, subject));
-  return renderBanner('warning', strings.notices[kind](subject) + explanation, [
+    () => applyChange('confirmGroupVersion', { conversation_id }), h('p', {}, describeSubject(notice)));
+  return h('div', { key: id }, renderBanner('warning', describeNotice(notice), [
     kind === 'group_unconfirmed' && renderButton(strings.postAnyway, postAnyway, { class: 'button small' }),
     renderButton(strings.dismiss, () => applyChange('dismissNotice', { id }), { class: 'button small' }),
-  ]);
+  ]));
 }
 
 /** @param {Sanction} sanction */

@@ -10,6 +10,7 @@ import { isScrolledToNewest, mayHaveUnreadTimer } from './scroll.js';
 import { findConversation, getDraft, state } from './state.js';
 import { openConversation, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
+import { touchQuery } from './touch.js';
 
 /** @param {string} conversationId */
 export function renderComposer(conversationId) {
@@ -22,7 +23,9 @@ export function renderComposer(conversationId) {
     renderDraftContext(conversationId),
     h('div', { class: 'composer-row' },
       renderTextInput(conversationId, onSubmit),
-      h('button', { class: 'icon-button primary', 'aria-label': strings.send }, renderIcon('send'))));
+      // If the button took the focus, the keyboard would close after each message.
+      h('button', { class: 'icon-button primary', 'aria-label': strings.send, onMouseDown: (event) => event.preventDefault() },
+        renderIcon('send'))));
 }
 
 /** @param {string} conversationId Renders what its draft holds besides text. */
@@ -41,7 +44,7 @@ function clearDraftContext(conversationId) {
 }
 
 /**
- * Typing changes the draft without a render.
+ * Typing changes the draft without a render. An on-screen keyboard has no Shift+Enter, so its Enter starts a line.
  * @param {string} conversationId
  * @param {(event: Event) => void} onSubmit
  */
@@ -50,13 +53,24 @@ function renderTextInput(conversationId, onSubmit) {
   const onKeyDown = (event) => {
     if (event.isComposing) return;
     if (event.key === 'Escape') clearDraftContext(conversationId);
-    if (event.key === 'Enter' && !event.shiftKey) onSubmit(event);
+    if (event.key === 'Enter' && !event.shiftKey && !touchQuery.matches) onSubmit(event);
   };
   return h('textarea', {
     id: 'composer', rows: 1, dir: 'auto', autocomplete: 'off', spellcheck: false, 'aria-label': strings.writeMessage,
     placeholder: strings.writeMessage, value: getDraft(conversationId).text, onKeyDown,
-    onInput: (event) => updateDraft(conversationId, { text: getInputValue(event) }),
+    ref: (input) => fitHeight(input), // A new function runs after each render.
+    onInput: (event) => {
+      updateDraft(conversationId, { text: getInputValue(event) });
+      fitHeight(event.currentTarget);
+    },
   });
+}
+
+/** @param {HTMLTextAreaElement | null} input */
+function fitHeight(input) {
+  if (!input || CSS.supports('field-sizing', 'content')) return;
+  input.style.height = 'auto';
+  input.style.height = `${input.scrollHeight + input.offsetHeight - input.clientHeight}px`;
 }
 
 /** @param {string} conversationId */

@@ -1,10 +1,12 @@
 // The open conversation: its header, its banners and its unsent texts.
 
-import { renderBanner, renderButton, renderIconButton } from '../shared/controls.js';
+import { openFormDialog, renderBanner, renderButton, renderIconButton } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatDuration } from '../shared/locale.js';
+import { isClientInPage } from '../shared/rpc.js';
 import { isolateText, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { renderComposer } from './composer.js';
 import { openDetailsDialog } from './details.js';
@@ -13,7 +15,7 @@ import { renderHistory } from './history.js';
 import { openRequestDialog } from './home.js';
 import { renderHeader } from './layout.js';
 import { openNewLinkDialog } from './links.js';
-import { getConversationName, renderConversationAvatar } from './names.js';
+import { getConversationName, renderContactId, renderConversationAvatar } from './names.js';
 import { findConversation, getDraft, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -27,10 +29,10 @@ export function renderConversation() {
       renderConversationAvatar(conversation),
       h('div', { class: 'grow' },
         h('h1', { class: 'truncate', tabIndex: -1 }, renderText(getConversationName(conversation))),
-        h('small', { class: 'truncate' }, describeConversation(conversation))),
+        h('small', { class: 'truncate' }, renderContactId(conversation), ' ', describeConversation(conversation))),
       conversation.is_admin && renderButton(strings.invite, () => openNewLinkDialog(chat.id), { class: 'button small' }),
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
-    h('div', { role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation)),
+    h('div', { role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation), renderBacklog(conversation)),
     isAwaitingAdmin(conversation) && chat.history.messages.length === 0 ? renderPendingRequest() : renderHistory(chat, conversation),
     renderUnsentTexts(listUnsentTexts(chat.id, !conversation.can_send)),
     conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
@@ -68,6 +70,14 @@ function renderConversationBanner(conversation) {
 }
 
 /** @param {Conversation} conversation */
+function renderBacklog({ is_behind }) {
+  const canBoost = state.status?.state === 'online' && !state.status.is_boosted && !state.status.is_budget_spent;
+  const confirmBoost = () => openFormDialog(strings.boost, { submitLabel: strings.speedUp, onSubmit: () => callMethod('boost', {}) },
+    h('p', {}, strings.boostHint));
+  return is_behind && renderBanner('neutral', strings.readingOlder, canBoost && renderButton(strings.speedUp, confirmBoost, { class: 'button small' }));
+}
+
+/** @param {Conversation} conversation */
 function renderUnsharedNameBanner({ id, display_name, is_name_unshared, pending_change_count }) {
   if (!is_name_unshared || pending_change_count) return null;
   if (!display_name) return renderBanner('neutral', strings.missingGroupName);
@@ -83,7 +93,8 @@ function isAwaitingAdmin({ is_group, state }) {
 /** Nobody answers a request to a revoked link, so the page cannot tell that from a slow admin. */
 function renderPendingRequest() {
   return h('div', { class: 'empty waiting' },
-    renderIcon('clock'), h('h2', {}, strings.waitingForAdmin), h('p', {}, strings.waitingForAdminHint), h('small', {}, strings.deadLinkHint),
+    renderIcon('clock'), h('h2', {}, strings.waitingForAdmin), h('p', {}, strings.waitingForAdminHint),
+    isClientInPage && h('p', {}, strings.checkBackHint), h('small', {}, strings.deadLinkHint),
     renderButton(strings.useNewLink, () => openRequestDialog(), { class: 'button small' }));
 }
 

@@ -7,9 +7,11 @@ import { renderFingerprint, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
+import { needsId } from './confusable_names.js';
 import { renderDirectChatButton } from './direct-chat.js';
 import { renderNameForm } from './fields.js';
-import { describeMember, matchesQuery, renderAvatar, renderShortId } from './names.js';
+import { matchesQuery } from './fold.js';
+import { describeMember, renderAvatar, renderShortId } from './names.js';
 import { isReported, openReportDialog } from './reports.js';
 import { findConversation } from './state.js';
 import { applyChange } from './store.js';
@@ -101,13 +103,14 @@ function renderMembers(group, members) {
  */
 function renderMember(group, { member, display_name, is_admin, is_self, is_blocked, is_unauthenticated }) {
   const name = is_unauthenticated ? strings.unconfirmedMember : display_name || strings.unnamedMember;
+  const showsId = needsId(group.id, member, is_unauthenticated ? '' : display_name);
   const target = { conversation_id: group.id, member };
   const toggleAdmin = () => applyChange('setGroupAdmin', { ...target, is_enabled: !is_admin });
   const removeMember = () => confirmAction(strings.removeMember, strings.removeMemberHint(describeMember(name, member)), () => applyChange('removeGroupMember', target));
   return h('li', { key: member }, h('details', { class: 'member' },
     h('summary', { class: 'row' },
       renderAvatar(member, name),
-      h('span', { class: 'grow' }, h('span', { class: 'truncate' }, renderText(name)), renderShortId(member)),
+      h('span', { class: 'grow' }, h('span', { class: 'truncate' }, renderText(name)), showsId && renderShortId(member)),
       is_self && renderBadge(strings.you), is_admin && renderBadge(strings.admin, 'success'), is_blocked && renderBadge(strings.blocked, 'danger')),
     h('div', { class: 'stack compact' },
       renderFingerprint(member),

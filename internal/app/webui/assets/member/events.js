@@ -2,36 +2,59 @@
 // the entry would see that a message had arrived.
 
 import { announceText, renderPage, showToast } from '../shared/page.js';
-import { CallError, followStream, isTransportCode, waitMilliseconds } from '../shared/rpc.js';
+import { CallError, followStream, isClientInPage, isTransportCode, waitMilliseconds } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { loadDrafts, saveDrafts } from './drafts.js';
 import { showOpenedLink } from './home.js';
-import { describeMember, getSenderName } from './names.js';
-import { findConversation, state } from './state.js';
+import { describeMember, getSenderName, showsSenderId } from './names.js';
+import { state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute, unloadState } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { ClientEvent, EventBatch, OverviewList } from './api.js' */
+import { touchQuery } from './touch.js';
+/** @import { ClientEvent, EventBatch, OverviewList, Session, Status } from './api.js' */
 
 const reconnectDelayMs = 1000;
 /** A process that does not answer for this long after the end of its event stream counts as stopped. */
 const stopTimeoutMs = 2000;
-/** An offline client deletes expired messages only when it is called, and dates change with no event. */
+/** Most messages leave sooner, and cause no warning. */
+const unsentDelayMs = 1000;
 const idleRefreshIntervalMs = 15_000;
 /** @type {Record<string, OverviewList[]>} The lists that an event changes, besides the conversation that it names. */
 const listsByEventKind = {
   message_received: ['requests'], conversation: ['requests'], links: ['links'], notices: ['notices'], report: ['reports'],
 };
 
-/** Loads the session, and follows its events if the profile is open. */
+let isFollowing = false;
+let unsentTimer = 0;
+
+/** Loads the session, and shows the profile if it is open. */
 export async function loadSession() {
-  state.session = await callMethod('getSession', {});
-  applyPreferences(state.session.preferences);
-  if (state.session.phase !== 'open') return;
+  const session = await callMethod('getSession', {});
+  const wasOpen = state.session?.phase === 'open';
+  applySession(session);
+  if (session.phase === 'screen_locked') void followEvents();
+  if (session.phase !== 'open' || wasOpen) return;
   await Promise.all([loadDrafts(), refreshState()]);
+  void saveDrafts();
   void followEvents();
-  if (history.state) await restoreRoute().catch(() => {}); // The event stream reports a lost connection.
+  if (history.state) await restoreRoute().catch(ignoreCallError); // The event stream reports a lost connection.
   showOpenedLink();
+}
+
+/** @param {Session} session */
+function applySession(session) {
+  const wasOpen = state.session?.phase === 'open';
+  state.session = session;
+  if (wasOpen && session.phase !== 'open') unloadState();
+  applyPreferences(session.preferences);
+}
+
+/** An offline client deletes expired messages only when it is called, and dates change with no event. */
+export function watchIdleTime() {
+  const refreshVisiblePage = () => state.isLoaded && !state.disconnection && !document.hidden && refreshState().catch(ignoreCallError);
+  setInterval(refreshVisiblePage, idleRefreshIntervalMs);
+  document.addEventListener('visibilitychange', refreshVisiblePage);
 }
 
 /** @param {unknown} error */
@@ -40,38 +63,72 @@ export function showDisconnection(error) {
   renderPage();
 }
 
+/** It ends once the profile has moved or was erased. */
 async function followEvents() {
-  const refreshVisiblePage = () => state.disconnection || document.hidden || refreshState();
-  setInterval(refreshVisiblePage, idleRefreshIntervalMs);
-  document.addEventListener('visibilitychange', refreshVisiblePage);
-  for (;;) {
+  if (isFollowing) return;
+  for (isFollowing = true; isFollowing;) {
     let isConnected = false;
     await followStream('watchEvents', (message) => {
-      const { events, has_draft_change, has_profile_change } = /** @type {EventBatch} */ (message);
-      if (!isConnected) {
-        isConnected = true;
-        state.disconnection = '';
-        void (state.isLoaded ? refreshState() : refreshState().then(restoreRoute));
-        void saveDrafts();
-      }
-      if (has_draft_change) void loadDrafts().catch(() => {}); // The stream reports a lost connection.
-      if (has_profile_change) void refreshState();
-      if (events) void handleEvents(events);
+      state.disconnection = '';
+      handleBatch(/** @type {EventBatch} */ (message), !isConnected);
+      isConnected = true;
     });
     if (!state.disconnection) showDisconnection(null);
     const stopTimer = setTimeout(unloadState, stopTimeoutMs);
-    await callMethod('getSession', {}).catch((error) => { // A WebSocket does not tell why it was refused.
+    const session = await callMethod('getSession', {}).catch((error) => { // A WebSocket does not tell why it was refused.
       showDisconnection(error);
       unloadState();
     });
     clearTimeout(stopTimer);
+    if (session && session.phase !== 'open' && session.phase !== 'screen_locked') {
+      Object.assign(state, { disconnection: '', drafts: {}, status: null });
+      isFollowing = false;
+      return applySession(session);
+    }
     await waitMilliseconds(reconnectDelayMs);
+  }
+}
+
+/**
+ * @param {EventBatch} batch
+ * @param {boolean} isFirst The page has missed the events before it.
+ */
+function handleBatch({ events = [], has_draft_change, has_profile_change, is_locked = false }, isFirst) {
+  const status = events.findLast((event) => event.status)?.status;
+  if (status) applyStatus(status);
+  // The stream reports a lost connection or a lock, so a failed load needs no message.
+  if (is_locked !== (state.session?.phase === 'screen_locked') || has_profile_change) void loadSession().catch(ignoreCallError);
+  if (is_locked && events.some(({ kind }) => kind === 'message_received')) showNotification(strings.newMessage);
+  if (is_locked || state.session?.phase !== 'open') return;
+  if (isFirst) void (state.isLoaded ? refreshState() : refreshState().then(restoreRoute)).catch(ignoreCallError);
+  if (isFirst) void saveDrafts();
+  if (has_draft_change) void loadDrafts().catch(ignoreCallError);
+  if (has_profile_change) void refreshState().catch(ignoreCallError);
+  if (events.length > 0) void handleEvents(events).catch(ignoreCallError);
+}
+
+/** @param {unknown} error */
+function ignoreCallError(error) {
+  if (!(error instanceof CallError)) throw error;
+}
+
+/** @param {Status} status */
+function applyStatus(status) {
+  state.status = status;
+  if (status.outbox_size > 0) {
+    unsentTimer ||= setTimeout(() => {
+      state.isOutboxDelayed = true;
+      renderPage();
+    }, unsentDelayMs);
+  } else {
+    clearTimeout(unsentTimer);
+    unsentTimer = 0;
+    state.isOutboxDelayed = false;
   }
 }
 
 /** @param {ClientEvent[]} events */
 async function handleEvents(events) {
-  state.status = events.findLast(({ status }) => status)?.status ?? state.status;
   if (events.every(({ status }) => status)) return renderPage();
 
   const previousRequestCount = state.overview.request_count;
@@ -81,7 +138,7 @@ async function handleEvents(events) {
   });
   const message = events.findLast(({ kind }) => kind === 'message_received')?.message;
   if (message) {
-    const sender = findConversation(message.conversation_id)?.is_group ? describeMember(getSenderName(message), message.sender) : isolateText(getSenderName(message));
+    const sender = describeMember(getSenderName(message), showsSenderId(message) ? message.sender : '');
     announceText(message.conversation_id === state.chat?.id ? `${sender}: ${isolateText(message.text)}` : strings.messageFrom(sender));
     showNotification(strings.newMessage);
   } else if (state.overview.request_count > previousRequestCount) {
@@ -91,8 +148,13 @@ async function handleEvents(events) {
   if (events.some(({ report }) => report?.resolution)) showToast(strings.reportResolved);
 }
 
+/** A phone suspends the page, and Android refuses a notification that has no service worker. */
+export function supportsNotifications() {
+  return 'Notification' in window && !(isClientInPage && touchQuery.matches);
+}
+
 export function areNotificationsEnabled() {
-  return 'Notification' in window && Notification.permission === 'granted' && !state.session?.preferences.is_muted;
+  return supportsNotifications() && Notification.permission === 'granted' && !state.session?.preferences.is_muted;
 }
 
 /** @param {string} body It names nobody and quotes nothing, because the operating system stores it. */

@@ -10,6 +10,10 @@ import { strings } from './strings/index.js';
 
 const minPassphraseLength = 10;
 
+export const passphraseAttributes = /** @type {const} */ ({
+  name: 'passphrase', type: 'password', required: true, autocomplete: 'current-password',
+});
+
 export function renderNewPassphraseFields() {
   const attributes = { type: 'password', required: true, autocomplete: 'new-password' };
   return [

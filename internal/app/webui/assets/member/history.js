@@ -6,11 +6,13 @@ import { formatTime, getLanguage, isSameDay } from '../shared/locale.js';
 import { h } from '../shared/vendor/preact.js';
 import { renderEvents } from './history_events.js';
 import { MessageRow } from './message.js';
+import { showsSenderId } from './names.js';
 import { groupGaps, renderGap } from './recovery.js';
 import { isReported } from './reports.js';
 import { isScrolledToNewest } from './scroll.js';
 import { markVisibleRead, openConversation, refreshState } from './store.js';
 import { strings } from './strings/index.js';
+import { touchQuery } from './touch.js';
 /** @import { Conversation } from './api.js' */
 /** @import { Chat } from './state.js' */
 
@@ -46,7 +48,8 @@ export function renderHistory(chat, conversation) {
       h(MessageRow, {
         key: message.id, message, startsRun, isGroup: conversation.is_group, canSend: conversation.can_send, language: getLanguage(),
         isActive: message.id === activeId, isReported: message.direction === 'in' && isReported(message.id),
-        isReportable: Date.parse(message.reportable_until ?? '') > Date.now(),
+        isReportable: Date.parse(message.reportable_until ?? '') > Date.now(), isTouchScreen: touchQuery.matches,
+        showsSenderId: showsSenderId(message), showsQuotedId: Boolean(message.quoted && showsSenderId(message.quoted)),
       }),
     ].filter(Boolean);
   });

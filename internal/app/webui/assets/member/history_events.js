@@ -4,6 +4,7 @@ import { renderBadge, renderButton } from '../shared/controls.js';
 import { formatDuration } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { needsId } from './confusable_names.js';
 import { describeMember } from './names.js';
 import { isReported, openReportDialog } from './reports.js';
 import { applyChange } from './store.js';
@@ -14,11 +15,11 @@ import { strings } from './strings/index.js';
  * @param {Conversation} conversation
  * @param {Participant | undefined} participant
  */
-function describeParticipant({ is_group }, participant) {
+function describeParticipant({ id }, participant) {
   if (!participant) return strings.anAdmin;
   const name = participant.is_unauthenticated ? strings.unconfirmedMember : participant.name || strings.unnamedMember;
   if (participant.is_self) return `${isolateText(name)} (${strings.you})`;
-  return is_group ? describeMember(name, participant.member) : isolateText(name);
+  return describeMember(name, needsId(id, participant.member, participant.is_unauthenticated ? '' : participant.name) ? participant.member : '');
 }
 
 /**

@@ -1,8 +1,9 @@
-// Installing the web app on the home screen.
+// Installing the web app on the home screen, and updating it.
 
 import { renderButton } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { renderPage, showToast } from '../shared/page.js';
+import { applyUpdate, checkForUpdate, platform } from '../shared/platform.js';
 import { isClientInPage } from '../shared/rpc.js';
 import { h } from '../shared/vendor/preact.js';
 import { getOpenedLink } from './opened_link.js';
@@ -50,4 +51,11 @@ export function renderInstallButton() {
     renderPage();
   };
   return installPrompt && renderButton(strings.installApp, promptInstall);
+}
+
+export function renderUpdateButton() {
+  const checkUpdate = async () => showToast(await checkForUpdate() ? strings.updateChecked : strings.updateUnreachable);
+  return platform.isUpdateReady
+    ? renderButton(strings.applyUpdate, applyUpdate, { class: 'button small' })
+    : renderButton(strings.checkUpdate, checkUpdate, { class: 'button small slow' });
 }

@@ -2,13 +2,13 @@
 
 import { renderIconButton } from '../shared/controls.js';
 import { h } from '../shared/vendor/preact.js';
-import { openView } from './store.js';
+import { returnHome } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Content } from '../shared/vendor/preact.js' */
 
 /** @param {Content[]} content */
 export function renderHeader(...content) {
-  return h('header', { class: 'pane-header' }, renderIconButton('back', strings.back, () => openView('home'), { class: 'icon-button back' }), content);
+  return h('header', { class: 'pane-header' }, renderIconButton('back', strings.back, returnHome, { class: 'icon-button back' }), content);
 }
 
 /**

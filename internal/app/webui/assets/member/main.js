@@ -1,23 +1,27 @@
 // The entry point of the member's page.
 
+import { renderBrand } from '../shared/controls.js';
 import { setLanguage } from '../shared/locale.js';
-import { startPage } from '../shared/page.js';
+import { renderPage, startPage } from '../shared/page.js';
+import { watchPlatform } from '../shared/platform.js';
 import { h } from '../shared/vendor/preact.js';
 import { renderBanners } from './banners.js';
 import { renderConversation } from './conversation.js';
-import { loadSession, showDisconnection } from './events.js';
+import { loadSession, showDisconnection, watchIdleTime } from './events.js';
 import { renderHome, showOpenedLink } from './home.js';
 import { renderLinks } from './links.js';
 import { adoptLink } from './opened_link.js';
 import { renderReports } from './reports.js';
 import { renderRequests } from './requests.js';
+import { reportActivity, watchVisibility } from './screen_lock.js';
 import { captureScroll, watchInput } from './scroll.js';
 import { renderSettings } from './settings.js';
 import { renderSetup } from './setup.js';
 import { renderSidebar } from './sidebar.js';
 import { state } from './state.js';
-import { markVisibleRead, restoreRoute } from './store.js';
-import { describeError } from './strings/index.js';
+import { handleTraversal, markVisibleRead } from './store.js';
+import { describeError, strings } from './strings/index.js';
+import { phoneWidthQuery, touchQuery, watchKeyboard, watchTouches } from './touch.js';
 
 const views = { home: renderHome, conversation: renderConversation, requests: renderRequests, links: renderLinks, reports: renderReports, settings: renderSettings };
 
@@ -25,9 +29,10 @@ function renderContent() {
   const { session, overview, view } = state;
   const unreadCount = overview.conversations.reduce((sum, { unread_count }) => sum + unread_count, overview.request_count);
   document.title = unreadCount ? `(${unreadCount}) Hush` : 'Hush';
-  if (session && (session.phase !== 'open' || state.newPassphrase)) return renderSetup(session);
+  if (session && !state.disconnection && (session.phase !== 'open' || state.newPassphrase)) return renderSetup(session);
   return h('div', { class: 'application', 'data-view': view },
     renderBanners(),
+    !state.isLoaded && !state.disconnection && h('div', { class: 'splash' }, renderBrand('Hush'), h('progress', { 'aria-label': strings.loading })),
     state.isLoaded && [renderSidebar(), h('main', { key: state.chat?.id ?? view }, views[view]())]);
 }
 
@@ -35,6 +40,14 @@ adoptLink();
 setLanguage('');
 startPage({ renderContent, describeError, captureScroll });
 watchInput(markVisibleRead);
+watchInput(reportActivity);
+watchVisibility(loadSession);
+watchIdleTime();
+watchPlatform(renderPage);
+watchTouches();
+watchKeyboard();
+for (const query of [phoneWidthQuery, touchQuery]) query.addEventListener('change', renderPage);
 // A link that is opened in a running page changes only the fragment, which also causes this event.
-addEventListener('popstate', () => (adoptLink() ? showOpenedLink() : restoreRoute()));
+addEventListener('popstate', () => (adoptLink() ? showOpenedLink() : handleTraversal()));
+renderPage();
 loadSession().catch(showDisconnection);

@@ -7,11 +7,12 @@ import { memoizeComponent } from '../shared/memo.js';
 import { renderPage } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
-import { isUnsent, listMessageActions } from './message_actions.js';
+import { isUnsent, listMessageActions, openMessageMenu } from './message_actions.js';
 import { getColorClass, getSenderName, renderAuthor } from './names.js';
-import { findConversation, state } from './state.js';
+import { state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
+import { createLongPressHandlers } from './touch.js';
 /** @import { Message } from './api.js' */
 
 /**
@@ -24,6 +25,9 @@ import { strings } from './strings/index.js';
  * @property {boolean} isReportable Whether its report window is open.
  * @property {boolean} startsRun Whether it is the first of consecutive messages from one sender.
  * @property {boolean} isActive Whether its buttons are in the tab order.
+ * @property {boolean} showsSenderId
+ * @property {boolean} showsQuotedId
+ * @property {boolean} isTouchScreen
  * @property {string} language
  */
 
@@ -39,21 +43,25 @@ export const MessageRow = memoizeComponent((/** @type {MessageProps} */ props) =
     if (state.chat) state.chat.activeMessageId = id;
     if (!isActive) renderPage();
   };
+  const openActions = () => openMessageMenu(props);
   return h('li', {
     class: `message ${direction} ${message.state}`, tabIndex, onFocus, 'data-message': id, 'data-starts-run': startsRun || undefined,
     'data-is-unread': is_unread || undefined, 'data-timer-pending': Boolean(is_unread && message.timer_seconds) || undefined,
+    ...createLongPressHandlers(openActions),
   },
   h('div', { class: 'bubble' },
     isGroup && direction === 'in' && startsRun
-      ? h('p', { class: `author ${getColorClass(sender)}` }, renderAuthor(message, true))
+      ? h('p', { class: `author ${getColorClass(sender)}` }, renderAuthor(message))
       : h('p', { class: 'visually-hidden' }, renderText(getSenderName(message))),
     quoted
       ? renderButton(renderQuote(quoted), () => openConversation(message.conversation_id, quoted.id), { class: 'quote', tabIndex })
       : message.reply_to && h('p', { class: 'quote' }, strings.quoteUnavailable),
     renderBody(message),
     renderMetadata(props)),
-  h('div', { class: 'message-actions' }, listMessageActions(props).map(({ name, icon, label, run }) =>
-    renderIconButton(icon, label, run, { key: name, class: `icon-button ${name}`, tabIndex }))));
+  h('div', { class: 'message-actions' }, props.isTouchScreen
+    ? renderIconButton('more', strings.messageActions, openActions, { tabIndex })
+    : listMessageActions(props).map(({ name, icon, label, run }) =>
+      renderIconButton(icon, label, run, { key: name, class: `icon-button ${name}`, tabIndex }))));
 });
 
 /** @param {Message} message */
@@ -81,7 +89,7 @@ function renderMetadata({ message, canSend, isReported, isReportable }) {
 /** @param {Message} message */
 export function renderQuote(message) {
   return [
-    h('span', { class: 'author' }, renderAuthor(message, findConversation(message.conversation_id)?.is_group)),
+    h('span', { class: 'author' }, renderAuthor(message)),
     h('span', { class: 'truncate' }, message.text ? renderText(message.text) : strings.quoteWithheld),
   ];
 }

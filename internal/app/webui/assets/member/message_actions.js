@@ -1,8 +1,8 @@
 // What a member can do with a message.
 
 import { confirmAction } from '../shared/controls.js';
-import { formatTime } from '../shared/locale.js';
-import { focusElement, renderPage } from '../shared/page.js';
+import { formatTime, sharedStrings } from '../shared/locale.js';
+import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { updateDraft } from './drafts.js';
@@ -10,11 +10,10 @@ import { renderAuthor } from './names.js';
 import { openReportDialog } from './reports.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { IconName } from '../shared/icons.js' */
+import { openMenu } from './touch.js';
 /** @import { Message } from './api.js' */
 /** @import { MessageProps } from './message.js' */
-
-/** @typedef {{name: string, icon: IconName, label: string, isAvailable: boolean, run: () => unknown}} MessageAction */
+/** @import { MenuAction } from './touch.js' */
 
 /** @param {Message['state']} state */
 export function isUnsent(state) {
@@ -22,10 +21,10 @@ export function isUnsent(state) {
 }
 
 /** @param {MessageProps} props */
-export function listMessageActions({ message, isGroup, canSend, isReported }) {
+export function listMessageActions({ message, canSend, isReported }) {
   const { id, direction, state } = message;
   const isFinal = state === 'delivered' || isUnsent(state);
-  /** @type {MessageAction[]} */
+  /** @type {(MenuAction & {isAvailable: boolean})[]} */
   const actions = [
     { name: 'report', icon: 'flag', label: strings.report, isAvailable: direction === 'in' && !isReported, run: () => openReportDialog(id) },
     { name: 'reply', icon: 'reply', label: strings.reply, isAvailable: canSend && !isUnsent(state), run: () => startReply(message) },
@@ -33,7 +32,7 @@ export function listMessageActions({ message, isGroup, canSend, isReported }) {
       name: 'cancel', icon: 'close', label: strings.cancelMessage, isAvailable: !isFinal && !message.is_cancelling,
       run: () => applyChange('cancelMessage', { id }),
     },
-    { name: 'delete', icon: 'trash', label: strings.deleteMessage, isAvailable: isFinal, run: () => confirmDeletion(message, isGroup) },
+    { name: 'delete', icon: 'trash', label: strings.deleteMessage, isAvailable: isFinal, run: () => confirmDeletion(message) },
   ];
   return actions.filter(({ isAvailable }) => isAvailable);
 }
@@ -45,21 +44,26 @@ function startReply(message) {
   focusElement('#composer');
 }
 
-/**
- * @param {Message} message
- * @param {boolean} isGroup
- */
-function confirmDeletion(message, isGroup) {
+/** @param {Message} message */
+function confirmDeletion(message) {
   const deleteMessage = () => applyChange('deleteMessage', { id: message.id });
-  confirmAction(strings.deleteMessage, strings.deleteMessageHint, deleteMessage, renderPreview(message, isGroup));
+  confirmAction(strings.deleteMessage, strings.deleteMessageHint, deleteMessage, renderPreview(message));
 }
 
-/**
- * @param {Message} message
- * @param {boolean} isGroup
- */
-function renderPreview(message, isGroup) {
+/** @param {Message} message */
+function renderPreview(message) {
   return h('div', { class: 'stack compact report-preview' },
-    h('p', { class: 'row wrap' }, renderAuthor(message, isGroup), h('small', {}, formatTime(message.time))),
+    h('p', { class: 'row wrap' }, renderAuthor(message), h('small', {}, formatTime(message.time))),
     h('p', { class: 'evidence' }, renderText(message.text)));
+}
+
+/** @param {MessageProps} props A long press selects no text and shows no tooltip, so the menu has Copy and the state's meaning. */
+export function openMessageMenu(props) {
+  const { message } = props;
+  const copyText = () => navigator.clipboard.writeText(message.text).then(() => showToast(sharedStrings.copied));
+  /** @type {MenuAction} */
+  const copyAction = { name: 'copy', icon: 'copy', label: sharedStrings.copy, run: copyText };
+  return openMenu(strings.messageActions, () => [copyAction, ...listMessageActions(props)], [
+    renderPreview(message), message.direction === 'out' && h('small', {}, strings.messageStateHints[message.state]),
+  ]);
 }

@@ -3,6 +3,7 @@
 import { renderIcon } from '../shared/icons.js';
 import { isolateText, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { needsId } from './confusable_names.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, Message } from './api.js' */
 
@@ -26,22 +27,28 @@ export function renderShortId(member) {
   return h('code', { class: 'short-id', title: strings.memberId }, member.slice(0, shortIdLength));
 }
 
-/**
- * Members choose their own names, so in a group the start of the fingerprint accompanies each.
- * @param {Message} message
- * @param {boolean | undefined} isGroup
- */
-export function renderAuthor(message, isGroup) {
-  return [h('strong', { class: 'truncate' }, renderText(getSenderName(message))), isGroup && message.direction === 'in' && renderShortId(message.sender)];
+/** @param {Message} message */
+export function showsSenderId({ conversation_id, direction, sender, sender_name }) {
+  return direction === 'in' && needsId(conversation_id, sender, sender_name);
+}
+
+/** @param {Message} message */
+export function renderAuthor(message) {
+  return [h('strong', { class: 'truncate' }, renderText(getSenderName(message))), showsSenderId(message) && renderShortId(message.sender)];
 }
 
 /**
  * The plain text form of renderAuthor.
  * @param {string} name
- * @param {string} member
+ * @param {string} member It is '' if the name suffices.
  */
 export function describeMember(name, member) {
-  return `${isolateText(name)} (${member.slice(0, shortIdLength)})`;
+  return member ? `${isolateText(name)} (${member.slice(0, shortIdLength)})` : isolateText(name);
+}
+
+/** @param {Conversation} conversation */
+export function renderContactId({ member, name, display_name }) {
+  return member && display_name && needsId('', member, name || display_name) && renderShortId(member);
 }
 
 /** @param {string} identifier A fingerprint or a conversation ID. */
@@ -61,23 +68,4 @@ export function renderAvatar(identifier, name, isGroup = false) {
 /** @param {Conversation} conversation */
 export function renderConversationAvatar(conversation) {
   return renderAvatar(conversation.member ?? conversation.id, getConversationName(conversation), conversation.is_group);
-}
-
-const ignoredPattern = /[\p{Cf}\p{VS}]|(?!(?<=[иИ])\u0306)(?=\p{Mn})[\u0300-\u036F\u0591-\u05C7\u064B-\u065F\u0670\u1AB0-\u1AFF\u1DC0-\u1DFF\uFE20-\uFE2F]/gu;
-/** @type {Record<string, string>} */
-const baseLetters = { đ: 'd', ħ: 'h', ł: 'l', ø: 'o', ŧ: 't', ς: 'σ' };
-
-/** @param {string} text It is folded as by textfold.Fold, with one space for each run of white space. */
-export function foldText(text) {
-  return text.normalize('NFD').replace(ignoredPattern, '').toLowerCase().toUpperCase().toLowerCase()
-    .replace(/[đħłøŧς]/g, (letter) => baseLetters[letter] ?? letter).replace(/\s+/g, ' ').normalize('NFC');
-}
-
-/**
- * Ignores letter case, accents and the spaces around query.
- * @param {string} name
- * @param {string} query
- */
-export function matchesQuery(name, query) {
-  return foldText(name).includes(foldText(query.trim()));
 }

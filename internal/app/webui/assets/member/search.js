@@ -6,7 +6,8 @@ import { coalesceCalls } from '../shared/rpc.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
-import { foldText } from './names.js';
+import { recordSenderNames } from './confusable_names.js';
+import { foldText } from './fold.js';
 import { state } from './state.js';
 import { strings } from './strings/index.js';
 /** @import { SearchResults } from './api.js' */
@@ -24,6 +25,7 @@ export const refreshSearch = coalesceCalls(async () => {
   let results = query ? { messages: [], page_index: 0, first_index: 0, total_count: 0 } : null;
   try {
     if (query) results = await callMethod('searchMessages', { text: query, page_index: pageIndex });
+    recordSenderNames(results?.messages ?? []);
   } finally {
     if (query === state.query) state.searchResults = results;
     renderPage();

@@ -1,14 +1,16 @@
-// The screens before the chats: install, join, restore, unlock and the first backup.
+// The screens before the chats: install, join, restore, unlock, the first backup and the end of a move.
 
 import { renderBanner, renderBrand, renderButton, renderField, renderForm } from '../shared/controls.js';
 import { describeError, focusElement, renderPage, showToast } from '../shared/page.js';
+import { requestPersistentStorage } from '../shared/platform.js';
 import { CallError, isClientInPage, postRequest } from '../shared/rpc.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod, nameAttributes } from './api.js';
 import { renderFirstBackup } from './backup.js';
 import { loadSession } from './events.js';
-import { readNewPassphrase, renderLanguageSelect, renderNewPassphraseFields } from './fields.js';
+import { passphraseAttributes, readNewPassphrase, renderLanguageSelect, renderNewPassphraseFields } from './fields.js';
 import { needsInstallGuide, renderInstallButton, renderInstallGuide } from './install.js';
+import { renderEraseButton, renderMoved } from './move.js';
 import { getOpenedLink, takeOpenedLink } from './opened_link.js';
 import { renderCodeField } from './scanner.js';
 import { state } from './state.js';
@@ -16,8 +18,6 @@ import { openConversation, savePreferences } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Session } from './api.js' */
-
-const passphraseAttributes = { name: 'passphrase', type: 'password', required: true, autocomplete: 'current-password' };
 
 let isRestoring = false;
 
@@ -28,13 +28,15 @@ function toggleRestoring() {
 }
 
 const steps = {
-  install: renderInstallGuide, join: renderJoin, restore: renderRestore, unlock: renderUnlock, backup: () => renderFirstBackup(state.newPassphrase),
+  install: renderInstallGuide, join: renderJoin, restore: renderRestore, unlock: renderUnlock,
+  backup: () => renderFirstBackup(state.newPassphrase), moved: () => renderMoved(toggleRestoring, restoreBackup),
 };
 
 /** @param {Session} session */
 function getStep({ phase }) {
   if (phase === 'open') return 'backup';
-  if (phase === 'locked') return 'unlock';
+  if (phase === 'locked' || phase === 'screen_locked') return 'unlock';
+  if (phase === 'moved' && !isRestoring) return 'moved';
   if (needsInstallGuide()) return 'install';
   return isRestoring ? 'restore' : 'join';
 }
@@ -45,8 +47,9 @@ export function renderSetup(session) {
   return h('main', { class: 'setup stack' },
     renderBrand('Hush'),
     h('p', { class: 'tagline' }, strings.tagline),
-    h('div', { key: step, class: 'card stack' }, steps[step](session)),
-    renderInstallButton(),
+    // The submit event of each form bubbles up to here, within the click that Firefox needs for its prompt.
+    h('div', { key: step, class: 'card stack', onSubmit: requestPersistentStorage }, steps[step](session)),
+    step === 'join' && renderInstallButton(),
     renderLanguageSelect());
 }
 
@@ -91,19 +94,33 @@ function renderJoin() {
   ];
 }
 
-function renderRestore() {
+/**
+ * @param {string} passphrase
+ * @param {Blob} backup
+ */
+async function restoreBackup(passphrase, backup) {
+  await postRequest('restore', new Blob([JSON.stringify({ passphrase }), backup]));
+  isRestoring = false;
+  await loadSession();
+}
+
+/** @param {Session} session */
+function renderRestore({ phase }) {
   /** @param {FormValues} values */
-  const onSubmit = (values) => postRequest('restore', new Blob([
-    JSON.stringify({ passphrase: values.getText('passphrase') }), values.getFile('backup'),
-  ])).then(loadSession);
+  const onSubmit = (values) => restoreBackup(values.getText('passphrase'), values.getFile('backup'));
   return [
     h('h1', { tabIndex: -1 }, strings.restoreTitle),
     h('p', {}, strings.restoreHint),
     renderForm({ submitLabel: strings.restore, onSubmit },
       renderField(strings.backupFile, { name: 'backup', type: 'file', required: true }),
       renderField(strings.backupPassphrase, passphraseAttributes, strings.backupPassphraseHint)),
-    renderButton(strings.joinTitle, toggleRestoring, { class: 'link-button' }),
+    renderButton(phase === 'moved' ? strings.back : strings.joinTitle, toggleRestoring, { class: 'link-button' }),
   ];
+}
+
+/** @param {HTMLInputElement | null} input The attribute autofocus works only once in a document, and the screen can lock again. */
+function focusInput(input) {
+  input?.focus();
 }
 
 /** @param {Session} session */
@@ -117,7 +134,9 @@ function renderUnlock(session) {
   });
   return [
     h('h1', { tabIndex: -1 }, strings.unlockTitle),
-    renderForm({ submitLabel: strings.unlock, onSubmit }, renderField(strings.passphrase, { ...passphraseAttributes, autofocus: true })),
-    h('details', {}, h('summary', {}, strings.forgotPassphrase), h('p', {}, strings.forgotPassphraseHint), h('code', {}, session.home)),
+    renderForm({ submitLabel: strings.unlock, onSubmit }, renderField(strings.passphrase, { ...passphraseAttributes, ref: focusInput })),
+    h('details', {}, h('summary', {}, strings.forgotPassphrase), h('div', { class: 'stack compact' }, isClientInPage
+      ? [h('p', {}, strings.forgotPassphraseAppHint), renderEraseButton(strings.eraseProfile, strings.eraseProfileHint)]
+      : [h('p', {}, strings.forgotPassphraseHint), h('code', {}, session.home)])),
   ];
 }

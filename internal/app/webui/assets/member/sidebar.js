@@ -3,24 +3,24 @@
 import { getInputValue, renderBrand, renderButton, renderIconButton } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime, isSameDay } from '../shared/locale.js';
-import { openDialog, renderPage } from '../shared/page.js';
-import { renderText } from '../shared/text.js';
+import { openDialog } from '../shared/page.js';
+import { isolateText, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { describeConversation } from './conversation.js';
+import { openDetailsDialog } from './details.js';
+import { matchesQuery } from './fold.js';
 import { renderStartOptions } from './home.js';
-import { getConversationName, getSenderName, matchesQuery, renderConversationAvatar, renderShortId } from './names.js';
+import { getConversationName, getSenderName, renderContactId, renderConversationAvatar, renderShortId, showsSenderId } from './names.js';
 import { renderMatch, renderSearchPager, startSearch } from './search.js';
 import { findConversation, state } from './state.js';
-import { openConversation, openView } from './store.js';
+import { applyChange, openConversation, openView } from './store.js';
 import { strings } from './strings/index.js';
+import { createLongPressHandlers, openMenu, phoneWidthQuery } from './touch.js';
 /** @import { Content } from '../shared/vendor/preact.js' */
 /** @import { Conversation, Message } from './api.js' */
 /** @import { View } from './state.js' */
 
 const maxExcerptLength = 120;
-/** At this width, which style.css repeats, the sidebar is the only pane whenever it shows. */
-const phoneWidthQuery = matchMedia('(max-width: 45rem)');
-phoneWidthQuery.addEventListener('change', renderPage);
 
 export function renderSidebar() {
   const { conversations, request_count } = state.overview;
@@ -40,7 +40,9 @@ export function renderSidebar() {
         h('span', { class: 'avatar color-0' }, renderIcon('inbox')), h('strong', { class: 'grow' }, strings.requests), h('span', { class: 'count' }, String(request_count)),
       ]),
       state.query ? renderSearchResults() : h('ul', {}, conversations.map((conversation) => renderRow(conversation))),
-      !state.query && conversations.length === 0 && h('div', { class: 'empty' }, renderIcon('chat'), strings.noChats)),
+      !state.query && conversations.length === 0 && [
+        h('div', { class: 'empty' }, renderIcon('chat'), strings.noChats), phoneWidthQuery.matches && renderStartOptions(),
+      ]),
     h('div', { class: 'sidebar-footer' },
       renderViewButton('links', 'tab', [renderIcon('link'), strings.links]),
       renderViewButton('reports', 'tab', [renderIcon('flag'), strings.reports]),
@@ -65,14 +67,15 @@ function renderRow(conversation, match) {
   const message = match ?? conversation.last_message;
   const hasAuthor = conversation.is_group || message?.direction === 'out';
   const excerpt = message
-    ? [message.state === 'cancelled' && `${strings.messageStates.cancelled} · `,
-      hasAuthor && [conversation.is_group && message.direction === 'in' && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
+    ? [['queued', 'retrying', 'cancelled'].includes(message.state) && `${strings.messageStates[message.state]} · `,
+      hasAuthor && [showsSenderId(message) && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
     : describeConversation(conversation);
   return h('li', { key: match?.id ?? id }, renderButton([
     renderConversationAvatar(conversation),
     h('span', { class: 'grow' },
       h('span', { class: 'row' },
         h('strong', { class: 'grow truncate' }, renderText(getConversationName(conversation))),
+        renderContactId(conversation),
         conversation.is_pinned && h('small', { class: 'row' }, renderIcon('pin', strings.pinned)),
         message && h('small', {}, formatTime(message.time, isSameDay(message.time, Date.now()) ? 'time' : 'shortDate'))),
       h('span', { class: 'row' },
@@ -80,7 +83,21 @@ function renderRow(conversation, match) {
         !match && conversation.failed_count ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
         !match && conversation.held_count ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.heldCount(conversation.held_count)) : null,
         !match && unread_count > 0 && h('span', { class: 'count' }, String(unread_count), h('span', { class: 'visually-hidden' }, ` ${strings.unread}`)))),
-  ], () => openConversation(id, match?.id), { class: 'list-row', 'data-target': id, 'aria-current': (!match && state.chat?.id === id) || undefined }));
+  ], () => openConversation(id, match?.id), {
+    class: 'list-row', 'data-target': id, 'aria-current': (!match && state.chat?.id === id) || undefined,
+    ...createLongPressHandlers(() => openChatMenu(conversation)),
+  }));
+}
+
+/** @param {Conversation} conversation */
+function openChatMenu(conversation) {
+  const { id, is_pinned } = conversation;
+  const togglePinned = () => applyChange('setPinned', { conversation_id: id, is_enabled: !is_pinned });
+  const openDetails = () => openConversation(id).then(() => state.chat && openDetailsDialog(state.chat));
+  return openMenu(isolateText(getConversationName(conversation)), () => [
+    { name: 'pin', icon: 'pin', label: is_pinned ? strings.unpinChat : strings.pinChat, run: togglePinned },
+    { name: 'info', icon: 'info', label: strings.details, run: openDetails },
+  ]);
 }
 
 function renderSearchResults() {

@@ -27,6 +27,8 @@ export const state = {
   disconnection: /** @type {'' | import('../shared/transport.js').TransportCode} */ (''),
   /** The passphrase of a profile that has just joined. It is kept only while the page offers the first backup. */
   newPassphrase: '',
+  /** Whether the outbox has not been empty for a while. */
+  isOutboxDelayed: false,
   isLoaded: false,
   overview: createEmptyOverview(),
   view: /** @type {View} */ ('home'),

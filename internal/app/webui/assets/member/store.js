@@ -4,10 +4,12 @@ import { setLanguage } from '../shared/locale.js';
 import { closeDialogs, focusElement, renderPage, showToast } from '../shared/page.js';
 import { coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
+import { clearNames, hasStaleNames, loadGroupNames, recordHistoryNames, recordOverviewNames } from './confusable_names.js';
 import { loadDrafts } from './drafts.js';
 import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
 import { refreshSearch } from './search.js';
 import { createEmptyOverview, findConversation, state } from './state.js';
+import { phoneWidthQuery, touchQuery } from './touch.js';
 /** @import { Caller, Overview, OverviewList, Preferences } from './api.js' */
 /** @import { Chat, View } from './state.js' */
 
@@ -15,6 +17,8 @@ const refreshIntervalMs = 80;
 
 /** Counts navigations, so that a slow one cannot replace a later one. */
 let navigationCount = 0;
+/** Counts the calls of unloadState, so that a load in progress cannot undo one. */
+let unloadCount = 0;
 
 /** Returns a function that tells whether a navigation has started since. A slow action must not replace that with its own. */
 export function watchNavigation() {
@@ -54,6 +58,7 @@ const loadStaleParts = coalesceCalls(async () => {
 
 /** @param {typeof stale} parts */
 async function loadParts(parts) {
+  const generation = unloadCount;
   const isStale = (/** @type {string} */ id) => parts.all || parts.conversationIds.has(id);
   const hasMessageChange = parts.all || parts.conversationIds.size > 0;
   // The details come first. A change that they no longer list as pending is then in the overview. They fail if the chat is gone.
@@ -71,9 +76,13 @@ async function loadParts(parts) {
     await loadHistory(chat);
     if (chat === detailsChat) chat.details &&= details || chat.details;
   }
+  if (generation !== unloadCount) return;
   state.overview = overview;
+  recordOverviewNames();
+  if (chat) recordHistoryNames(chat.id, chat.history);
   state.isLoaded = true;
   renderPage();
+  for (const group of overview.conversations.filter(hasStaleNames)) void loadGroupNames(group).then(renderPage, () => {});
   void markVisibleRead();
   if (hasMessageChange) void refreshSearch().catch(() => {}); // The event stream reports a lost connection.
   // Deleting a conversation erases its stored draft, without has_draft_change.
@@ -109,11 +118,14 @@ async function loadHistory(chat) {
   chat.history = { ...history, messages: history.messages.map((message) => previous.get(JSON.stringify(message)) ?? message) };
 }
 
-/** Without the hush process, the profile is locked and no timer runs. So the page keeps only the texts that it alone has. */
+/** When the screen locks or the client stops, the page keeps only the texts that it alone has. */
 export function unloadState() {
   Object.assign(state, { isLoaded: false, overview: createEmptyOverview(), chat: null, view: 'home', query: '', searchResults: null });
+  state.newPassphrase = '';
   for (const draft of Object.values(state.drafts)) draft.replyTo = undefined;
   navigationCount++;
+  unloadCount++;
+  clearNames();
   closeDialogs();
   showToast('');
 }
@@ -157,7 +169,7 @@ export const markVisibleRead = coalesceCalls(async () => {
 
 /**
  * A history entry. It is not part of the URL, which browsers synchronize and suggest.
- * @typedef {{view: View, routeKey?: string}} Route
+ * @typedef {{view: View, routeKey?: string, depth?: number}} Route The depth is its distance from an entry of the home view, if known.
  */
 
 /** Returns the history entry. A conversation that no longer exists gives the home view. */
@@ -170,7 +182,25 @@ function readRoute() {
 /** Adds a history entry, unless the current one is for the open view. */
 function pushRoute() {
   const { view, id } = readRoute();
-  if (view !== state.view || id !== state.chat?.id) history.pushState({ view: state.view, routeKey: findConversation(state.chat?.id)?.route_key }, '');
+  if (view === state.view && id === state.chat?.id) return;
+  const depth = state.view === 'home' ? 0 : (history.state?.depth ?? 0) + 1;
+  history.pushState({ view: state.view, routeKey: findConversation(state.chat?.id)?.route_key, depth }, '');
+}
+
+/** The Back button goes back in the browser's history too. Otherwise the back gesture would then reopen the view. */
+export function returnHome() {
+  const depth = history.state?.depth;
+  if (depth > 0 && depth < history.length) history.go(-depth);
+  else openView('home');
+}
+
+/** On a phone, a dialog fills the screen, so the back gesture closes only that. */
+export async function handleTraversal() {
+  if (!state.isLoaded) return;
+  const dialog = [...document.querySelectorAll('dialog')].at(-1);
+  if (!dialog || !phoneWidthQuery.matches) return restoreRoute();
+  dialog.close();
+  pushRoute();
 }
 
 /** Opens the history entry's view, after a reload, Back or Forward. */
@@ -198,17 +228,23 @@ export function openView(view) {
  */
 export async function openConversation(id, messageId) {
   const navigation = ++navigationCount;
-  const firstUnreadId = findConversation(id)?.first_unread_id;
+  const conversation = findConversation(id), firstUnreadId = conversation?.first_unread_id;
   const targetId = messageId ?? firstUnreadId;
-  const history = await callMethod('getHistory', { conversation_id: id, anchor_ids: targetId ? [targetId] : [] });
+  const [history] = await Promise.all([
+    callMethod('getHistory', { conversation_id: id, anchor_ids: targetId ? [targetId] : [] }),
+    conversation?.is_group && state.chat?.id !== id && loadGroupNames(conversation),
+  ]);
   if (navigation !== navigationCount) return;
+  recordHistoryNames(id, history);
+  const wasTyping = document.activeElement?.id === 'composer';
   state.view = 'conversation';
   state.chat = { id, history, firstUnreadId };
   pushRoute();
   renderPage();
   scrollToMessage(targetId);
   if (messageId) focusElement(`[data-message="${messageId}"]`);
-  else focusElement(findConversation(id)?.can_send ? '#composer' : 'main h1');
+  // On a touch screen, the focus would open the keyboard over the messages.
+  else focusElement(findConversation(id)?.can_send && (wasTyping || !touchQuery.matches) ? '#composer' : 'main h1');
   void refreshState({ conversationIds: [id] });
 }
 

@@ -100,9 +100,11 @@ function Dialog({ dialog: { id, title, renderBody, onClose }, isTop }) {
   useLayoutEffect(() => ref.current?.showModal(), []);
   const titleId = `dialog-title-${id}`;
   const closeDialog = () => ref.current?.close();
-  return h('dialog', { ref, 'aria-labelledby': titleId, onClose },
+  // Only the backdrop has the dialog as its target. A stray tap must not discard input, or a code that is shown once.
+  const onPointerDown = (/** @type {Event} */ { target }) => target === ref.current && !ref.current?.querySelector('form, textarea') && closeDialog();
+  return h('dialog', { ref, 'aria-labelledby': titleId, onClose, onPointerDown },
     h('div', { class: 'dialog-header' },
-      h('h2', { id: titleId }, title),
+      h('h2', { id: titleId, tabIndex: -1 }, title),
       h('button', { class: 'icon-button', 'aria-label': sharedStrings.close, onClick: closeDialog }, renderIcon('close'))),
     h('div', { class: 'dialog-body stack' }, renderBody(closeDialog)),
     renderToast(isTop));

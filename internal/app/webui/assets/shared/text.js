@@ -87,7 +87,8 @@ export function renderEvidence(base64, label) {
   const length = [...decodeText(base64)].length;
   return [
     length > maxUnlabelledLength && h('small', {}, sharedStrings.longText(length)),
-    h('p', { class: 'evidence' }, label && h('small', {}, label), renderEncodedText(base64)),
+    // In a dialog it can scroll, for which a keyboard needs the focus.
+    h('p', { class: 'evidence', tabIndex: length > maxUnlabelledLength ? 0 : undefined }, label && h('small', {}, label), renderEncodedText(base64)),
     isConcealing && h('details', { class: 'exact-text' },
       h('summary', {}, sharedStrings.exactCharacters),
       h('p', { class: 'evidence' }, renderIsolate(runs.map(({ text, invalidByte }) =>

@@ -11,7 +11,9 @@
  * The codes that say why a page has no working client. Each is a key of sharedStrings. "disconnected" means that the process did not
  * answer, and "unauthorized" that it refused this tab's token.
  */
-const transportCodes = /** @type {const} */ (['disconnected', 'unauthorized', 'other_tab', 'device_full', 'unsupported_browser', 'stopped']);
+const transportCodes = /** @type {const} */ ([
+  'disconnected', 'unauthorized', 'other_tab', 'device_full', 'storage_deleted', 'unsupported_browser', 'stopped',
+]);
 /** @typedef {typeof transportCodes[number]} TransportCode */
 
 /**

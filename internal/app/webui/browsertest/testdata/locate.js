@@ -40,3 +40,11 @@ function isMessageInView(text) {
   const message = [...document.querySelectorAll('.message-text')].find((element) => element.textContent === text)?.getBoundingClientRect();
   return Boolean(message) && message.bottom > bounds.top && message.top < bounds.bottom;
 }
+
+// A checkbox's label is its target.
+function listSmallControls(minPixels) {
+  return listDisplayed('button, summary, select, textarea, label.checkbox, input:not([type=checkbox], [type=radio])').filter((element) => {
+    const { width, height } = element.getBoundingClientRect();
+    return Math.min(width, height) < minPixels - 0.5;
+  }).map((element) => element.ariaLabel ?? element.textContent);
+}

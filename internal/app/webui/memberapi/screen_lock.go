@@ -1,0 +1,82 @@
+package memberapi
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/base/notify"
+)
+
+var errScreenLocked = errors.New("the screen is locked")
+
+// screenLock withholds the profile from every tab after a time without input. The client keeps running, so queued
+// messages still leave, and the entry does not see the member's inactivity.
+type screenLock struct {
+	signal notify.Signal
+
+	mutex sync.Mutex
+	// timeout is 0 if only the member locks the screen.
+	timeout time.Duration
+	// activityTime has no monotonic reading, because that clock stops while a device sleeps.
+	activityTime time.Time
+	hasLocked    bool
+}
+
+func (l *screenLock) isLocked() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.checkTimeout()
+}
+
+// checkTimeout requires mutex, and returns hasLocked. Setting the clock back counts as a timeout.
+func (l *screenLock) checkTimeout() bool {
+	l.hasLocked = l.hasLocked || l.timeout > 0 && time.Since(l.activityTime).Abs() >= l.timeout
+	return l.hasLocked
+}
+
+// recordActivity does nothing once the screen is locked.
+func (l *screenLock) recordActivity() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.checkTimeout() {
+		l.activityTime = time.Now().Round(0)
+	}
+}
+
+func (l *screenLock) setTimeout(timeout time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.checkTimeout()
+	l.timeout, l.activityTime = timeout, time.Now().Round(0)
+}
+
+func (l *screenLock) setLocked(isLocked bool) {
+	defer l.signal.Broadcast()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasLocked, l.activityTime = isLocked, time.Now().Round(0)
+}
+
+func (a *API) getUnlockedMember() (*client.Client, error) {
+	member := a.member.Load()
+	switch {
+	case member == nil:
+		return nil, errNotOpen
+	case a.page.screenLock.isLocked():
+		return nil, errScreenLocked
+	default:
+		return member, nil
+	}
+}
+
+// redactEvents keeps what a locked page needs: the status, and the fact that a message has arrived.
+func redactEvents(events []client.Event) (redacted []client.Event) {
+	for _, event := range events {
+		if event.Kind == client.EventStatus || event.Kind == client.EventMessageReceived {
+			redacted = append(redacted, client.Event{Kind: event.Kind, Status: event.Status})
+		}
+	}
+	return redacted
+}
