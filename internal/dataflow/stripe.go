@@ -131,7 +131,11 @@ func writeStripe(response *transport.BulkConn, part Part, stripe, stripeCount in
 		if len(next.manifest.GetDigest()) > 0 && len(next.elements) == ChunkSize {
 			writeFrame = response.WriteUrgentFrame
 		}
-		if err := writeFrame(next.encodeHeader(), next.elements...); err != nil {
+		body := next.elements
+		if next.flat != nil {
+			body = [][]byte{next.flat}
+		}
+		if err := writeFrame(next.encodeHeader(), body...); err != nil {
 			return err
 		}
 		releaseFrame(next.frame)

@@ -25,6 +25,8 @@ const (
 	// bulkProtocol is the ALPN identifier.
 	bulkProtocol    = "hush-bulk/1"
 	frameHeaderSize = 5
+	// minDirectSize is the size from which a part goes to TLS without a copy.
+	minDirectSize = 32 << 10
 )
 
 // BulkConn is one end of a bulk connection. It is not safe for concurrent use.
@@ -32,18 +34,18 @@ type BulkConn struct {
 	conn net.Conn
 	// unsent is nil if every frame has been flushed.
 	unsent *[]byte
-	header [frameHeaderSize]byte
+	// writeError is the first failure of a write.
+	writeError          error
+	header, writeHeader [frameHeaderSize]byte
 	// These describe the current call. They count the frames that have been started.
 	readFrameCount, writtenFrameCount int
 	remoteError                       error
 }
 
-// WriteFrame buffers a frame whose body is prefix, followed by the concatenation of parts.
+// WriteFrame buffers or sends a frame whose body is prefix, followed by the concatenation of parts.
 func (c *BulkConn) WriteFrame(prefix []byte, parts ...[]byte) error {
-	if c.appendFrame(codes.OK, prefix, parts); len(*c.unsent) < writeBufferSize {
-		return nil
-	}
-	return c.Flush()
+	c.appendFrame(codes.OK, prefix, parts)
+	return c.writeError
 }
 
 // WriteUrgentFrame is WriteFrame, but sends prefix at once, and then lets other goroutines do the same. So the
@@ -70,30 +72,39 @@ func (c *BulkConn) appendHeader(code codes.Code, prefix []byte, parts [][]byte) 
 	for _, part := range parts {
 		size += len(part)
 	}
-	header := [frameHeaderSize]byte{byte(code)}
-	binary.BigEndian.PutUint32(header[1:], uint32(size))
-	c.appendBytes(header[:], prefix)
+	c.writeHeader[0] = byte(code)
+	binary.BigEndian.PutUint32(c.writeHeader[1:], uint32(size))
+	c.appendBytes(c.writeHeader[:], prefix)
 }
 
 func (c *BulkConn) appendBytes(parts ...[]byte) {
-	if c.unsent == nil {
-		c.unsent = writeBuffers.AcquireBuffer(0)
-	}
 	for _, part := range parts {
-		*c.unsent = append(*c.unsent, part...)
+		if c.unsent == nil {
+			c.unsent = plaintextBuffers.AcquireBuffer(writeBufferSize)
+		}
+		if len(part) >= minDirectSize || len(*c.unsent)+len(part) > writeBufferSize {
+			c.sendUnsent(part)
+		} else {
+			*c.unsent = append(*c.unsent, part...)
+		}
 	}
 }
 
 // Flush sends the buffered frames in one system call. After an error, every later write fails.
 func (c *BulkConn) Flush() error {
-	if c.unsent == nil {
-		return nil
+	if c.unsent != nil {
+		c.sendUnsent(nil)
 	}
-	_ = c.conn.SetWriteDeadline(time.Now().Add(bulkWriteTimeout)) // It fails only if the write does.
-	_, err := c.conn.Write(*c.unsent)
-	writeBuffers.ReleaseBuffer(c.unsent)
+	return c.writeError
+}
+
+func (c *BulkConn) sendUnsent(suffix []byte) {
+	if c.writeError == nil && len(*c.unsent)+len(suffix) > 0 {
+		_ = c.conn.SetWriteDeadline(time.Now().Add(bulkWriteTimeout)) // It fails only if the write does.
+		c.writeError = writeParts(c.conn, *c.unsent, suffix)
+	}
+	plaintextBuffers.ReleaseBuffer(c.unsent)
 	c.unsent = nil
-	return err
 }
 
 // ReadFrame returns the next frame's body, in a buffer from allocate, or the error that the peer sent.

@@ -76,6 +76,10 @@ func newCountedConn(conn net.Conn, release func()) net.Conn {
 	return counted
 }
 
+func (c *countedConn) writeParts(first, second []byte) error {
+	return writeParts(c.Conn, first, second)
+}
+
 func (c *countedConn) Close() error {
 	c.release()
 	return c.Conn.Close()

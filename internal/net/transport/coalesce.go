@@ -2,9 +2,11 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/credentials"
@@ -13,11 +15,28 @@ import (
 )
 
 // crypto/tls makes one system call, and so sends at least one packet, for each record of 16 KiB. The
-// wrappers here, one below TLS and one above, turn all records of one write into one call.
+// wrappers here, one below TLS and one above, turn the records of one write into one call for each batchSize.
 //
 //	gRPC or BulkConn ─▶ coalescingConn ─▶ tls.Conn ─▶ recordConn ─▶ socket
 
-var writeBuffers bytepool.Pool
+// batchSize holds the records of a chunk of shares, and stays in a core's cache.
+const batchSize = 288 << 10
+
+// No buffer of these pools grows, so each is allocated once.
+var batchBuffers, plaintextBuffers bytepool.Pool
+
+// partWriter is a connection that can send the concatenation of two slices without copying them together.
+type partWriter interface {
+	writeParts(first, second []byte) error
+}
+
+func writeParts(conn net.Conn, first, second []byte) error {
+	if writer, isPartWriter := conn.(partWriter); isPartWriter {
+		return writer.writeParts(first, second)
+	}
+	_, err := conn.Write(slices.Concat(first, second))
+	return err
+}
 
 // recordConn buffers reads. It buffers writes between startBatch and flushBatch.
 type recordConn struct {
@@ -42,6 +61,12 @@ func (c *recordConn) Write(record []byte) (int, error) {
 	if c.batch == nil {
 		return c.Conn.Write(record)
 	}
+	if len(*c.batch)+len(record) > batchSize {
+		if _, err := c.Conn.Write(*c.batch); err != nil {
+			return 0, err
+		}
+		*c.batch = (*c.batch)[:0]
+	}
 	*c.batch = append(*c.batch, record...)
 	return len(record), nil
 }
@@ -49,14 +74,14 @@ func (c *recordConn) Write(record []byte) (int, error) {
 func (c *recordConn) startBatch() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.batch = writeBuffers.AcquireBuffer(0)
+	c.batch = batchBuffers.AcquireBuffer(batchSize)
 }
 
 func (c *recordConn) flushBatch() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, err := c.Conn.Write(*c.batch)
-	writeBuffers.ReleaseBuffer(c.batch)
+	batchBuffers.ReleaseBuffer(c.batch)
 	c.batch = nil
 	return err
 }
@@ -70,15 +95,24 @@ type coalescingConn struct {
 }
 
 func (c *coalescingConn) Write(plaintext []byte) (int, error) {
+	if err := c.writeParts(plaintext, nil); err != nil {
+		return 0, err
+	}
+	return len(plaintext), nil
+}
+
+func (c *coalescingConn) writeParts(first, second []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.records.startBatch()
-	size, err := c.Conn.Write(plaintext)
-	if err := c.records.flushBatch(); err != nil {
-		c.records.Close() // TLS has counted the records as sent.
-		return 0, err
+	_, err := c.Conn.Write(first)
+	if err == nil && len(second) > 0 {
+		_, err = c.Conn.Write(second)
 	}
-	return size, err
+	if err = cmp.Or(err, c.records.flushBatch()); err != nil {
+		c.records.Close() // TLS has counted the records as sent.
+	}
+	return err
 }
 
 // Close closes the socket, which interrupts a blocked Write. A TLS closure alert would wait behind that
