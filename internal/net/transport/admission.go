@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"hushmarket.example/hush/internal/net/connlimit"
+	"hushmarket.example/hush/internal/net/netpoll"
 )
 
 // unauthenticatedLimits apply to a connection until its peer has proved that it is a node of a current topology.
@@ -21,7 +22,7 @@ type gatedCredentials struct {
 }
 
 func (c gatedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	socket, isAdmitted := c.gate.AdmitConnection(raw)
+	socket, isAdmitted := c.gate.AdmitConnection(netpoll.BypassScheduler(raw))
 	if !isAdmitted {
 		return nil, nil, net.ErrClosed
 	}

@@ -15,6 +15,7 @@ import (
 
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/netpoll"
 )
 
 // link is the connections to one node, and its failure detector.
@@ -60,7 +61,7 @@ func (l *link) monitorReads(dial Dialer) Dialer {
 		}
 		tuneSocket(socket)
 		setUserTimeout(socket)
-		return monitoredSocket{socket, l}, nil
+		return monitoredSocket{netpoll.BypassScheduler(socket), l}, nil
 	}
 }
 
