@@ -61,6 +61,14 @@ func addInputElements(ctx context.Context, count uint32) {
 	}
 }
 
+// getUsualElementCount returns the usual input size of the task running under ctx, or 0 if there is none.
+func getUsualElementCount(ctx context.Context) float64 {
+	if e, isTask := ctx.Value(executionKey{}).(*execution); isTask {
+		return e.usualElementCount
+	}
+	return 0
+}
+
 func (e *execution) addPendingInputs(delta int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

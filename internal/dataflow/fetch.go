@@ -64,6 +64,7 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 	e.pool.WarmNodes(placed.spares[:min(len(placed.spares), maxCandidateCount)]...)
 	gates, stopGates := newStragglerGates(ctx, len(sources), e.getOverdueTimeout(), e.store.Network.RoundTimeout)
 	defer stopGates()
+	stripes := planStripes(len(sources), getUsualElementCount(ctx))
 	return runConcurrently(ctx, len(sources), func(ctx context.Context, index int) error {
 		var gate <-chan struct{}
 		if sources[index].isGated && len(sources) > maxAlwaysWatchedCount {
@@ -75,7 +76,7 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 			addInputElements(ctx, elementCount)
 			endInputWait()
 		}}
-		err := e.fetchPart(ctx, placed, sources[index], countStripes(len(sources)), gate, gates.copying, target)
+		err := e.fetchPart(ctx, placed, sources[index], stripes, gate, gates.copying, target)
 		if collected, isCollector := target.sink.(*collector); isCollector && sources[index].task.isLostLane(plan, err) {
 			*collected, err = collector{}, nil
 		}
@@ -87,7 +88,7 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 }
 
 // fetchPart passes gate to transport.Hedge. It copies an overdue task only once copyGate has ended.
-func (e *Engine) fetchPart(ctx context.Context, placed placement, source source, stripeCount int, gate <-chan struct{}, copyGate context.Context, target *download) error {
+func (e *Engine) fetchPart(ctx context.Context, placed placement, source source, stripes stripeLayout, gate <-chan struct{}, copyGate context.Context, target *download) error {
 	task, plan := source.task, placed.plan
 	var hasStarted atomic.Bool
 	var slowAttempt atomic.Pointer[transport.Attempt]
@@ -112,7 +113,7 @@ func (e *Engine) fetchPart(ctx context.Context, placed placement, source source,
 			e.hedgeCount.Inc()
 		}
 		request := &hushpb.FetchRequest{
-			Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: source.selector, StripeCount: uint32(stripeCount), TimeoutMs: getTimeoutMs(ctx),
+			Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: source.selector, StripeCount: uint32(stripes.count), TimeoutMs: getTimeoutMs(ctx),
 		}
 		reportOverdue := func(isIsolated bool) {
 			if isIsolated {
@@ -124,7 +125,7 @@ func (e *Engine) fetchPart(ctx context.Context, placed placement, source source,
 		if attempt.NodeName == e.nodeName {
 			return attempt, e.fetchLocal(ctx, request, reportOverdue, target)
 		}
-		return attempt, fetchStripes(ctx, attempt, request, reportOverdue, target)
+		return attempt, fetchStripes(ctx, attempt, request, stripes.eagerCount, reportOverdue, target)
 	})
 	if err != nil && errors.Is(context.Cause(ctx), errLaneLost) {
 		return errLaneLost

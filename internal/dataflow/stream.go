@@ -64,7 +64,7 @@ func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage 
 	e.watchStandbySources(plan, stage, partition)
 	consumer.ConsumePartCount(len(sources))
 	target := &dispatcher{consumer: consumer, yield: func() { e.yieldToHigherClasses(ctx) }, chunkErrors: make([][]error, len(sources))}
-	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*countStripes(len(sources)), 0)
+	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*planStripes(len(sources), getUsualElementCount(ctx)).count, 0)
 	target.extraWorkers.SetLimit(2 * extraCoreCount) // One running and one queued for each.
 	target.tailWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
 	// Slices are of equal size, and this bounds their sum.

@@ -19,6 +19,8 @@ const (
 	// A consumer's only part has a stripe for each core, within these bounds. Several parts share that number.
 	minStripeCount = 8
 	maxStripeCount = 16
+	// chunksPerStripe justifies another stripe, whose call costs both nodes about as much as a chunk does.
+	chunksPerStripe = 8
 	// stripeTimeout covers a stalled connection to a node that answers probes on another.
 	stripeTimeout = health.MaxSuspicionTimeout
 	// cancelDelay lets concurrent fetches fail by themselves, as they do in an aborted round.
@@ -26,11 +28,25 @@ const (
 	cancelDelay = 250 * time.Millisecond
 )
 
-func countStripes(partCount int) int {
+// stripeLayout is how a consumer fetches each of its parts.
+type stripeLayout struct {
+	count int
+	// eagerCount stripes are requested at once. The others wait for the manifest, which shows whether they are empty.
+	eagerCount int
+}
+
+// planStripes takes the usual size of all partCount parts together, or 0 if that is unknown.
+func planStripes(partCount int, usualElementCount float64) stripeLayout {
 	if 2*partCount > minStripeCount {
-		return 1 // Only such a part announces its digest.
+		return stripeLayout{1, 1} // Only such a part announces its digest.
 	}
-	return min(max(runtime.GOMAXPROCS(0), minStripeCount), maxStripeCount) / partCount
+	maxCount := min(max(runtime.GOMAXPROCS(0), minStripeCount), maxStripeCount) / partCount
+	chunkCount := CountChunks(int(usualElementCount) / partCount)
+	if chunkCount == 0 {
+		return stripeLayout{maxCount, 1}
+	}
+	count := min(max(chunkCount/chunksPerStripe, 2), maxCount)
+	return stripeLayout{count, min(count, chunkCount)}
 }
 
 // runConcurrently calls run for each index below count, and returns the first error.
@@ -53,7 +69,9 @@ func runConcurrently(ctx context.Context, count int, run func(ctx context.Contex
 	return group.Wait()
 }
 
-func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hushpb.FetchRequest, reportOverdue func(isIsolated bool), target *download) error {
+func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hushpb.FetchRequest, eagerCount int,
+	reportOverdue func(isIsolated bool), target *download,
+) error {
 	// A stripe is stalled if the node has begun its answer, and then no chunk arrives for stripeTimeout.
 	stallTimer := time.AfterFunc(stripeTimeout, func() { reportOverdue(false) })
 	stallTimer.Stop()
@@ -79,8 +97,8 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 			reportOverdue(received.isIsolated)
 		}
 	}
-	// A stripe that needs a new connection waits for the manifest of stripe 0, because it may be empty.
-	stripeCount, eagerCount := int(request.StripeCount), max(attempt.CountIdleConns(), 1)
+	// A stripe that needs a new connection also waits for the manifest.
+	stripeCount, eagerCount := int(request.StripeCount), min(eagerCount, max(attempt.CountIdleConns(), 1))
 	chunkCounts := make(chan int, stripeCount)
 	return runConcurrently(ctx, stripeCount, func(ctx context.Context, stripe int) error {
 		if stripe == 0 {
