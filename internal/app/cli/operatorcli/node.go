@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/node/gossip"
+	"hushmarket.example/hush/internal/node/heapfloor"
 	"hushmarket.example/hush/internal/node/hugepages"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
@@ -65,6 +66,7 @@ func newNodeRunCommand() *cobra.Command {
 			}()
 		}
 		options.LogOutput = command.ErrOrStderr()
+		heapfloor.RaiseHeapGoal()
 		// Only the entry accesses much memory at random. Elsewhere, huge pages delay the rounds in which a heap grows.
 		if operator, _ := directory.ParseNodeOperator(config.Name); operator == directory.Entry {
 			hugepages.AdviseHeap()
