@@ -10,15 +10,15 @@
 | `http.Server` in the entry | It accepts, runs TLS and parses a request before the entry's limits see the connection, so it would need a second set of limits |
 | **A `net.Conn` that upgrades at its first read, from a listener merged with the TCP one** | Chosen. The member port did not change: its tables, handshake gate and Hello deadline cover the outer TLS and the upgrade |
 
-The port's read limit counts payload, and the library reads pings and empty frames without returning. So the tunnel has its own credit: 48 KiB, and 4 bytes for each byte of payload.
+After `Hello` the port limits only frames of payload, and not pings or empty frames. So the tunnel has its own credit: 48 KiB, and 4 bytes for each byte of payload.
 
-A tunnel has no descriptor that `netpoll` can read, so it costs a goroutine and a 16 KiB buffer, besides the buffers of the outer TLS and of the library. **That cost has not been measured, and no load test has used WebSockets.**
+The first tunnel hid its descriptor from `netpoll`, so each cost a goroutine and several buffers. The poller's socket now lies below the tunnel: see [the servers' cost](server-cost.md#websockets). The port's read limit then counts the tunnel's framing too.
 
 The client keeps identifying replicas by `public_address`, and maps that to the URL only when it dials. That left the choice of shards, home replicas and fronts untouched. An invite code has two URLs and not four, because every member's code carries them.
 
 ## The client's WebSocket
 
-The server uses coder/websocket. Its port to WebAssembly (v1.8.15, `ws_js.go`) was rejected after reading it: it links `net/http`, queues received messages without a bound, blocks in `Close` until the peer answers, and can drop messages that arrived just before a close, such as a refusal. `browsersocket` relays to a `net.Pipe` instead.
+The server first used coder/websocket. Its port to WebAssembly (v1.8.15, `ws_js.go`) was rejected after reading it: it links `net/http`, queues received messages without a bound, blocks in `Close` until the peer answers, and can drop messages that arrived just before a close, such as a refusal. `browsersocket` relays to a `net.Pipe` instead.
 
 ## The store
 

@@ -72,6 +72,8 @@ type Socket struct {
 	prefetch *prefetch
 
 	net.Conn
+	// tunnel is nil unless the argument of NewSocket was one.
+	tunnel         Tunnel
 	maxBacklogSize int
 	writeTimeout   time.Duration
 	// lifetime ends with Close.
@@ -79,15 +81,38 @@ type Socket struct {
 	endLifetime context.CancelCauseFunc
 }
 
+// Tunnel is a stream inside a carrier connection. Its Read must pass on ErrWouldBlock, and continue at the next call.
+type Tunnel interface {
+	net.Conn
+	GetCarrier() net.Conn
+	// SetCarrier precedes the first Read or Write.
+	SetCarrier(carrier net.Conn)
+}
+
 // NewSocket takes ownership of conn. The Socket buffers up to maxBacklogSize bytes behind a blocked
-// write, which may last writeTimeout.
+// write, which may last writeTimeout. If conn is a Tunnel, the Socket becomes its carrier, and its limits count the carrier's bytes.
 func NewSocket(conn net.Conn, maxBacklogSize int, writeTimeout time.Duration) *Socket {
+	tunnel, isTunnel := conn.(Tunnel)
+	if isTunnel {
+		conn = tunnel.GetCarrier()
+	}
 	s := &Socket{
 		Conn: conn, writer: conn, descriptor: findDescriptor(conn),
 		remainingReadSize: math.MaxInt, maxBacklogSize: maxBacklogSize, writeTimeout: writeTimeout,
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
-	s.drained.L = &s.mutex
+	if s.drained.L = &s.mutex; isTunnel {
+		s.tunnel = tunnel
+		tunnel.SetCarrier(s)
+	}
+	return s
+}
+
+// GetStream returns the connection that carries the application's bytes: the Tunnel, or else s.
+func (s *Socket) GetStream() net.Conn {
+	if s.tunnel != nil {
+		return s.tunnel
+	}
 	return s
 }
 

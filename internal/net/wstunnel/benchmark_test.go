@@ -64,14 +64,14 @@ func servePhones(b *testing.B, scheme string) {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
 				socket, request, size := netpoll.NewSocket(conn, 1<<20, time.Minute), make([]byte, requestSize), 0
-				_, _ = io.ReadFull(socket, request[:1])
+				_, _ = io.ReadFull(socket.GetStream(), request[:1])
 				poller.StartServing(socket, func() error {
 					for {
-						count, err := io.ReadFull(socket, request[size:])
+						count, err := io.ReadFull(socket.GetStream(), request[size:])
 						if size = (size + count) % requestSize; err != nil {
 							return err
 						}
-						_, _ = socket.Write(answer)
+						_, _ = socket.GetStream().Write(answer)
 						answered <- struct{}{}
 					}
 				}, func(error) { socket.Close() })

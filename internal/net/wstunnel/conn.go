@@ -4,18 +4,14 @@
 package wstunnel
 
 import (
-	"bufio"
-	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
-	"math"
 	"net"
-	"net/http"
 	"sync"
-	"sync/atomic"
 
-	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
 )
 
 const (
@@ -31,44 +27,39 @@ const (
 var errNoCredit = errors.New("the peer has sent too many bytes that are not WebSocket payload")
 
 // serverConn upgrades at its first Read or Write, as a tls.Conn does. So the limits that its user applies to a
-// new connection also cover the upgrade. The embedded connection supplies the addresses and deadlines.
+// new connection also cover the upgrade. It implements netpoll.Tunnel.
 type serverConn struct {
-	net.Conn
-	credit    atomic.Int64
-	getStream func() (net.Conn, error)
-	// endLifetime releases the library's state.
-	endLifetime context.CancelFunc
+	// meteredConn supplies the addresses and deadlines, and Close.
+	meteredConn
+	getStream func() (*frameStream, error)
 }
 
 // NewServerConn returns the stream inside the WebSocket that the peer of raw opens. config is nil for a URL with the scheme ws.
 // Close never waits for the peer.
 func NewServerConn(raw net.Conn, config *tls.Config) net.Conn {
-	lifetime, endLifetime := context.WithCancel(context.Background())
-	c := &serverConn{Conn: raw, endLifetime: endLifetime}
-	c.credit.Store(initialCredit)
-	var outer net.Conn = meteredConn{raw, &c.credit}
+	c := &serverConn{meteredConn: meteredConn{raw, initialCredit}}
+	var outer net.Conn = &c.meteredConn
 	if config != nil {
 		outer = tls.Server(outer, config)
 	}
-	c.getStream = sync.OnceValues(func() (net.Conn, error) { return acceptWebSocket(lifetime, outer) })
+	c.getStream = sync.OnceValues(func() (*frameStream, error) {
+		_, err := ws.Upgrade(struct {
+			io.Reader
+			io.Writer
+		}{io.LimitReader(outer, maxRequestSize), outer})
+		if errors.Is(err, io.EOF) {
+			err = fmt.Errorf("the upgrade request is incomplete, or exceeds %d bytes", maxRequestSize)
+		}
+		return newFrameStream(outer), err
+	})
 	return c
 }
 
-func acceptWebSocket(lifetime context.Context, conn net.Conn) (net.Conn, error) {
-	limited := &io.LimitedReader{R: conn, N: maxRequestSize}
-	buffers := bufio.NewReadWriter(bufio.NewReader(limited), bufio.NewWriter(conn))
-	request, err := http.ReadRequest(buffers.Reader)
-	if err != nil {
-		return nil, err
-	}
-	limited.N = math.MaxInt64
-	socket, err := websocket.Accept(&upgradeWriter{conn, buffers, http.Header{}}, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(lifetime, func() { _ = socket.CloseNow() })
-	return websocket.NetConn(lifetime, socket, websocket.MessageBinary), nil
-}
+// GetCarrier implements netpoll.Tunnel.
+func (c *serverConn) GetCarrier() net.Conn { return c.Conn }
+
+// SetCarrier implements netpoll.Tunnel.
+func (c *serverConn) SetCarrier(carrier net.Conn) { c.Conn = carrier }
 
 func (c *serverConn) Read(buffer []byte) (int, error) {
 	stream, err := c.getStream()
@@ -76,7 +67,7 @@ func (c *serverConn) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	size, err := stream.Read(buffer)
-	c.credit.Store(min(c.credit.Load()+int64(size)*creditPerByte, maxCredit))
+	c.credit = min(c.credit+size*creditPerByte, maxCredit)
 	return size, err
 }
 
@@ -88,42 +79,17 @@ func (c *serverConn) Write(data []byte) (int, error) {
 	return stream.Write(data)
 }
 
-func (c *serverConn) Close() error {
-	defer c.endLifetime()
-	return c.Conn.Close()
-}
-
-// meteredConn fails a Read once credit is spent.
+// meteredConn fails a Read once credit is spent. Only the reader uses credit.
 type meteredConn struct {
 	net.Conn
-	credit *atomic.Int64
+	credit int
 }
 
-func (c meteredConn) Read(buffer []byte) (int, error) {
-	credit := c.credit.Load()
-	if credit <= 0 {
+func (c *meteredConn) Read(buffer []byte) (int, error) {
+	if c.credit <= 0 {
 		return 0, errNoCredit
 	}
-	size, err := c.Conn.Read(buffer[:min(int64(len(buffer)), credit)])
-	c.credit.Add(-int64(size))
+	size, err := c.Conn.Read(buffer[:min(len(buffer), c.credit)])
+	c.credit -= size
 	return size, err
 }
-
-// upgradeWriter is the http.ResponseWriter of a connection's only request. It sends no body.
-type upgradeWriter struct {
-	conn    net.Conn
-	buffers *bufio.ReadWriter
-	header  http.Header
-}
-
-func (w *upgradeWriter) Header() http.Header { return w.header }
-
-func (w *upgradeWriter) WriteHeader(status int) {
-	response := http.Response{StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Header: w.header}
-	_ = response.Write(w.buffers) // The buffer keeps an error for the next write.
-	_ = w.buffers.Flush()
-}
-
-func (w *upgradeWriter) Write(data []byte) (int, error) { return len(data), nil }
-
-func (w *upgradeWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) { return w.conn, w.buffers, nil }

@@ -24,6 +24,10 @@ type mergedListener struct {
 // MergeListeners returns a listener of the connections of direct, and of the streams inside those of webSockets.
 // One set of limits can then cover both kinds. config is that of NewServerConn.
 func MergeListeners(direct, webSockets net.Listener, config *tls.Config) net.Listener {
+	if config != nil {
+		config = config.Clone()
+		config.DynamicRecordSizingDisabled = true // Each record is a system call.
+	}
 	l := &mergedListener{Listener: direct, webSockets: webSockets, results: make(chan acceptResult), closed: make(chan struct{})}
 	l.closeSignal = sync.OnceFunc(func() { close(l.closed) })
 	go l.forwardConnections(direct, func(raw net.Conn) net.Conn { return raw })

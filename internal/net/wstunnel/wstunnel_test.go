@@ -55,7 +55,11 @@ func readTunnel(input []byte, timeout time.Duration) ([]byte, error) {
 	conn := NewServerConn(raw, nil)
 	defer conn.Close()
 	go func() { _, _ = io.Copy(io.Discard, peer) }()
-	go func() { _, _ = peer.Write(input) }()
+	go func() {
+		for _, part := range bytes.SplitAfterN(input, []byte("\r\n\r\n"), 2) { // A peer sends no frame before the response.
+			_, _ = peer.Write(part)
+		}
+	}()
 	_ = conn.SetReadDeadline(time.Now().Add(timeout))
 	return io.ReadAll(conn)
 }

@@ -98,7 +98,7 @@ func (p *memberPort) startConnection(ctx context.Context, socket *netpoll.Socket
 	}
 	_ = socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
 	socket.SetReadLimit(connlimit.MaxHandshakeSize)
-	link, err := memberlink.NewServer(ctx, socket, p.env.Certificate)
+	link, err := memberlink.NewServer(ctx, socket.GetStream(), p.env.Certificate)
 	if err != nil {
 		onClosed()
 		return
