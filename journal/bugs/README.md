@@ -126,7 +126,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A lost change caused `group_diverged` without a fork](false-diverged-notice.md)
 - [A fork claim remained after the last member of its branch had left](fork-claim-after-departure.md)
 - [A member who joined a forked group had no warning](joiner-of-forked-group.md)
-- [A group listed a departed member as its only admin (open)](last-admins-leave.md)
+- [A group listed a departed member as its only admin](last-admins-leave.md)
 - [One member's change of branch ended the warning of a fork](link-ends-fork-warning.md)
 - [A restore erased a removal or a departure, or forked a group for good](lost-group-change.md)
 - [A merge sent later posts to a removed member, repeated a removed admin's removals, or never ended](merge-after-lost-role.md)

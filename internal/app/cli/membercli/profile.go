@@ -28,7 +28,7 @@ var noticeTexts = map[client.NoticeKind]string{
 	client.NoticeRequestUnproven:   "An earlier version of Hush made a request that upgraded members ignore. 'hush chat list' shows it as pending. Ask again with the link.",
 	client.NoticeResynchronized:    "You had missed a change of a group's key, and have it now. Posts may be missing, and your latest ones did not reach the group. 'hush read' marks where.",
 	client.NoticeRemovalDelayed:    "A removal from a group reached you late. Until then, that member could read your posts, and you may see theirs.",
-	client.NoticeGroupWithoutAdmin: "The last admins of a group have left, so nobody can add or remove members. Create a new group.",
+	client.NoticeGroupWithoutAdmin: "The last admins of a group have left. Its longest-standing member becomes admin when next online.",
 	client.NoticeGroupUnconfirmed:  "Your posts to a group wait for an admin, because you were away for over 30 days. See 'hush group confirm'.",
 	client.NoticeGroupDiverged:     "You and an admin of a group have different keys, so you miss each other's posts. To take theirs, run 'hush group join' with a link from them.",
 	client.NoticeMissedMessages:    "You were offline for longer than messages are kept. Unread messages from before this time are lost.",
