@@ -118,6 +118,12 @@ func TestReturningMemberFindsItsMailboxesInDigests(t *testing.T) {
 	for _, name := range restarted {
 		cluster.StartNode(name)
 	}
+	// Until then, a replica may serve the few rounds before the absence from its memory.
+	for _, shard := range cluster.Store.Topology(directory.Entry).Shards {
+		for _, name := range shard.Replicas {
+			nodetest.WaitUntil(t, "the replica has loaded an issue", func() bool { return cluster.GetMetric(name, "hush_entry_digest_cache_bytes", "") > 0 })
+		}
+	}
 
 	_, handler := runSession(t, absent, newRecordingHandler(fillNothing))
 	var isListed [2]bool

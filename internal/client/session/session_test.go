@@ -309,7 +309,13 @@ func TestIndexesAreContiguous(t *testing.T) {
 	sendIndex(directory.Mailbox, onion.BucketBroadcast, recent+2, recent+3)
 	expectSubscription(recent+1, true)
 	session.SetBackground(true)
-	expectSubscription(recent+1, false)
+	// A return to the home replica during the catch-up repeats the foreground subscription.
+	for subscription.message.Foreground {
+		subscription = testutil.ReceiveValue(t, entry.subscriptions)
+	}
+	if subscription.message.FirstRound != recent+1 {
+		t.Errorf("the background subscription is %v, expected first_round %d", subscription.message, recent+1)
+	}
 }
 
 func TestSuspensionAndReinstatement(t *testing.T) {
