@@ -109,7 +109,8 @@ func (a *accountSchedule) applyAction() {
 	}
 	action := actions[a.random.IntN(len(actions))]
 	if action.apply() == nil {
-		a.steps = append(a.steps, fmt.Sprintf("round %d: %s (%s, chat %s, %t, %q)", a.round, action.name, peer.profile.Name, id, flag, nickname))
+		a.steps = append(a.steps,
+			fmt.Sprintf("round %d: %s (%s, chat %s, %t, %q)", a.round, action.name, peer.env.Profile.Name, id, flag, nickname))
 	}
 	if a.random.IntN(4) > 0 { // Otherwise the next action and a backup precede its effects.
 		a.runUntilIdle()
@@ -139,7 +140,7 @@ func TestRestoredAccountEqualsTheLostOne(t *testing.T) {
 				if a.owner.isOffline = true; a.random.IntN(3) == 0 {
 					a.steps = append(a.steps, "as copied files")
 					a.owner = s.openFileCopy(backups[index])
-					a.owner.connection.status.SyncRound = s.round
+					a.owner.env.Connection.Status.SyncRound = s.round
 				} else {
 					a.owner = s.restoreItems(backups[index])
 					testutil.PanicOnError(a.owner.ConfirmRestore())

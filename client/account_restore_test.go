@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -17,7 +18,7 @@ func TestRepeatedRestoresDelayNoNewText(t *testing.T) {
 		s, alice, bob, id := newContactPair(t)
 		backup := bob.takeBackup()
 		texts := s.exchangeTexts(id, strings.Repeat("x", 1000), 16, bob, bob, bob, alice)
-		isRecovered := func() bool { return len(bob.resends.byConversation) == 0 }
+		isRecovered := func() bool { return len(bob.resends.ByConversation) == 0 }
 		alice.isOffline = isContactOffline
 		for range 10 {
 			bob = s.replaceProfile(bob, backup)
@@ -32,7 +33,7 @@ func TestRepeatedRestoresDelayNoNewText(t *testing.T) {
 		}
 		s.runUntil(isRecovered)
 		s.expectTexts(bob, id, texts...)
-		expectEqual(t, "count of contact channels", len(bob.conversations.byID[parseIdentifier(id)].Contact.listWatches()), 1)
+		expectEqual(t, "count of contact channels", len(bob.conversations.Table.ByID[schema.ParseID(id)].Contact.ListWatches()), 1)
 	}
 }
 
@@ -40,7 +41,7 @@ func TestRestoreSettlesADisappearingTextWhoseDeliveryWasNotLogged(t *testing.T) 
 	for _, isStored := range []bool{false, true} {
 		s, alice, bob, id := newTimedContactPair(t)
 		sent := alice.sendText(id, "text")
-		testutil.PanicOnError(alice.db.Run(func() error { alice.outbox.markTextsInBackup(); return nil }))
+		testutil.PanicOnError(alice.env.DB.Run(func() error { alice.outbox.MarkTextsInBackup(); return nil }))
 		backup := alice.takeBackup()
 		s.skipTime(time.Hour)
 		s.alterSlot = func(m *member, slot *session.Slot) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -203,11 +204,11 @@ func TestRestoreKeepsAWithdrawal(t *testing.T) {
 
 // copyAsRelease1 returns the files or the backup that the first release would have for m, which has no log.
 func (m *member) copyAsRelease1() []backupItem {
-	firstProofRound := m.profile.FirstProofRound
+	firstProofRound := m.env.Profile.FirstProofRound
 	setProofRound := func(round uint64) {
-		testutil.PanicOnError(m.db.Run(func() error {
-			m.profile.FirstProofRound, m.profile.BlockHistory = round, nil
-			m.db.SaveRecord(&m.profile)
+		testutil.PanicOnError(m.env.DB.Run(func() error {
+			m.env.Profile.FirstProofRound, m.env.Profile.BlockHistory = round, nil
+			m.env.DB.SaveRecord(&m.env.Profile)
 			return nil
 		}))
 	}
@@ -336,7 +337,7 @@ func TestProfileForgetsADeletedGroup(t *testing.T) {
 	s.runUntilIdle()
 	testutil.PanicOnError(bob.DeleteConversation(id))
 	s.runDays(77)
-	groupID, postID := parseIdentifier(id), parseIdentifier(post.ID)
+	groupID, postID := schema.ParseID(id), schema.ParseID(post.ID)
 	bob.expectNoPlaintext(t, string(groupID[:]), string(postID[:]))
 }
 

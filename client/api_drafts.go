@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/schema"
 )
 
 // ErrDraftChanged means that [Client.SaveDraft] would replace text that its caller has not seen.
@@ -19,7 +20,7 @@ type Draft struct {
 
 // SaveDraft stores draft, or deletes it if it is empty. previousText is the stored text that the caller has edited.
 func (c *Client) SaveDraft(draft Draft, previousText string) error {
-	return c.db.Run(func() error {
+	return c.env.DB.Run(func() error {
 		key, storedText, err := c.findDraft(draft.ConversationID)
 		switch {
 		case err != nil:
@@ -27,9 +28,9 @@ func (c *Client) SaveDraft(draft Draft, previousText string) error {
 		case storedText != "" && storedText != previousText && storedText != draft.Text:
 			return ErrDraftChanged
 		case draft.Text == "" && draft.ReplyToID == "":
-			c.db.Delete(key)
+			c.env.DB.Delete(key)
 		default:
-			c.db.PutValue(key, &draft)
+			c.env.DB.PutValue(key, &draft)
 		}
 		return nil
 	})
@@ -37,8 +38,8 @@ func (c *Client) SaveDraft(draft Draft, previousText string) error {
 
 // ListDrafts returns the stored drafts.
 func (c *Client) ListDrafts() ([]Draft, error) {
-	return database.Evaluate(&c.db, func() (drafts []Draft, _ error) {
-		for _, draft := range database.ListValues[Draft](&c.db, tableDrafts.buildKey()) {
+	return database.Evaluate(&c.env.DB, func() (drafts []Draft, _ error) {
+		for _, draft := range database.ListValues[Draft](&c.env.DB, schema.TableDrafts.BuildKey()) {
 			drafts = append(drafts, *draft)
 		}
 		return drafts, nil
@@ -48,26 +49,26 @@ func (c *Client) ListDrafts() ([]Draft, error) {
 // SendDraft is [Client.SendReply]. The same transaction deletes the stored draft if its text is
 // previousText or the sent text, so a crash leaves either the message or the draft.
 func (c *Client) SendDraft(draft Draft, previousText string) (Message, error) {
-	return c.evaluateMessage(func() (*messageRecord, error) {
+	return c.evaluateMessage(func() (*schema.Message, error) {
 		key, storedText, err := c.findDraft(draft.ConversationID)
 		if err != nil {
 			return nil, err
 		}
-		message, err := c.sender.sendReply(draft.ConversationID, draft.Text, draft.ReplyToID)
+		message, err := c.sender.SendReply(draft.ConversationID, draft.Text, draft.ReplyToID)
 		if err == nil && (storedText == previousText || storedText == draft.Text) {
-			c.db.Delete(key)
+			c.env.DB.Delete(key)
 		}
 		return message, err
 	})
 }
 
 func (c *Client) findDraft(conversationID string) (key []byte, text string, _ error) {
-	conversation, err := c.conversations.getConversation(conversationID)
+	conversation, err := c.conversations.Table.GetConversation(conversationID)
 	if err != nil {
 		return nil, "", err
 	}
 	var stored Draft
-	key = tableDrafts.buildKey(conversation.ID[:])
-	c.db.LoadValue(key, &stored)
+	key = schema.TableDrafts.BuildKey(conversation.ID[:])
+	c.env.DB.LoadValue(key, &stored)
 	return key, stored.Text, nil
 }

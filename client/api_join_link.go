@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 
+	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/invite"
@@ -17,7 +18,7 @@ func (c *Client) BuildJoinLink(inviteCode, groupLink, appURL string) (string, er
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", ErrMalformedLink, err)
 	}
-	if code, _ := invite.ParseCode(link.InviteCode); code.NetworkID != c.network.ID {
+	if code, _ := invite.ParseCode(link.InviteCode); code.NetworkID != c.env.Network.ID {
 		return "", ErrOtherNetwork
 	}
 	return link.Encode(appURL)
@@ -25,8 +26,8 @@ func (c *Client) BuildJoinLink(inviteCode, groupLink, appURL string) (string, er
 
 // GetLinkOwner returns the fingerprint of the member who made a contact link.
 func (c *Client) GetLinkOwner(contactLink string) (string, error) {
-	return database.Evaluate(&c.db, func() (string, error) {
-		header, err := c.links.parseLink(textcode.ContactLink, contactLink, new(contactLinkBody))
+	return database.Evaluate(&c.env.DB, func() (string, error) {
+		header, err := c.links.ParseLink(textcode.ContactLink, contactLink, new(links.ContactLinkBody))
 		return franking.FormatFingerprint(header.MemberKey), err
 	})
 }

@@ -4,16 +4,18 @@ import (
 	"context"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 )
 
 // GetProfile returns this member's fingerprint and display name.
 func (c *Client) GetProfile() Profile {
 	var profile Profile
-	c.db.View(func() {
+	c.env.DB.View(func() {
 		profile = Profile{
-			Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.profile.getBackupTime(),
-			IsRecovering: c.profile.Replay != nil, IsCopied: c.profile.IsCopied,
+			Member: franking.FormatFingerprint(c.env.Profile.MemberKey), Name: c.env.Profile.Name, RestoredFrom: c.env.Profile.GetBackupTime(),
+			IsRecovering: c.env.Profile.Replay != nil, IsCopied: c.env.Profile.IsCopied,
 		}
 	})
 	return profile
@@ -21,14 +23,14 @@ func (c *Client) GetProfile() Profile {
 
 // SetDisplayName changes the name that others see. Contacts and groups are told now.
 func (c *Client) SetDisplayName(name string) error {
-	return c.db.Run(func() error { return c.sender.setDisplayName(name) })
+	return c.env.DB.Run(func() error { return c.sender.SetDisplayName(name) })
 }
 
 // ListNotices returns the notices that have not been dismissed, oldest first.
 func (c *Client) ListNotices() ([]Notice, error) {
-	return evaluateViews(c, presentNotice, func() []*noticeRecord {
-		return slices.DeleteFunc(c.notices.listNotices(), func(notice *noticeRecord) bool {
-			conversation := c.conversations.byID[parseIdentifier(notice.ConversationID)]
+	return evaluateViews(c, presentNotice, func() []*conversations.Notice {
+		return slices.DeleteFunc(c.conversations.Notices.ListNotices(), func(notice *conversations.Notice) bool {
+			conversation := c.conversations.Table.ByID[schema.ParseID(notice.ConversationID)]
 			return notice.Kind == NoticeRequestUnproven && (conversation == nil || conversation.State != ConversationPending)
 		})
 	})
@@ -36,18 +38,18 @@ func (c *Client) ListNotices() ([]Notice, error) {
 
 // DismissNotice deletes a notice.
 func (c *Client) DismissNotice(noticeID string) error {
-	return c.db.Run(func() error { return c.notices.dismissNotice(noticeID) })
+	return c.env.DB.Run(func() error { return c.conversations.Notices.DismissNotice(noticeID) })
 }
 
 // ConfirmRestore ends the pause that follows [Restore]. The client reads the backup's links again, repeats
 // the display name where that is due, and sends the requests that the backup held unsent. Before calling
 // it, revoke the links and change the name that should not return. Held messages stay held.
 func (c *Client) ConfirmRestore() error {
-	return c.db.Run(c.recovery.confirmRestore)
+	return c.env.DB.Run(c.recovery.ConfirmRestore)
 }
 
 // FlushSettings blocks until the profile log holds this member's blocks, deletions and other settings, so that a
 // restore keeps them. It needs Run, and fails once the network is known to be unavailable.
 func (c *Client) FlushSettings(ctx context.Context) error {
-	return c.status.waitWhileConnected(ctx, func() bool { return !c.profile.HasLog || !c.account.HasUnlogged(false) })
+	return c.status.waitWhileConnected(ctx, func() bool { return !c.env.Profile.HasLog || !c.env.Account.HasUnlogged(false) })
 }

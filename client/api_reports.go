@@ -6,20 +6,21 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/schema"
 )
 
 // PreviewReport returns exactly what a report of an incoming text, name or request shows a moderator.
 func (c *Client) PreviewReport(messageID string) (ReportPreview, error) {
-	return database.Evaluate(&c.db, func() (ReportPreview, error) {
-		preview, _, err := c.reports.getEvidence(messageID)
+	return database.Evaluate(&c.env.DB, func() (ReportPreview, error) {
+		preview, _, err := c.reports.Table.GetEvidence(messageID)
 		return ReportPreview(preview), err
 	})
 }
 
 // ExportReport returns the canonical encoding of the report of a message, and sends nothing.
 func (c *Client) ExportReport(messageID string) ([]byte, error) {
-	return database.Evaluate(&c.db, func() ([]byte, error) {
-		_, evidence, err := c.reports.getEvidence(messageID)
+	return database.Evaluate(&c.env.DB, func() ([]byte, error) {
+		_, evidence, err := c.reports.Table.GetEvidence(messageID)
 		return evidence, err
 	})
 }
@@ -27,7 +28,7 @@ func (c *Client) ExportReport(messageID string) ([]byte, error) {
 // ExportReportFile is ExportReport with the directory under which the report is valid, so that moderation
 // can verify it even after losing its own copy.
 func (c *Client) ExportReportFile(messageID string) ([]byte, error) {
-	return database.Evaluate(&c.db, func() ([]byte, error) { return c.reports.exportReportFile(messageID) })
+	return database.Evaluate(&c.env.DB, func() ([]byte, error) { return c.reports.Table.ExportReportFile(messageID) })
 }
 
 // SubmitReport queues the report of a message. The client sends it, anonymously, until it holds a
@@ -40,28 +41,28 @@ func (c *Client) SubmitReport(messageID string, category Category) (Report, erro
 // SubmitPreviewedReport is SubmitReport for a message that may have disappeared since
 // [Client.PreviewReport] returned preview and [Client.ExportReport] returned evidence.
 func (c *Client) SubmitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
-	return evaluateView(c, c.presenter.presentReport, func() (*reportRecord, error) {
-		return c.reports.submitPreviewedReport(messageID, category, reportPreviewRecord(preview), evidence)
+	return evaluateView(c, c.presenter.presentReport, func() (*schema.Report, error) {
+		return c.reports.Table.SubmitPreviewedReport(messageID, category, schema.ReportPreview(preview), evidence)
 	})
 }
 
 // SubmitEncodedReport queues an exported report, or any other bytes, without checking them.
 func (c *Client) SubmitEncodedReport(encoded []byte, category Category) (Report, error) {
-	return evaluateView(c, c.presenter.presentReport, func() (*reportRecord, error) {
-		return c.reports.submitEncodedReport(encoded, category)
+	return evaluateView(c, c.presenter.presentReport, func() (*schema.Report, error) {
+		return c.reports.Table.SubmitEncodedReport(encoded, category)
 	})
 }
 
 // GetReport returns the status of a report. The ID of a message's report is the message's ID.
 func (c *Client) GetReport(reportID string) (Report, error) {
-	return evaluateView(c, c.presenter.presentReport, func() (*reportRecord, error) { return c.reports.getReport(reportID) })
+	return evaluateView(c, c.presenter.presentReport, func() (*schema.Report, error) { return c.reports.Table.GetReport(reportID) })
 }
 
 // ListReports returns this member's reports, newest first.
 func (c *Client) ListReports() ([]Report, error) {
-	return evaluateViews(c, c.presenter.presentReport, func() []*reportRecord {
-		reports := c.reports.listRecords()
-		slices.SortStableFunc(reports, func(a, b *reportRecord) int { return cmp.Compare(b.CreatedMs, a.CreatedMs) })
+	return evaluateViews(c, c.presenter.presentReport, func() []*schema.Report {
+		reports := c.reports.Table.ListRecords()
+		slices.SortStableFunc(reports, func(a, b *schema.Report) int { return cmp.Compare(b.CreatedMs, a.CreatedMs) })
 		return reports
 	})
 }
@@ -69,9 +70,9 @@ func (c *Client) ListReports() ([]Report, error) {
 // WaitVerdict blocks until a report has a verdict. It needs Run, and returns ErrSuspended while the entry refuses the
 // member. The report is still ReportSubmitted if moderation has no record of it and the report window has since closed.
 func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, error) {
-	if err := c.connection.waitUnlessSuspended(ctx, func() bool {
-		report := c.reports.findReport(parseIdentifier(reportID))
-		return report == nil || report.isAnswered() && !report.awaitsEarlierVerdict()
+	if err := c.env.Connection.WaitUnlessSuspended(ctx, func() bool {
+		report := c.reports.Table.FindReport(schema.ParseID(reportID))
+		return report == nil || report.IsAnswered() && !report.AwaitsEarlierVerdict()
 	}); err != nil {
 		return Report{}, err
 	}
@@ -83,14 +84,14 @@ func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, erro
 // A restored profile first recovers the reports that followed its backup.
 // It returns ErrSuspended while the entry refuses the member.
 func (c *Client) RefreshReports(ctx context.Context) error {
-	return c.reports.refreshReports(ctx, &c.connection)
+	return c.reports.Table.RefreshReports(ctx, &c.env.Connection)
 }
 
 // GetReportProof returns the signed evidence of a report's submission and of its answer. It is
 // available while the client retains the directory of the submission: for at least 30 days.
 func (c *Client) GetReportProof(reportID string) (ReportProof, error) {
-	return database.Evaluate(&c.db, func() (ReportProof, error) {
-		report, err := c.reports.getReport(reportID)
+	return database.Evaluate(&c.env.DB, func() (ReportProof, error) {
+		report, err := c.reports.Table.GetReport(reportID)
 		if err != nil {
 			return ReportProof{}, err
 		}

@@ -26,30 +26,30 @@ func (c *Client) Sync(ctx context.Context) error {
 // SyncSettings blocks until the profile has the settings that its other copies logged before this Run. Until then, a
 // restored backup or copied files may have outdated local names. It fails once the network is known to be unavailable.
 func (c *Client) SyncSettings(ctx context.Context) error {
-	return c.status.waitForSettings(ctx, &c.log)
+	return c.status.waitForSettings(ctx, &c.accountsync.Log)
 }
 
 // SetConversationsPaused limits Run to the profile log, or ends that limit. With [Client.SyncSettings], it lets a
 // program resolve a local name before it blocks or deletes that contact, and send or receive nothing meanwhile.
 func (c *Client) SetConversationsPaused(isPaused bool) {
-	c.db.View(func() { c.connection.isLogOnly = isPaused })
+	c.env.DB.View(func() { c.env.Connection.IsLogOnly = isPaused })
 }
 
 // Flush blocks until the outbox is empty, this member's group changes have an outcome, and its
 // reports are submitted. It needs Run.
-func (c *Client) Flush(ctx context.Context) error { return c.db.WaitUntil(ctx, c.status.isFlushed) }
+func (c *Client) Flush(ctx context.Context) error { return c.env.DB.WaitUntil(ctx, c.status.isFlushed) }
 
 // FlushGroupRepairs blocks until this member has repeated each group change that it knows the servers have lost. Until
 // then a removed member may read new posts, so call it before a short Run ends. It returns at once during a suspension.
 func (c *Client) FlushGroupRepairs(ctx context.Context) error {
-	return c.db.WaitUntil(ctx, func() bool { return c.profile.IsSuspended || !c.outbox.hasRepetition() })
+	return c.env.DB.WaitUntil(ctx, func() bool { return c.env.Profile.IsSuspended || !c.outbox.HasRetransmission() })
 }
 
 // FlushContactRepairs blocks until this member has sent the due requests and answers by which contacts and groups recover texts
 // and state. Reading causes them, so call it after Sync, before a short Run ends. It returns at once during a suspension.
 func (c *Client) FlushContactRepairs(ctx context.Context) error {
-	return c.db.WaitUntil(ctx, func() bool {
-		return c.profile.IsSuspended || !c.status.hasContactRepair() && !c.outbox.hasControlPost()
+	return c.env.DB.WaitUntil(ctx, func() bool {
+		return c.env.Profile.IsSuspended || !c.status.hasContactRepair() && !c.outbox.HasControlPost()
 	})
 }
 
@@ -65,8 +65,8 @@ func (c *Client) SetDataUsage(usage DataUsage) error {
 	if usage != DataNormal && usage != DataLow && usage != DataSaver {
 		return fmt.Errorf("%w: the data usage is %q, expected normal, low or saver", ErrInvalidArgument, usage)
 	}
-	return c.db.Run(func() error {
-		c.control.setDataUsage(usage)
+	return c.env.DB.Run(func() error {
+		c.slots.Control.SetDataUsage(usage)
 		return nil
 	})
 }
@@ -74,8 +74,8 @@ func (c *Client) SetDataUsage(usage DataUsage) error {
 // SetBackground selects the background schedule, with one slot in 40 s, until the client is closed or the
 // next call. The entry sees which schedule a member uses. With DataSaver, it is always that one.
 func (c *Client) SetBackground(isBackground bool) {
-	_ = c.db.Run(func() error { // A stopped client has no schedule.
-		c.control.setBackground(isBackground)
+	_ = c.env.DB.Run(func() error { // A stopped client has no schedule.
+		c.slots.Control.SetBackground(isBackground)
 		return nil
 	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -11,9 +12,9 @@ func newUpgradedSimulation(t *testing.T) (s *simulation, reader, victim, imposto
 	s = newSimulation(t)
 	reader, victim, impostor = s.addMember("Reader"), s.addMember("Victim"), s.addMember("Victim")
 	s.runRounds(10)
-	reader.profile.FirstProofRound = s.round
+	reader.env.Profile.FirstProofRound = s.round
 	s.claimMemberKey(impostor, victim)
-	impostor.profile.FirstProofRound = 1000 // The impostor cannot verify the reader's MACs.
+	impostor.env.Profile.FirstProofRound = 1000 // The impostor cannot verify the reader's MACs.
 	return s, reader, victim, impostor
 }
 
@@ -26,7 +27,7 @@ func (s *simulation) backdateWrites(reader *member, write func()) {
 	for _, records := range s.mailboxes {
 		for index := range records {
 			if records[index].Round >= firstRound {
-				records[index].Round = reader.profile.FirstProofRound - 1
+				records[index].Round = reader.env.Profile.FirstProofRound - 1
 			}
 		}
 	}
@@ -39,10 +40,10 @@ func TestBackdatedControlMessageProvesNoKey(t *testing.T) {
 	id := testutil.RequireValue(reader.AddContact(impostor.createContactLink().Code, "", "")).ID
 	s.runUntilIdle()
 	s.backdateWrites(reader, func() {
-		testutil.PanicOnError(impostor.db.Run(func() error {
-			conversation := impostor.conversations.byID[parseIdentifier(id)]
-			impostor.contacts.activateContact(conversation, s.round)
-			impostor.contacts.sendTimer(conversation)
+		testutil.PanicOnError(impostor.env.DB.Run(func() error {
+			conversation := impostor.conversations.Table.ByID[schema.ParseID(id)]
+			impostor.contacts.Sync.ActivateContact(conversation, s.round)
+			impostor.contacts.Sync.SendTimer(conversation)
 			return nil
 		}))
 	})
@@ -57,14 +58,14 @@ func TestBackdatedWelcomeProvesNoKey(t *testing.T) {
 	id := testutil.RequireValue(impostor.CreateGroup("Tenants")).ID
 	testutil.RequireValue(reader.JoinGroup(testutil.RequireValue(impostor.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
 	s.runUntilIdle()
-	conversation := impostor.conversations.byID[parseIdentifier(id)]
+	conversation := impostor.conversations.Table.ByID[schema.ParseID(id)]
 	impostor.trustRequesters()
 	s.backdateWrites(reader, func() {
 		// Without a name, the welcome has no trailer that would cover its round.
-		conversation.DisplayName, impostor.profile.Restoration = "", new(restorationRecord)
+		conversation.DisplayName, impostor.env.Profile.Restoration = "", new(schema.Restoration)
 		testutil.RequireValue(impostor.AcceptRequest(s.getOnlyRequest(impostor).ID, ""))
 	})
-	impostor.profile.Restoration = nil
+	impostor.env.Profile.Restoration = nil
 	post := impostor.sendText(id, "forged")
 	s.runUntilIdle()
 	expectEqual(t, "state of the forged post", impostor.getState(post), MessageDelivered)
@@ -75,7 +76,7 @@ func TestUnauthenticatedRequestCannotReplaceAMember(t *testing.T) {
 	s := newSimulation(t)
 	admin, victim, impostor := s.addMember("Admin"), s.addMember("Victim"), s.addMember("Impostor")
 	id := s.createGroup(admin, victim)
-	admin.profile.FirstProofRound = 1000
+	admin.env.Profile.FirstProofRound = 1000
 	s.claimMemberKey(impostor, victim)
 	testutil.RequireValue(impostor.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", "new laptop"))
 	s.runUntilIdle()

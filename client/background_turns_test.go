@@ -46,7 +46,8 @@ func TestLongTextOfABackgroundMemberTakesTurns(t *testing.T) {
 			}
 			longTurnCount := countTurns(func() bool { return slices.Contains(third.listTexts(longID), long.Text) })
 			if turnCount > 10 || longTurnCount > 80 {
-				t.Errorf("isLongPost=%v: the %s took %d turns and the long text %d more, expected at most 10 and 80", isLongPost, work, turnCount, longTurnCount)
+				t.Errorf("isLongPost=%v: the %s took %d turns and the long text %d more, expected at most 10 and 80",
+					isLongPost, work, turnCount, longTurnCount)
 			}
 		}
 	}

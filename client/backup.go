@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
@@ -23,7 +24,7 @@ type backupItem struct {
 }
 
 // backupTimeKey is that of the last item, in Unix milliseconds. Older backups lack it.
-var backupTimeKey = tableDocuments.buildKey([]byte("backup-time"))
+var backupTimeKey = schema.TableDocuments.BuildKey([]byte("backup-time"))
 
 // WriteBackup writes the whole profile, keys and evidence included, encrypted under passphrase.
 func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
@@ -31,17 +32,17 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	if err := c.db.Run(func() error { c.outbox.markTextsInBackup(); return c.log.enableProfileLog() }); err != nil {
+	if err := c.env.DB.Run(func() error { c.outbox.MarkTextsInBackup(); return c.accountsync.Log.EnableProfileLog() }); err != nil {
 		return err
 	}
 	// The copy keeps a slow output from holding the profile lock.
-	items, err := database.Evaluate(&c.db, func() (items []backupItem, _ error) {
-		for key, value := range c.db.Scan(store.Span{Start: tableProfile.buildKey(), End: []byte{0xff}}) {
-			if table(key[0]) != tableDrafts && table(key[0]) != tableExpiredTexts {
+	items, err := database.Evaluate(&c.env.DB, func() (items []backupItem, _ error) {
+		for key, value := range c.env.DB.Scan(store.Span{Start: schema.TableProfile.BuildKey(), End: []byte{0xff}}) {
+			if schema.Table(key[0]) != schema.TableDrafts && schema.Table(key[0]) != schema.TableExpiredTexts {
 				items = append(items, backupItem{Key: key, Value: value})
 			}
 		}
-		return append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.clock.getNetworkTime().UnixMilli())}), nil
+		return append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.env.Clock.GetNetworkTime().UnixMilli())}), nil
 	})
 	if err != nil {
 		return err
@@ -61,8 +62,9 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 // IsOwnBackup reports whether backup is one of this member's profile, under passphrase.
 func (c *Client) IsOwnBackup(backup io.Reader, passphrase string) bool {
 	items, _ := readBackup(backup, passphrase)
-	var profile profileRecord
-	return len(items) > 0 && store.Decode(items[0].Value, &profile) == nil && franking.FormatFingerprint(profile.MemberKey) == c.GetProfile().Member
+	var profile schema.Profile
+	return len(items) > 0 && store.Decode(items[0].Value, &profile) == nil &&
+		franking.FormatFingerprint(profile.MemberKey) == c.GetProfile().Member
 }
 
 // Restore creates a profile from a backup. Stop using the profile that the backup came from. If the
@@ -78,12 +80,12 @@ func Restore(options Options, backup io.Reader, backupPassphrase string) (*Clien
 	}
 	// One transaction imports the items and resets the sessions, so no crash leaves old sending keys in use.
 	return openClient(options, store.CreateOverDamaged, func(c *Client, shared *session.Shared) error {
-		return c.db.Run(func() error {
-			if existing := (profileRecord{}); c.db.LoadValue(c.profile.GetKey(), &existing) && existing.Membership != nil {
+		return c.env.DB.Run(func() error {
+			if existing := (schema.Profile{}); c.env.DB.LoadValue(c.env.Profile.GetKey(), &existing) && existing.Membership != nil {
 				return errProfileExists
 			}
 			if err := c.importBackup(items, shared); err != nil {
-				c.db.Stop(fmt.Errorf("read the backup: %w", err))
+				c.env.DB.Stop(fmt.Errorf("read the backup: %w", err))
 			}
 			return nil
 		})
@@ -113,17 +115,17 @@ func readBackup(backup io.Reader, passphrase string) (items []backupItem, _ erro
 
 func (c *Client) importBackup(items []backupItem, shared *session.Shared) error {
 	for _, item := range items {
-		c.db.Put(item.Key, item.Value)
+		c.env.DB.Put(item.Key, item.Value)
 	}
-	c.account.isFromBackup = true
-	if err := c.migrateHistory(func(batch func() error) error { return batch() }); err != nil {
+	c.env.Account.IsFromBackup = true
+	if err := migrateHistory(&c.env, func(batch func() error) error { return batch() }); err != nil {
 		return err
 	}
 	if err := c.loadProfile(shared); err != nil {
 		return err
 	}
-	backupMs := c.network.CloseTime(c.clock.IndexRound).UnixMilli()
-	c.db.LoadValue(backupTimeKey, &backupMs)
-	c.db.Delete(backupTimeKey)
-	return c.recovery.beginRestoration(backupMs)
+	backupMs := c.env.Network.CloseTime(c.env.Clock.IndexRound).UnixMilli()
+	c.env.DB.LoadValue(backupTimeKey, &backupMs)
+	c.env.DB.Delete(backupTimeKey)
+	return c.recovery.BeginRestoration(backupMs)
 }

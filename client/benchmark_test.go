@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
@@ -42,11 +43,13 @@ func BenchmarkIdleRound(b *testing.B) {
 			handler, rounds := sessionHandler{m.Client}, []session.RoundHints{{Hints: generateHints(125)}}
 			for b.Loop() {
 				// The round repeats, or false positives would accumulate with nobody to answer their reads.
-				m.clock.IndexRound, rounds[0].Round = s.round, s.round+1
+				m.env.Clock.IndexRound, rounds[0].Round = s.round, s.round+1
 				testutil.RequireValue(handler.FillSlots(s.buildSlotOffer(m, s.round+1)))
 				testutil.PanicOnError(handler.HandleReceipt(session.Receipt{Round: s.round + 1}))
 				for _, isBroadcast := range []bool{false, true} {
-					testutil.PanicOnError(handler.HandleIndex(session.Index{IsBroadcast: isBroadcast, FirstRound: s.round + 1, LastRound: s.round + 1, Rounds: rounds}))
+					testutil.PanicOnError(handler.HandleIndex(session.Index{
+						IsBroadcast: isBroadcast, FirstRound: s.round + 1, LastRound: s.round + 1, Rounds: rounds,
+					}))
 				}
 			}
 		})
@@ -105,7 +108,7 @@ func BenchmarkDayOfHints(b *testing.B) {
 		index.Rounds = append(index.Rounds, session.RoundHints{Round: round, Hints: generateHints(20)})
 	}
 	for b.Loop() {
-		m.clock.IndexRound = s.round
+		m.env.Clock.IndexRound = s.round
 		testutil.PanicOnError(sessionHandler{m.Client}.HandleIndex(index))
 	}
 }
@@ -132,11 +135,11 @@ func BenchmarkLargeHistory(b *testing.B) {
 	m, contact := s.addMemberWithStore("Member", file), s.addMember("Contact")
 	testutil.PanicOnError(file.Finish())
 	id := s.connectContacts(m, contact)
-	testutil.PanicOnError(m.updateConversation(id, func(conversation *conversationRecord) error {
+	testutil.PanicOnError(m.updateConversation(id, func(conversation *schema.Conversation) error {
 		for i := range uint64(100_000) {
-			m.messages.insertText(conversation, &messageRecord{
-				ID: generateIdentifier(), Sequence: i, Author: contact.profile.MemberKey, State: MessageDelivered, Tag: make([]byte, 32),
-				Content: franking.Content{Kind: franking.KindText, Text: fmt.Sprint(strings.Repeat("word ", 20), i)}, evidence: make([]byte, 1200),
+			m.messages.InsertText(conversation, &schema.Message{
+				ID: schema.GenerateID(), Sequence: i, Author: contact.env.Profile.MemberKey, State: MessageDelivered, Tag: make([]byte, 32),
+				Content: franking.Content{Kind: franking.KindText, Text: fmt.Sprint(strings.Repeat("word ", 20), i)}, Evidence: make([]byte, 1200),
 			})
 		}
 		return nil

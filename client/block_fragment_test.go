@@ -7,6 +7,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -27,16 +28,16 @@ func TestBlockedMembersLongPostLeavesNoPlaintext(t *testing.T) {
 func TestPlaintextFragmentOfAnEarlierReleaseIsFound(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Reader")
 	m := s.members[0]
-	r := m.readers.findReader(parseIdentifier(id), m.getGroup(id).state.Key)
+	r := m.readers.Table.FindReader(schema.ParseID(id), m.getGroup(id).State.Key)
 	fragments := channel.Split(bytes.Repeat([]byte("text"), 200), s.network.OnionLayout.RecordBodySize, false)
 	head, expected := fragments[0], fragments[1]
-	testutil.PanicOnError(m.db.Run(func() error {
-		database.PutTransient(&m.db, r.buildFragmentKey(tableFragments, head, head.Next), s.round, expected)
-		expectEqual(t, "digest", m.assembler.findFragment(r, head, head.Next).ComputeDigest(), head.Next)
-		envelope := &receivedEnvelope{id: generateIdentifier(), head: headRecord{Fragment: head}, digests: []channel.Digest{head.Next}}
-		m.assembler.trackPostFragments(r, envelope)
-		m.messages.erasePostFragments(&messageRecord{ID: envelope.id, ConversationID: r.ownerID})
-		expectEqual(t, "fragment after the post's deletion", m.assembler.findFragment(r, head, head.Next), nil)
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		database.PutTransient(&m.env.DB, r.BuildFragmentKey(schema.TableFragments, head, head.Next), s.round, expected)
+		expectEqual(t, "digest", m.receive.Assembler.FindFragment(r, head, head.Next).ComputeDigest(), head.Next)
+		envelope := &schema.ReceivedEnvelope{ID: schema.GenerateID(), Head: schema.Head{Fragment: head}, Digests: []channel.Digest{head.Next}}
+		m.receive.Assembler.TrackPostFragments(r, envelope)
+		m.messages.ErasePostFragments(&schema.Message{ID: envelope.ID, ConversationID: r.OwnerID})
+		expectEqual(t, "fragment after the post's deletion", m.receive.Assembler.FindFragment(r, head, head.Next), nil)
 		return nil
 	}))
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -65,8 +67,8 @@ func TestPostFromBeforeABlockOutlastsADeparture(t *testing.T) {
 func TestDeletingAChatErasesItsDeferredPosts(t *testing.T) {
 	_, _, bob, post := leaveWithDeferredPost(t)
 	testutil.PanicOnError(bob.DeleteConversation(post.ConversationID))
-	bob.db.View(func() {
-		expectEqual(t, "count of deferred values", len(bob.db.ListKeys(buildDeferredPrefix(parseIdentifier(post.ConversationID)))), 0)
+	bob.env.DB.View(func() {
+		expectEqual(t, "count of deferred values", len(bob.env.DB.ListKeys(messages.BuildDeferredPrefix(schema.ParseID(post.ConversationID)))), 0)
 	})
 }
 

@@ -13,7 +13,8 @@ func TestBlockHoldsAQueuedRename(t *testing.T) {
 		alice.setMemberBlocked(bob, isBlocked)
 		s.restartMember(alice)
 		s.runUntilIdle()
-		expectEqual(t, "DisplayName", testutil.RequireValue(bob.FindConversation(id)).DisplayName, map[bool]string{true: "Alice", false: "Renamed"}[isBlocked])
+		expectEqual(t, "DisplayName", testutil.RequireValue(bob.FindConversation(id)).DisplayName,
+			map[bool]string{true: "Alice", false: "Renamed"}[isBlocked])
 	}
 }
 

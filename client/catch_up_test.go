@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/slots"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -15,11 +16,11 @@ func (s *simulation) sendBacklog(sender *member, conversationID string, count in
 	sender.slotCount = s.network.Schedule.SlotLimit
 	for index := range count {
 		if texts = append(texts, fmt.Sprint("old ", index)); index%100 == 0 {
-			s.runUntil(func() bool { return len(sender.outbox.entries) == 0 })
+			s.runUntil(func() bool { return len(sender.outbox.Entries) == 0 })
 		}
 		sender.sendText(conversationID, texts[index])
 	}
-	s.runUntil(func() bool { return len(sender.outbox.entries) == 0 })
+	s.runUntil(func() bool { return len(sender.outbox.Entries) == 0 })
 	sender.slotCount = s.network.Schedule.ForegroundSlots
 	return texts
 }
@@ -82,7 +83,7 @@ func TestDataSaverReadsAndPostsWithinThreeMinutes(t *testing.T) {
 	for range 10 {
 		groupIDs = append(groupIDs, s.createGroup(admin, saver))
 	}
-	s.skipTime(2 * activeGroupDuration)
+	s.skipTime(2 * slots.ActiveGroupDuration)
 	for _, id := range groupIDs[:3] {
 		admin.sendText(id, "first")
 	}
@@ -116,7 +117,7 @@ func TestDataUsageIsKept(t *testing.T) {
 		m.SetBackground(false)
 		expectEqual(t, "DataUsage", m.GetStatus().DataUsage, usage)
 		expectEqual(t, "IsBackground", m.GetStatus().IsBackground, usage == DataSaver)
-		expectEqual(t, "needsLiveReads", m.connection.needsLiveReads(), usage == DataNormal)
+		expectEqual(t, "needsLiveReads", m.env.Connection.NeedsLiveReads(), usage == DataNormal)
 	}
 }
 

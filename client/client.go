@@ -6,12 +6,41 @@ import (
 	"fmt"
 	"sync"
 
+	"hushmarket.example/hush/client/internal/component/accountsync"
+	"hushmarket.example/hush/client/internal/component/composer"
+	"hushmarket.example/hush/client/internal/component/contacts"
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/eraser"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
+	"hushmarket.example/hush/client/internal/component/groupchanges"
+	"hushmarket.example/hush/client/internal/component/groupintents"
+	"hushmarket.example/hush/client/internal/component/groupjoins"
+	"hushmarket.example/hush/client/internal/component/grouprepair"
+	"hushmarket.example/hush/client/internal/component/inbox"
+	"hushmarket.example/hush/client/internal/component/links"
+	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/component/receive"
+	"hushmarket.example/hush/client/internal/component/recovery"
+	"hushmarket.example/hush/client/internal/component/redate"
+	"hushmarket.example/hush/client/internal/component/reports"
+	"hushmarket.example/hush/client/internal/component/requests"
+	"hushmarket.example/hush/client/internal/component/resender"
+	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/component/rollback"
+	"hushmarket.example/hush/client/internal/component/sender"
+	"hushmarket.example/hush/client/internal/component/sendgate"
+	"hushmarket.example/hush/client/internal/component/slots"
+	"hushmarket.example/hush/client/internal/component/verifier"
+	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/internal/client/session"
 )
 
 // Client is one member.
 type Client struct {
-	environment
+	env       environment.Environment
 	session   *session.Session
 	trace     Trace
 	publisher eventPublisher
@@ -19,13 +48,35 @@ type Client struct {
 	// closeMutex makes each Close return only once the profile is released.
 	closeMutex sync.Mutex
 
-	tableLayer
-	channelLayer
-	contactLayer
-	groupLayer
-	accountLayer
-	receiveLayer
-	slotLayer
+	// The components are in the order of wireComponents.
+	conversations conversations.Components
+	messages      messages.Table
+	requests      requests.Table
+	resends       resends.Table
+	verifier      verifier.Verifier
+	readers       readers.Components
+	links         links.Table
+	readpolicy    readpolicy.Components
+	outbox        outbox.Outbox
+	composer      composer.Composer
+	eraser        eraser.Eraser
+	reports       reports.Components
+	contacts      contacts.Components
+	resender      resender.Resender
+	groupannounce groupannounce.Components
+	grouprepair   grouprepair.Components
+	groupintents  groupintents.Components
+	groupchanges  groupchanges.Components
+	groupjoins    groupjoins.Components
+	inbox         inbox.Inbox
+	accountsync   accountsync.Components
+	sender        sender.Sender
+	recovery      recovery.Recovery
+	corrector     redate.Corrector
+	rollback      rollback.Detector
+	receive       receive.Components
+	gate          sendgate.Gate
+	slots         slots.Components
 	viewLayer
 }
 
@@ -39,25 +90,25 @@ func (c *Client) Run(ctx context.Context) error {
 	}
 	defer c.running.Done()
 	var requesting sync.WaitGroup
-	requesting.Go(func() { c.tokens.obtainCredential(ctx) })
+	requesting.Go(func() { c.reports.Tokens.ObtainCredential(ctx) })
 	runErr := c.session.Run(ctx)
 	cancel()
 	requesting.Wait()
-	c.live.link.SetEnabled(false) // A stopped client runs no transaction.
-	return c.db.Run(func() error {
-		c.control.finishRun()
+	c.readers.Live.LiveSession.SetEnabled(false) // A stopped client runs no transaction.
+	return c.env.DB.Run(func() error {
+		c.slots.Control.FinishRun()
 		return runErr
 	})
 }
 
 func (c *Client) startRun(cancel context.CancelFunc) (err error) {
-	c.db.View(func() {
-		switch err = c.db.Err(); {
+	c.env.DB.View(func() {
+		switch err = c.env.DB.Err(); {
 		case err != nil:
-		case c.connection.cancelRun != nil:
+		case c.env.Connection.CancelRun != nil:
 			err = fmt.Errorf("%w: the client is already running", ErrNotAllowed)
 		default:
-			c.connection.cancelRun = cancel
+			c.env.Connection.CancelRun = cancel
 			c.running.Add(1)
 		}
 	})
@@ -66,9 +117,9 @@ func (c *Client) startRun(cancel context.CancelFunc) (err error) {
 
 // Close ends Run, closes the subscriptions and releases the profile.
 func (c *Client) Close() error {
-	err := c.db.Run(func() error {
-		c.clock.advanceResumeRound(c.index.receivedIndexRound)
-		c.recovery.releaseLeases()
+	err := c.env.DB.Run(func() error {
+		c.env.Clock.AdvanceResumeRound(c.receive.Index.ReceivedIndexRound)
+		c.recovery.ReleaseLeases()
 		return nil
 	})
 	return c.releaseProfile(err)
@@ -79,13 +130,13 @@ func (c *Client) releaseProfile(saveErr error) error {
 	c.closeMutex.Lock()
 	defer c.closeMutex.Unlock()
 	var wasClosed bool
-	c.db.View(func() {
-		wasClosed = errors.Is(c.db.Err(), ErrClosed)
-		c.db.Stop(ErrClosed)
+	c.env.DB.View(func() {
+		wasClosed = errors.Is(c.env.DB.Err(), ErrClosed)
+		c.env.DB.Stop(ErrClosed)
 	})
 	c.running.Wait()
 	if wasClosed {
 		return nil
 	}
-	return errors.Join(saveErr, c.db.Close())
+	return errors.Join(saveErr, c.env.DB.Close())
 }

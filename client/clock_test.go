@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/clock"
+	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/networktime"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -22,18 +25,18 @@ type simulatedDevice struct {
 }
 
 // buildTimeSources starts a process of m, which learns the entry's time with its first round.
-func (s *simulation) buildTimeSources(m *member) timeSources {
+func (s *simulation) buildTimeSources(m *member) clock.Sources {
 	m.device.sampleRound = s.round + 1
 	getTrueTime := func() time.Time { return s.network.CloseTime(s.round) }
-	return timeSources{
-		getLocalTime: func() time.Time { return getTrueTime().Add(m.device.wallError) },
-		getMonotonicTime: func() time.Duration {
+	return clock.Sources{
+		GetLocalTime: func() time.Time { return getTrueTime().Add(m.device.wallError) },
+		GetMonotonicTime: func() time.Duration {
 			return time.Duration(cmp.Or(m.device.sleepRound, s.round))*s.network.RoundInterval - m.device.sleepDuration
 		},
-		getBootTime: func() networktime.BootReading {
+		GetBootTime: func() networktime.BootReading {
 			return networktime.BootReading{ID: m.device.bootID, UptimeMs: getTrueTime().UnixMilli()}
 		},
-		getEntryTime: func() (time.Time, bool) { return getTrueTime(), !m.isOffline && s.round >= m.device.sampleRound },
+		GetEntryTime: func() (time.Time, bool) { return getTrueTime(), !m.isOffline && s.round >= m.device.sampleRound },
 	}
 }
 
@@ -180,10 +183,10 @@ func TestTextThatExpiresDuringASleepIsHiddenAndThenErased(t *testing.T) {
 		testutil.PanicOnError(alice.MarkRead(text.ConversationID, ""))
 		s.suspendMember(alice, func() { s.skipTime(2 * time.Hour) })
 		s.expectTexts(alice, text.ConversationID)
-		countStoredTexts := func() int { return len(alice.db.ListKeys(tableExpiredTexts.buildKey())) }
+		countStoredTexts := func() int { return len(alice.env.DB.ListKeys(schema.TableExpiredTexts.BuildKey())) }
 		expectEqual(t, "stored texts on waking", countStoredTexts(), 1)
 		if alice.isOffline = isOffline; isOffline {
-			s.skipTime(expiredTextRetention)
+			s.skipTime(messages.ExpiredTextRetention)
 		}
 		s.runRound()
 		s.expectTexts(alice, text.ConversationID)
@@ -197,13 +200,13 @@ func TestUpgradeKeepsATimerThatASlowClockStarted(t *testing.T) {
 	s.skipTime(24 * time.Hour)
 	testutil.PanicOnError(alice.MarkRead(text.ConversationID, ""))
 	expected := testutil.RequireValue(alice.GetMessage(text.ID)).ExpiresAt
-	testutil.PanicOnError(alice.db.Run(func() error {
-		alice.messages.moveExpiries(0, func(message *messageRecord) int64 { return message.ExpiryMs + wallError.Milliseconds() })
-		alice.clock.ClockLagRounds, alice.clock.HasClockLag = int64(s.network.CountRounds(-wallError)), true
-		alice.clock.saveProgress()
+	testutil.PanicOnError(alice.env.DB.Run(func() error {
+		alice.messages.MoveExpiries(0, func(message *schema.Message) int64 { return message.ExpiryMs + wallError.Milliseconds() })
+		alice.env.Clock.ClockLagRounds, alice.env.Clock.HasClockLag = int64(s.network.CountRounds(-wallError)), true
+		alice.env.Clock.SaveProgress()
 		return nil
 	}))
-	alice.backend.Delete(timeKey)
+	alice.backend.Delete(clock.TimeKey)
 	testutil.PanicOnError(alice.backend.Commit())
 	s.setClockError(alice, wallError)
 	s.restartMember(alice)
@@ -329,14 +332,14 @@ func TestWhatARestoredProfileQueuesFollowsWhatAFastClockDated(t *testing.T) {
 // checkTextOrderAfterAFastClock opens older files of a profile, which get fileID. The original files have "original".
 func checkTextOrderAfterAFastClock(t *testing.T, fileID string) error {
 	s, alice, bob, _ := newContactPair(t)
-	testutil.PanicOnError(bob.db.Run(func() error { return bob.recovery.openFiles("original", true) }))
+	testutil.PanicOnError(bob.env.DB.Run(func() error { return bob.recovery.OpenFiles("original", true) }))
 	id, files := s.createGroup(alice, bob), bob.takeBackup()
 	s.restartMember(bob)
 	s.setClockError(bob, 5*time.Hour)
 	texts := s.exchangeTexts(id, "fast ", 1, bob)
 	bob.isOffline = true
 	copied := s.openFileCopy(files)
-	testutil.PanicOnError(copied.db.Run(func() error { return copied.recovery.openFiles(fileID, false) }))
+	testutil.PanicOnError(copied.env.DB.Run(func() error { return copied.recovery.OpenFiles(fileID, false) }))
 	return alice.compareTexts(id, append(texts, s.exchangeTexts(id, "copied ", 1, copied)...)...)
 }
 

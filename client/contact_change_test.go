@@ -32,7 +32,7 @@ func TestRestoreRecoversAFormerContactsTextAfterAnEndedBlock(t *testing.T) {
 	texts := s.exchangeTexts(id, "text ", 1, alice)
 	s.skipTime(time.Hour)
 	bob = s.replaceProfile(bob, backup)
-	expectEqual(t, "request count", bob.requests.count, 1)
+	expectEqual(t, "request count", bob.requests.Count, 1)
 	s.acceptRequests(bob)
 	s.expectTexts(bob, id, texts...)
 }
@@ -60,7 +60,7 @@ func TestSuspendedMemberCannotAcceptARequest(t *testing.T) {
 	s.runUntilIdle()
 	testutil.PanicOnError(sessionHandler{owner.Client}.HandleStatus(session.Status{State: session.StateSuspended}))
 	expectError(t, getError(owner.AcceptRequest(s.getOnlyRequest(owner).ID, "")), ErrSuspended)
-	expectEqual(t, "request count and outbox size", [2]int{owner.requests.count, owner.GetStatus().OutboxSize}, [2]int{1, 0})
+	expectEqual(t, "request count and outbox size", [2]int{owner.requests.Count, owner.GetStatus().OutboxSize}, [2]int{1, 0})
 }
 
 func TestBlockHoldsAQueuedRequest(t *testing.T) {
@@ -71,7 +71,7 @@ func TestBlockHoldsAQueuedRequest(t *testing.T) {
 		requester.setMemberBlocked(owner, isBlocked)
 		s.restartMember(requester)
 		s.runRounds(10)
-		expectEqual(t, "request count", owner.requests.count, expectedCount)
+		expectEqual(t, "request count", owner.requests.Count, expectedCount)
 	}
 }
 
@@ -95,7 +95,7 @@ func TestOfflineRevocationKeepsEarlierRequests(t *testing.T) {
 	for _, clockError := range []time.Duration{0, time.Hour} {
 		s := newSimulation(t)
 		owner := s.addMember("Owner")
-		owner.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(clockError) }
+		owner.env.Clock.GetLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(clockError) }
 		link := owner.createContactLink()
 		owner.isOffline = true
 		testutil.RequireValue(s.addMember("Early").AddContact(link.Code, "", ""))
@@ -105,6 +105,6 @@ func TestOfflineRevocationKeepsEarlierRequests(t *testing.T) {
 		testutil.RequireValue(s.addMember("Late").AddContact(link.Code, "", ""))
 		s.runRounds(20)
 		expectEqual(t, "requester", s.getOnlyRequest(owner).Name, "Early")
-		expectEqual(t, "stored link count", len(owner.links.byID), 0)
+		expectEqual(t, "stored link count", len(owner.links.ByID), 0)
 	}
 }

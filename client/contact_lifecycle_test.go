@@ -25,7 +25,7 @@ func (s *simulation) getOnlyRequest(m *member) Request {
 func (s *simulation) expectNoNotices() {
 	s.t.Helper()
 	for _, m := range s.members {
-		expectEqual(s.t, "notices of "+m.profile.Name, fmt.Sprint(testutil.RequireValue(m.ListNotices())), "[]")
+		expectEqual(s.t, "notices of "+m.env.Profile.Name, fmt.Sprint(testutil.RequireValue(m.ListNotices())), "[]")
 	}
 }
 
@@ -54,7 +54,8 @@ func TestShownRequestsStayReportable(t *testing.T) {
 			}
 		}
 		request := s.getOnlyRequest(victim)
-		expectEqual(t, "notes", [2]string{testutil.RequireValue(victim.PreviewReport(request.Earlier[0].ID)).Text, request.Note}, [2]string{"threat", "hello"})
+		expectEqual(t, "notes", [2]string{testutil.RequireValue(victim.PreviewReport(request.Earlier[0].ID)).Text, request.Note},
+			[2]string{"threat", "hello"})
 		s.expectDismissed(victim)
 
 		victim.setMemberBlocked(stranger, true)
@@ -68,7 +69,7 @@ func TestShownRequestsStayReportable(t *testing.T) {
 		s.skipTime(4 * 24 * time.Hour)
 		s.runRounds(2)
 		s.expectDismissed(victim)
-		expectEqual(t, "conversation record exists", len(victim.conversations.byID) == 1, isGroup)
+		expectEqual(t, "conversation record exists", len(victim.conversations.Table.ByID) == 1, isGroup)
 	}
 }
 
@@ -109,11 +110,11 @@ func TestFastClockDoesNotExtendBlock(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	alice.isOffline = true
 	alice.setMemberBlocked(bob, true)
-	getLocalTime := alice.clock.getLocalTime
-	alice.clock.getLocalTime = func() time.Time { return getLocalTime().Add(time.Hour) }
+	getLocalTime := alice.env.Clock.GetLocalTime
+	alice.env.Clock.GetLocalTime = func() time.Time { return getLocalTime().Add(time.Hour) }
 	alice.setMemberBlocked(bob, false)
 	s.runRounds(2)
-	alice.isOffline, alice.clock.getLocalTime = false, getLocalTime
+	alice.isOffline, alice.env.Clock.GetLocalTime = false, getLocalTime
 	s.runUntilIdle()
 	bob.sendText(id, "after")
 	s.runUntilIdle()

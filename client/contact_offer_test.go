@@ -30,14 +30,15 @@ func TestGroupMemberBecomesContact(t *testing.T) {
 	s.runUntilIdle()
 	s.alterSlot = nil
 	expectEqual(t, "the admin's request count", len(testutil.RequireValue(alice.ListRequests())), 0)
-	for key, value := range alice.db.Scan(store.Span{Start: []byte{0}, End: []byte{0xff}}) {
+	for key, value := range alice.env.DB.Scan(store.Span{Start: []byte{0}, End: []byte{0xff}}) {
 		expectEqual(t, "the admin stores the note", bytes.Contains(append(key, value...), []byte("about the lease")), false)
 	}
 
 	s.restartMember(bob)
 	s.restartMember(carol)
 	request := s.getOnlyRequest(carol)
-	expectEqual(t, "request", [3]string{request.Name, request.Note, request.Member}, [3]string{"Bob", "about the lease", bob.GetProfile().Member})
+	expectEqual(t, "request", [3]string{request.Name, request.Note, request.Member},
+		[3]string{"Bob", "about the lease", bob.GetProfile().Member})
 	s.expectReportable(carol, request.ConversationID)
 	bob.isOffline = true
 	id := testutil.RequireValue(carol.AcceptRequest(request.ID, "")).ID
@@ -78,7 +79,7 @@ func TestOfferedLinkAdmitsOnlyItsRecipient(t *testing.T) {
 	testutil.RequireValue(alice.AddContact(link.Code, "", ""))
 	s.runUntilIdle()
 	expectEqual(t, "the blocker's request count", len(testutil.RequireValue(carol.ListRequests())), 0)
-	expectEqual(t, "Bob's conversation count", len(bob.conversations.byID), 1)
+	expectEqual(t, "Bob's conversation count", len(bob.conversations.Table.ByID), 1)
 	expectEqual(t, "Bob's link count", len(testutil.RequireValue(bob.ListLinks())), 1)
 }
 

@@ -14,8 +14,8 @@ func TestShortRunsCompleteAResend(t *testing.T) {
 	endedContext, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, m := range []*member{bob, alice, bob} {
-		m.isOffline, m.connection.status.SyncRound = false, s.round
-		s.runUntil(func() bool { return m.readPolicy.hasReadThrough(m.connection.status.SyncRound) })
+		m.isOffline, m.env.Connection.Status.SyncRound = false, s.round
+		s.runUntil(func() bool { return m.readpolicy.Policy.HasReadThrough(m.env.Connection.Status.SyncRound) })
 		s.runUntil(func() bool { return m.FlushContactRepairs(endedContext) == nil })
 		m.isOffline = true
 	}

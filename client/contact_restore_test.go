@@ -3,6 +3,9 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/contacts"
+	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -66,12 +69,12 @@ func TestUnreadableRequestForTheContactsStateIsRepeated(t *testing.T) {
 	alice.setMemberBlocked(bob, true)
 	restored := s.openFileCopy(items)
 	s.runUntilIdle()
-	// A new session would carry the timer, but the unreadable texts have started one within minResetInterval.
-	restored.conversations.byID[parseIdentifier(id)].Contact.NextResetRound = s.round + s.network.CountRounds(minResetInterval)
+	// A new session would carry the timer, but the unreadable texts have started one within contacts.MinResetInterval.
+	restored.conversations.Table.ByID[schema.ParseID(id)].Contact.NextResetRound = s.round + s.network.CountRounds(contacts.MinResetInterval)
 	testutil.PanicOnError(restored.SetTimer(id, MaxTimer))
 	s.runUntilIdle()
 	alice.setMemberBlocked(bob, false)
-	s.runFor(10 * firstResendTimeout)
+	s.runFor(10 * resends.FirstResendTimeout)
 	expectEqual(t, "PeerTimerSeconds", alice.findConversation(id).PeerTimerSeconds, uint32(MaxTimer.Seconds()))
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -76,7 +77,9 @@ func TestMutualAddConverges(t *testing.T) {
 		s.expectTexts(m, id, "0", "1", "2")
 		expectEqual(t, "request count", len(testutil.RequireValue(m.ListRequests())), 0)
 	}
-	getBaseKey := func(m *member) [32]byte { return m.conversations.byID[parseIdentifier(id)].Contact.Sessions[0].BaseKey }
+	getBaseKey := func(m *member) [32]byte {
+		return m.conversations.Table.ByID[schema.ParseID(id)].Contact.Sessions[0].BaseKey
+	}
 	expectEqual(t, "sending session", getBaseKey(alice), getBaseKey(bob))
 }
 
@@ -124,7 +127,8 @@ func TestReadsEqualWrites(t *testing.T) {
 	s.runUntilIdle()
 	texts = append(texts, checkReadsEqualWrites(t, s, alice, bob, id, 0)...)
 	s.expectTexts(bob, id, texts...)
-	expectEqual(t, "stored fragment count", len(bob.db.ListKeys(tableFragments.buildKey()))+len(bob.db.ListKeys(tableHeads.buildKey())), 0)
+	expectEqual(t, "stored fragment count",
+		len(bob.env.DB.ListKeys(schema.TableFragments.BuildKey()))+len(bob.env.DB.ListKeys(schema.TableHeads.BuildKey())), 0)
 	expectError(t, getError(alice.Send(id, strings.Repeat("x", MaxTextSize+1))), ErrLimitExceeded)
 	expectError(t, getError(alice.Send(id, "")), ErrInvalidArgument)
 }
@@ -161,7 +165,8 @@ func TestSafetyNumbers(t *testing.T) {
 	number := testutil.RequireValue(alice.GetSafetyNumber(id))
 	expectEqual(t, "Bob's number", testutil.RequireValue(bob.GetSafetyNumber(id)), number)
 	expectEqual(t, "length", len(number), 60+11)
-	expectEqual(t, "equal for another contact", testutil.RequireValue(alice.GetSafetyNumber(s.connectContacts(alice, s.addMember("Bob")))) == number, false)
+	expectEqual(t, "equal for another contact",
+		testutil.RequireValue(alice.GetSafetyNumber(s.connectContacts(alice, s.addMember("Bob")))) == number, false)
 }
 
 func TestReplacedNameStaysReportable(t *testing.T) {
@@ -186,14 +191,14 @@ func TestAbsencePastRetention(t *testing.T) {
 	s.runUntilIdle()
 	s.skipTime(29 * 24 * time.Hour)
 	s.runRound()
-	expectEqual(t, "Alice's deduplication entries", len(alice.db.ListKeys(tableReceived.buildKey())), 0)
+	expectEqual(t, "Alice's deduplication entries", len(alice.env.DB.ListKeys(schema.TableReceived.BuildKey())), 0)
 	clear(bob.operationCount)
 	bob.isOffline = false
 	s.runUntilIdle()
 	s.expectTexts(bob, id, "29 days old")
 	expectEqual(t, "Alice's notice count", len(testutil.RequireValue(alice.ListNotices())), 0)
 	expectEqual(t, "Bob's write count", bob.operationCount[onion.OperationWrite], 1)
-	expectEqual(t, "Alice's deduplication entries after that write", len(alice.db.ListKeys(tableReceived.buildKey())), 1)
+	expectEqual(t, "Alice's deduplication entries after that write", len(alice.env.DB.ListKeys(schema.TableReceived.BuildKey())), 1)
 	notice := testutil.RequireValue(bob.ListNotices())[0]
 	expectEqual(t, "notice", notice.Kind, NoticeMissedMessages)
 	testutil.PanicOnError(bob.DismissNotice(notice.ID))
@@ -239,7 +244,8 @@ func TestRestoreRepairsSessions(t *testing.T) {
 	s.runUntilIdle()
 	bob.sendText(id, "from the restored profile")
 	s.runUntilIdle()
-	s.expectTexts(bob, id, "evidence", "after the backup", "after the backup", "after the backup", "after the backup", "to the restored profile", "from the restored profile")
+	s.expectTexts(bob, id, "evidence", "after the backup", "after the backup", "after the backup", "after the backup",
+		"to the restored profile", "from the restored profile")
 	expectEqual(t, "Alice's last text", alice.listTexts(id)[6], "from the restored profile")
 	s.expectTexts(bob, groupID, "under the new key")
 }

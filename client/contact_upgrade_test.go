@@ -4,16 +4,17 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 // discardEnvelope leaves what release 1 keeps of m's delivered message: no seed, and no envelope of its conversation.
 func (m *member) discardEnvelope(message Message) {
-	testutil.PanicOnError(m.db.Run(func() error {
-		stored := m.messages.findMessage(parseIdentifier(message.ID))
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		stored := m.messages.FindMessage(schema.ParseID(message.ID))
 		stored.Seed = nil
-		m.messages.putMessage(stored)
-		m.db.DeletePrefix(tableSentEnvelopes.buildKey(stored.ConversationID[:]))
+		m.messages.PutMessage(stored)
+		m.env.DB.DeletePrefix(schema.TableSentEnvelopes.BuildKey(stored.ConversationID[:]))
 		return nil
 	}))
 }
@@ -26,8 +27,8 @@ func TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade(t *testing.T) {
 			id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
 			s.runUntilIdle()
 			requester.isOffline = true
-			contact := owner.conversations.byID[parseIdentifier(id)].Contact
-			contact.OwesProof = false
+			contact := owner.conversations.Table.ByID[schema.ParseID(id)].Contact
+			contact.IsOwnProofPending = false
 			s.acceptRequests(owner)
 			message := owner.sendText(id, "unproven")
 			s.runUntilIdle()
@@ -37,11 +38,11 @@ func TestTextOfAnOwnerOnRelease1IsShownAfterItsUpgrade(t *testing.T) {
 			s.expectTexts(requester, id)
 
 			s.skipTime(delay)
-			owner.isOffline, contact.OwesProof = false, true
+			owner.isOffline, contact.IsOwnProofPending = false, true
 			for endRound := s.round + 100; s.round < endRound; s.runRound() {
-				for _, entry := range owner.outbox.entries {
-					if isRenewalLate && !entry.findRenewedID().isZero() {
-						entry.Fragments[0].retryRound = endRound
+				for _, entry := range owner.outbox.Entries {
+					if isRenewalLate && !entry.FindRenewedID().IsZero() {
+						entry.Fragments[0].RetryRound = endRound
 					}
 				}
 			}
@@ -59,14 +60,14 @@ func TestFirstProofEndsTheBackoffOfAResendRequest(t *testing.T) {
 	owner, requester := s.addMember("Owner"), s.addMember("Requester")
 	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
 	s.runUntilIdle()
-	contact := owner.conversations.byID[parseIdentifier(id)].Contact
-	requester.isOffline, contact.OwesProof = true, false
+	contact := owner.conversations.Table.ByID[schema.ParseID(id)].Contact
+	requester.isOffline, contact.IsOwnProofPending = true, false
 	s.acceptRequests(owner)
 	texts := s.exchangeTexts(id, "unproven ", 1, owner)
 	requester.isOffline = false
-	s.runUntil(func() bool { return len(requester.resends.byConversation) == 1 })
-	requester.resends.byConversation[parseIdentifier(id)].DueRound = s.round + s.network.CountRounds(24*time.Hour)
-	contact.OwesProof = true
+	s.runUntil(func() bool { return len(requester.resends.ByConversation) == 1 })
+	requester.resends.ByConversation[schema.ParseID(id)].DueRound = s.round + s.network.CountRounds(24*time.Hour)
+	contact.IsOwnProofPending = true
 	texts = append(texts, s.exchangeTexts(id, "proven ", 1, owner)...)
 	s.expectTexts(requester, id, texts...)
 }
@@ -76,8 +77,8 @@ func TestTextOfAnIgnoredRequesterOnRelease1FailsWhenItAsksAgain(t *testing.T) {
 	owner, requester := s.addMember("Owner"), s.addMember("Requester")
 	link := testutil.RequireValue(owner.CreateLink(LinkOptions{})).Code
 	id := testutil.RequireValue(requester.AddContact(link, "", "")).ID
-	testutil.PanicOnError(requester.updateContact(id, func(conversation *conversationRecord) error {
-		requester.outbox.removeEntries(requester.outbox.entries[0])
+	testutil.PanicOnError(requester.updateContact(id, func(conversation *schema.Conversation) error {
+		requester.outbox.RemoveEntries(requester.outbox.Entries[0])
 		conversation.Contact.FirstRound = 0 // Release 1 keeps none.
 		return nil
 	}))
@@ -96,9 +97,9 @@ func TestUpgradeAsksToRepeatEachUnansweredRequest(t *testing.T) {
 	groupLink := testutil.RequireValue(owner.CreateLink(LinkOptions{GroupID: s.createGroup(owner)})).Code
 	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
 	testutil.RequireValue(requester.JoinGroup(groupLink, "", ""))
-	testutil.PanicOnError(requester.db.Run(func() error {
-		requester.profile.FirstProofRound = 0
-		requester.db.SaveRecord(&requester.profile)
+	testutil.PanicOnError(requester.env.DB.Run(func() error {
+		requester.env.Profile.FirstProofRound = 0
+		requester.env.DB.SaveRecord(&requester.env.Profile)
 		return nil
 	}))
 	s.restartMember(requester)

@@ -7,25 +7,31 @@ import (
 	"strings"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/requests"
+	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 )
 
 // conversationViews lists conversations, members, requests and gaps as the API returns them.
 type conversationViews struct {
-	*environment
-	conversations *conversationTable
-	authors       *authorTable
-	messages      *messageTable
-	resends       *resendTable
-	timeline      *timeline
-	requests      *requestTable
+	*environment.Environment
+	conversations *conversations.Table
+	authors       *conversations.Authors
+	messages      *messages.Table
+	resends       *resends.Table
+	timeline      *conversations.Timeline
+	requests      *requests.Table
 	presenter     *presenter
 }
 
 func (v *conversationViews) listConversations() ([]Conversation, error) {
 	conversations := []Conversation{}
-	for _, stored := range v.conversations.byID {
-		if stored.isListed() {
+	for _, stored := range v.conversations.ByID {
+		if stored.IsListed() {
 			conversations = append(conversations, v.presentConversation(stored))
 		}
 	}
@@ -42,18 +48,19 @@ func (v *conversationViews) listConversations() ([]Conversation, error) {
 }
 
 func (v *conversationViews) findConversation(nameOrID string) (Conversation, error) {
-	if stored := cmp.Or(v.conversations.byID[parseIdentifier(nameOrID)], v.conversations.findByLocalName(nameOrID)); stored != nil && !stored.isHidden() {
+	if stored := cmp.Or(v.conversations.ByID[schema.ParseID(nameOrID)], v.conversations.FindByLocalName(nameOrID)); stored != nil &&
+		!stored.IsHidden() {
 		return v.presentConversation(stored), nil
 	}
 	// A fingerprint precedes display names: a contact could choose another's fingerprint as a name.
-	member := normalizeFingerprint(nameOrID)
-	var byMember, byName []*conversationRecord
-	for _, stored := range v.conversations.byID {
+	member := schema.NormalizeFingerprint(nameOrID)
+	var byMember, byName []*schema.Conversation
+	for _, stored := range v.conversations.ByID {
 		switch {
-		case !stored.isListed():
+		case !stored.IsListed():
 		case stored.Contact != nil && franking.FormatFingerprint(stored.Contact.MemberKey) == member:
 			byMember = append(byMember, stored)
-		case isSameName(stored.DisplayName, nameOrID):
+		case conversations.IsSameName(stored.DisplayName, nameOrID):
 			byName = append(byName, stored)
 		}
 	}
@@ -76,24 +83,25 @@ func (v *conversationViews) findConversation(nameOrID string) (Conversation, err
 		}
 	}
 	slices.Sort(ids)
-	return Conversation{}, fmt.Errorf("%w: several conversations are called %.40q; use a local name or one of the IDs %s", ErrInvalidArgument, nameOrID, strings.Join(ids, ", "))
+	return Conversation{}, fmt.Errorf("%w: several conversations are called %.40q; use a local name or one of the IDs %s",
+		ErrInvalidArgument, nameOrID, strings.Join(ids, ", "))
 }
 
-func (v *conversationViews) presentConversation(stored *conversationRecord) Conversation {
+func (v *conversationViews) presentConversation(stored *schema.Conversation) Conversation {
 	conversation := Conversation{
 		ID: stored.ID.String(), IsGroup: stored.Group != nil, State: stored.State, Name: stored.Name,
 		DisplayName: stored.DisplayName, DisplayNameID: stored.DisplayNameID.String(), UnreadCount: stored.UnreadCount,
-		UpdatedAt: time.UnixMilli(stored.UpdatedMs), IsPinned: stored.IsPinned, CanSend: v.profile.checkCanSend(stored) == nil,
-		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.countHeldTexts(stored.ID), IsBehind: stored.isBehind,
+		UpdatedAt: time.UnixMilli(stored.UpdatedMs), IsPinned: stored.IsPinned, CanSend: v.Profile.CheckCanSend(stored) == nil,
+		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.CountHeldTexts(stored.ID), IsBehind: stored.IsBehind,
 	}
 	if contact := stored.Contact; contact != nil {
 		conversation.Member, conversation.IsVerified = franking.FormatFingerprint(contact.MemberKey), contact.IsVerified
-		conversation.IsBlocked = v.profile.isBlocked(contact.MemberKey)
-		conversation.OwnTimerSeconds, conversation.PeerTimerSeconds = contact.OwnTimerSeconds, contact.getPeerTimer()
-		conversation.TimerChange = contact.findTimerChange()
+		conversation.IsBlocked = v.Profile.IsBlocked(contact.MemberKey)
+		conversation.OwnTimerSeconds, conversation.PeerTimerSeconds = contact.OwnTimerSeconds, contact.GetPeerTimer()
+		conversation.TimerChange = contact.FindTimerChange()
 	} else if g := stored.Group; stored.State == ConversationActive {
-		conversation.MemberCount, conversation.IsAdmin = len(g.state.Roster)-len(g.Departed), v.profile.isAdmin(stored)
-		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.state.IsAnnouncementOnly, g.MayBeStale
+		conversation.MemberCount, conversation.IsAdmin = len(g.State.Roster)-len(g.Departed), v.Profile.IsAdmin(stored)
+		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.State.IsAnnouncementOnly, g.MayBeStale
 		conversation.PendingChangeCount = len(g.Intents)
 		conversation.IsNameUnshared = conversation.IsAdmin && v.isGroupNameUnshared(stored)
 	}
@@ -102,35 +110,35 @@ func (v *conversationViews) presentConversation(stored *conversationRecord) Conv
 
 // isGroupNameUnshared reports whether no admin would tell a new member the name of an active group.
 // Only the admin who chose a name sends it, since it is reportable against its sender (I2).
-func (v *conversationViews) isGroupNameUnshared(conversation *conversationRecord) bool {
-	if conversation.DisplayNameID.isZero() {
+func (v *conversationViews) isGroupNameUnshared(conversation *schema.Conversation) bool {
+	if conversation.DisplayNameID.IsZero() {
 		return conversation.DisplayName == ""
 	}
-	name := v.messages.findMessage(conversation.DisplayNameID)
+	name := v.messages.FindMessage(conversation.DisplayNameID)
 	if name == nil {
 		return true
 	}
-	author, _ := conversation.Group.state.FindMember(name.Author)
+	author, _ := conversation.Group.State.FindMember(name.Author)
 	return !author.IsAdmin
 }
 
 func (v *conversationViews) listGroupMembers(groupID string) (members []GroupMember, _ error) {
-	conversation, err := v.conversations.getActiveGroup(groupID)
+	conversation, err := v.conversations.GetActiveGroup(groupID)
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range conversation.Group.listMembers() {
-		author, isSelf := v.authors.loadAuthor(conversation.ID, entry.MemberKey), entry.MemberKey == v.profile.MemberKey
-		isAuthenticated := author.isAuthenticated(entry.AuthorKey)
+	for _, entry := range conversation.Group.ListMembers() {
+		author, isSelf := v.authors.LoadAuthor(conversation.ID, entry.MemberKey), entry.MemberKey == v.Profile.MemberKey
+		isAuthenticated := author.IsAuthenticated(entry.AuthorKey)
 		switch {
 		case isSelf:
-			author = authorRecord{Name: v.profile.Name}
+			author = schema.Author{Name: v.Profile.Name}
 		case !isAuthenticated:
-			author = authorRecord{}
+			author = schema.Author{}
 		}
 		members = append(members, GroupMember{
 			Member: franking.FormatFingerprint(entry.MemberKey), DisplayName: author.Name, DisplayNameID: author.NameID.String(),
-			IsAdmin: entry.IsAdmin, IsSelf: isSelf, IsBlocked: v.profile.isBlocked(entry.MemberKey), IsUnauthenticated: !isAuthenticated,
+			IsAdmin: entry.IsAdmin, IsSelf: isSelf, IsBlocked: v.Profile.IsBlocked(entry.MemberKey), IsUnauthenticated: !isAuthenticated,
 		})
 	}
 	return members, nil
@@ -138,8 +146,8 @@ func (v *conversationViews) listGroupMembers(groupID string) (members []GroupMem
 
 func (v *conversationViews) listRequests() ([]Request, error) {
 	requests := []Request{}
-	for _, request := range v.requests.listRequests() {
-		if stored := v.messages.findMessage(request.MessageID); stored != nil && !v.profile.isBlocked(stored.Author) {
+	for _, request := range v.requests.ListRequests() {
+		if stored := v.messages.FindMessage(request.MessageID); stored != nil && !v.Profile.IsBlocked(stored.Author) {
 			requests = append(requests, v.presentRequest(stored, request))
 		}
 	}
@@ -147,15 +155,15 @@ func (v *conversationViews) listRequests() ([]Request, error) {
 	return requests, nil
 }
 
-func (v *conversationViews) presentRequest(stored *messageRecord, record *requestRecord) Request {
+func (v *conversationViews) presentRequest(stored *schema.Message, record *requests.RequestRecord) Request {
 	message := v.presenter.presentMessage(stored)
 	request := Request{
-		ID: message.ID, ConversationID: message.ConversationID, IsGroup: v.conversations.byID[stored.ConversationID].Group != nil,
+		ID: message.ID, ConversationID: message.ConversationID, IsGroup: v.conversations.ByID[stored.ConversationID].Group != nil,
 		Member: message.Sender, Name: message.SenderName, Note: message.Text, Time: message.Time,
 	}
-	request.WasRemoved = v.authors.wasRemoved(v.conversations.byID[stored.ConversationID], stored.Author)
+	request.WasRemoved = v.authors.WasRemoved(v.conversations.ByID[stored.ConversationID], stored.Author)
 	for _, id := range record.EarlierIDs {
-		if earlier := v.messages.findMessage(id); earlier != nil {
+		if earlier := v.messages.FindMessage(id); earlier != nil {
 			request.Earlier = append(request.Earlier, v.presenter.presentMessage(earlier))
 		}
 	}
@@ -164,10 +172,10 @@ func (v *conversationViews) presentRequest(stored *messageRecord, record *reques
 
 func (v *conversationViews) listDismissedRequests() ([]Message, error) {
 	messages := []Message{}
-	for _, conversation := range v.conversations.byID {
-		for _, stored := range v.messages.listUnacceptedMessages(conversation) {
-			isOpen := v.requests.findRequest(conversation.ID, stored.Author).hasMessage(stored.ID) && !v.profile.isBlocked(stored.Author)
-			if !isOpen && !v.clock.isExpired(stored.Round) {
+	for _, conversation := range v.conversations.ByID {
+		for _, stored := range v.messages.ListUnacceptedMessages(conversation) {
+			isOpen := v.requests.FindRequest(conversation.ID, stored.Author).HasMessage(stored.ID) && !v.Profile.IsBlocked(stored.Author)
+			if !isOpen && !v.Clock.IsExpired(stored.Round) {
 				messages = append(messages, v.presenter.presentMessage(stored))
 			}
 		}
@@ -177,17 +185,19 @@ func (v *conversationViews) listDismissedRequests() ([]Message, error) {
 }
 
 func (v *conversationViews) listGaps(conversationID string) ([]Gap, error) {
-	conversation, err := v.conversations.getConversation(conversationID)
+	conversation, err := v.conversations.GetConversation(conversationID)
 	if err != nil {
 		return nil, err
 	}
-	records := v.timeline.listGaps(conversation)
-	if unreadable := v.resends.listUnreadable(conversation.ID); len(unreadable) > 0 {
-		records = append(records, &gapRecord{GapAwaitingResend, unreadable[0].Head.Round, unreadable[len(unreadable)-1].Head.Round})
+	records := v.timeline.ListGaps(conversation)
+	if unreadable := v.resends.ListUnreadable(conversation.ID); len(unreadable) > 0 {
+		records = append(records, &schema.Gap{
+			Kind: GapAwaitingResend, FirstRound: unreadable[0].Head.Round, LastRound: unreadable[len(unreadable)-1].Head.Round,
+		})
 	}
 	gaps := []Gap{}
 	for _, gap := range records {
-		gaps = append(gaps, Gap{gap.Kind, v.network.CloseTime(gap.FirstRound), v.network.CloseTime(gap.LastRound)})
+		gaps = append(gaps, Gap{gap.Kind, v.Network.CloseTime(gap.FirstRound), v.Network.CloseTime(gap.LastRound)})
 	}
 	slices.SortStableFunc(gaps, func(a, b Gap) int { return a.Start.Compare(b.Start) })
 	return gaps, nil

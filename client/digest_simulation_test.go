@@ -23,7 +23,9 @@ func omitAnnouncement(_ *member, slot *session.Slot) { slot.Operation.Bucket = o
 // listRoundHints returns the hints of bucket from firstRound to lastRound, and the newest earlier round that has any, or 0.
 func (s *simulation) listRoundHints(bucket uint32, firstRound, lastRound uint64) (_ []session.RoundHints, previousRound uint64) {
 	search := func(round uint64) int {
-		position, _ := slices.BinarySearchFunc(s.hints[bucket], round, func(h session.RoundHints, round uint64) int { return cmp.Compare(h.Round, round) })
+		position, _ := slices.BinarySearchFunc(s.hints[bucket], round, func(h session.RoundHints, round uint64) int {
+			return cmp.Compare(h.Round, round)
+		})
 		return position
 	}
 	start := search(firstRound)
@@ -36,18 +38,22 @@ func (s *simulation) listRoundHints(bucket uint32, firstRound, lastRound uint64)
 func (s *simulation) buildIndex(bucket uint32, firstRound, lastRound uint64) session.Index {
 	rounds, previousRound := s.listRoundHints(bucket, firstRound, lastRound)
 	return session.Index{
-		IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: lastRound, Rounds: rounds, IdleRoundCount: firstRound - 1 - previousRound, Losses: s.losses,
+		IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: lastRound, Rounds: rounds,
+		IdleRoundCount: firstRound - 1 - previousRound, Losses: s.losses,
 	}
 }
 
 // listAnnouncedAddresses returns those of span whose hints the servers still have.
 func (s *simulation) listAnnouncedAddresses(bucket uint32, span digest.Span) (addresses [][onion.AddressSize]byte) {
-	start, _ := slices.BinarySearchFunc(s.writes, span.FirstRound, func(write announcedWrite, round uint64) int { return cmp.Compare(write.round, round) })
+	start, _ := slices.BinarySearchFunc(s.writes, span.FirstRound, func(write announcedWrite, round uint64) int {
+		return cmp.Compare(write.round, round)
+	})
 	for _, write := range s.writes[start:] {
 		if write.round > span.LastRound {
 			break
 		}
-		if rounds, _ := s.listRoundHints(bucket, write.round, write.round); write.Bucket == bucket && len(rounds) > 0 && bytes.Contains(rounds[0].Hints, write.Hint[:]) {
+		if rounds, _ := s.listRoundHints(bucket, write.round, write.round); write.Bucket == bucket && len(rounds) > 0 &&
+			bytes.Contains(rounds[0].Hints, write.Hint[:]) {
 			addresses = append(addresses, write.Address)
 		}
 	}
@@ -61,9 +67,11 @@ func (s *simulation) deliverDigests(m *member, firstRound, issueRound uint64) {
 	buildHints := func(bucket uint32, span digest.Span) *digest.Hints {
 		return digesttest.NewBucketHints(spans, spans.FindShort(span.LastRound), s.listAnnouncedAddresses(bucket, span)...)
 	}
-	for round := max(firstRound, m.clock.getFirstLiveRound(issueRound)); round <= issueRound; {
+	for round := max(firstRound, m.env.Clock.GetFirstLiveRound(issueRound)); round <= issueRound; {
 		span := spans.FindGroupSpan(round, issueRound)
-		_ = handler.HandleIndex(session.Index{IsBroadcast: true, FirstRound: round, LastRound: span.LastRound, Digest: buildHints(onion.BucketBroadcast, span)})
+		_ = handler.HandleIndex(session.Index{
+			IsBroadcast: true, FirstRound: round, LastRound: span.LastRound, Digest: buildHints(onion.BucketBroadcast, span),
+		})
 		round = span.LastRound + 1
 	}
 	for round := firstRound; round <= issueRound && !m.isIndexRefused; {
@@ -85,16 +93,16 @@ func (s *simulation) deliverDigests(m *member, firstRound, issueRound uint64) {
 
 // deliverIndexes brings m to the newest round, as an entry does: with digests as far as they are issued, if m lacks a short span.
 func (s *simulation) deliverIndexes(m *member) {
-	spans, handler, firstRound := digest.NewSpans(s.network), sessionHandler{m.Client}, m.clock.IndexRound+1
+	spans, handler, firstRound := digest.NewSpans(s.network), sessionHandler{m.Client}, m.env.Clock.IndexRound+1
 	if m.isIndexRefused {
 		firstRound = s.round
 	}
-	if issueRound := spans.FindIssueRound(s.round - 1); firstRound+spans.ShortRounds <= issueRound && !m.connection.isBackground {
-		m.connection.status.SyncRound = max(m.connection.status.SyncRound, s.round-1)
+	if issueRound := spans.FindIssueRound(s.round - 1); firstRound+spans.ShortRounds <= issueRound && !m.env.Connection.IsBackground {
+		m.env.Connection.Status.SyncRound = max(m.env.Connection.Status.SyncRound, s.round-1)
 		s.deliverDigests(m, firstRound, issueRound)
 		firstRound = issueRound + 1
 	}
-	if !m.connection.isBackground {
+	if !m.env.Connection.IsBackground {
 		_ = handler.HandleIndex(s.buildIndex(onion.BucketBroadcast, firstRound, s.round))
 	}
 	if !m.isIndexRefused {

@@ -34,9 +34,9 @@ func openClient(options Options, mode store.Mode, initialize func(*Client, *sess
 	return newClient(options, file, func(c *Client, shared *session.Shared) error {
 		switch err := initialize(c, shared); {
 		case err == nil && mode == store.OpenExisting:
-			return c.db.Run(func() error { return c.recovery.openFiles(store.GetFileID(options.Directory), false) })
+			return c.env.DB.Run(func() error { return c.recovery.OpenFiles(store.GetFileID(options.Directory), false) })
 		case err == nil:
-			return errors.Join(c.db.Run(func() error { return c.recovery.openFiles(store.GetFileID(options.Directory), true) }), file.Finish())
+			return errors.Join(c.env.DB.Run(func() error { return c.recovery.OpenFiles(store.GetFileID(options.Directory), true) }), file.Finish())
 		case errors.Is(err, errProfileExists): // A crash may have preceded Finish.
 			return errors.Join(err, file.Finish())
 		default:

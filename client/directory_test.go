@@ -25,8 +25,8 @@ func TestFailedJoinLeavesNoProfile(t *testing.T) {
 	timeOutJoin := func(passphrase string) (memberKey [32]byte) {
 		options.Passphrase = passphrase
 		expectError(t, getError(openClient(options, store.Create, func(c *Client, _ *session.Shared) error {
-			testutil.PanicOnError(c.db.Run(func() error { return c.createProfile("Name") }))
-			memberKey = c.profile.MemberKey
+			testutil.PanicOnError(c.env.DB.Run(func() error { return c.createProfile("Name") }))
+			memberKey = c.env.Profile.MemberKey
 			return context.DeadlineExceeded
 		})), context.DeadlineExceeded)
 		expectEqual(t, "HasProfile", HasProfile(options.Directory), false)

@@ -6,6 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/resender"
+	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -15,8 +19,8 @@ func TestEmptyNameCannotHideARename(t *testing.T) {
 	s, admin, sender, _ := newContactPair(t)
 	id := s.createGroup(admin, sender)
 	for _, name := range []string{"", "Alice"} {
-		testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
-			sender.composer.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: name}))
+		testutil.PanicOnError(sender.updateConversation(id, func(conversation *schema.Conversation) error {
+			sender.composer.SendPayload(conversation, payloads.NewContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: name}))
 			return nil
 		}))
 		s.runUntilIdle()
@@ -42,17 +46,18 @@ func TestRepeatedRequestKeepsEachNoteReportable(t *testing.T) {
 
 func TestContactCannotDuplicateAReturnedText(t *testing.T) {
 	s, _, victim, id := newContactPair(t)
-	kept, lost := victim.messages.findMessage(parseIdentifier(victim.sendText(id, "yes").ID)), victim.messages.findMessage(parseIdentifier(victim.sendText(id, "no").ID))
+	kept, lost := victim.messages.FindMessage(schema.ParseID(victim.sendText(id, "yes").ID)),
+		victim.messages.FindMessage(schema.ParseID(victim.sendText(id, "no").ID))
 	s.runUntilIdle()
 	testutil.PanicOnError(victim.DeleteMessage(lost.ID.String()))
 	for range 2 {
 		answer := new(hushpb.ResendAnswer)
-		for _, replayed := range []messageRecord{*kept, *lost, *lost} {
-			replayed.ID, replayed.Round = generateIdentifier(), s.round
-			answer.ReturnedTexts = append(answer.ReturnedTexts, new(answerBuilder).buildText(&replayed, replayed.Seed))
+		for _, replayed := range []schema.Message{*kept, *lost, *lost} {
+			replayed.ID, replayed.Round = schema.GenerateID(), s.round
+			answer.ReturnedTexts = append(answer.ReturnedTexts, new(resender.AnswerBuilder).BuildText(&replayed, replayed.Seed))
 		}
-		testutil.PanicOnError(victim.updateContact(id, func(conversation *conversationRecord) error {
-			victim.resender.applyHistoryAnswer(conversation, new(resendRecord), answer)
+		testutil.PanicOnError(victim.updateContact(id, func(conversation *schema.Conversation) error {
+			victim.resender.ApplyHistoryAnswer(conversation, new(resends.Request), answer)
 			return nil
 		}))
 	}
@@ -62,8 +67,8 @@ func TestContactCannotDuplicateAReturnedText(t *testing.T) {
 func TestResendBackoffCannotShortenTheWindow(t *testing.T) {
 	s, victim, sender, id := newContactPair(t)
 	sendUnreadable := func(body string) {
-		testutil.PanicOnError(sender.updateContact(id, func(conversation *conversationRecord) error {
-			sender.resender.enqueueResendEnvelope(conversation, 1, []byte(body), nil)
+		testutil.PanicOnError(sender.updateContact(id, func(conversation *schema.Conversation) error {
+			sender.resender.EnqueueResendEnvelope(conversation, 1, []byte(body), nil)
 			return nil
 		}))
 		sender.isOffline, victim.isOffline = false, true
@@ -72,15 +77,15 @@ func TestResendBackoffCannotShortenTheWindow(t *testing.T) {
 		s.runRounds(10)
 	}
 	sendUnreadable("never answered")
-	resend := victim.resends.byConversation[parseIdentifier(id)]
+	resend := victim.resends.ByConversation[schema.ParseID(id)]
 	for range 12 {
 		s.round = resend.DueRound
 		s.runRounds(5)
 	}
 	sendUnreadable("threat")
-	s.skipTime(firstResendTimeout)
+	s.skipTime(resends.FirstResendTimeout)
 	s.runRounds(2)
-	unreadable := victim.resends.listUnreadable(parseIdentifier(id))
+	unreadable := victim.resends.ListUnreadable(schema.ParseID(id))
 	expectEqual(t, "unreadable count", len(unreadable), 2)
 	expectEqual(t, "the sender's time to answer has started", unreadable[1].RequestRound != 0, true)
 }
@@ -88,24 +93,24 @@ func TestResendBackoffCannotShortenTheWindow(t *testing.T) {
 func TestWithheldStateCannotRevealOlderTexts(t *testing.T) {
 	for delay, expected := range map[time.Duration][]string{0: {"threat"}, 23 * time.Hour: nil} {
 		s, victim, sender, id := newContactPair(t)
-		conversation := sender.conversations.byID[parseIdentifier(id)]
+		conversation := sender.conversations.Table.ByID[schema.ParseID(id)]
 		conversation.State = ConversationPending // It writes to the daily mailbox, which a probe reads.
 		s.alterSlot = omitAnnouncement
 		sender.sendText(id, "threat")
 		s.runUntilIdle()
 		s.alterSlot, conversation.State = nil, ConversationActive
 		s.skipTime(47 * time.Hour)
-		var entry *outboxEntry
-		testutil.PanicOnError(sender.db.Run(func() error {
-			payload := newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: strings.Repeat("name", 125)})
+		var entry *schema.OutboxEntry
+		testutil.PanicOnError(sender.env.DB.Run(func() error {
+			payload := payloads.NewContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: strings.Repeat("name", 125)})
 			payload.Control = &hushpb.Payload_ContactState{ContactState: &hushpb.ContactState{FirstRound: s.network.CountRounds(time.Hour)}}
-			entry, _ = sender.composer.sendPayload(conversation, payload)
-			entry.Fragments[1].retryRound = math.MaxUint64
+			entry, _ = sender.composer.SendPayload(conversation, payload)
+			entry.Fragments[1].RetryRound = math.MaxUint64
 			return nil
 		}))
 		s.runRounds(10)
 		s.skipTime(delay)
-		entry.Fragments[1].retryRound = 0
+		entry.Fragments[1].RetryRound = 0
 		s.runUntilIdle()
 		s.expectTexts(victim, id, expected...)
 	}

@@ -6,8 +6,11 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -23,10 +26,12 @@ var invalidTrailers = map[string]func(s *simulation, sender, accomplice *member,
 		return s.chain.RunHops(s.chain.SignTag(sender.getPrivateKey(), s.round, slot.Seed.ComputeTag(s.round, slot.Content)), masks, nil)
 	},
 	"wrong tag": func(s *simulation, sender, _ *member, slot session.Slot) []byte {
-		return s.chain.BuildTrailer(sender.getPrivateKey(), s.round, slot.Seed, newContentPayload(franking.Content{Kind: franking.KindText, Text: "polite"}).Content)
+		return s.chain.BuildTrailer(sender.getPrivateKey(), s.round, slot.Seed,
+			payloads.NewContentPayload(franking.Content{Kind: franking.KindText, Text: "polite"}).Content)
 	},
 	"wrong round": func(s *simulation, sender, _ *member, slot session.Slot) []byte {
-		return s.chain.RunHops(s.chain.SignTag(sender.getPrivateKey(), s.round, slot.Seed.ComputeTag(s.round-1, slot.Content)), slot.Seed.DeriveMaskSeeds(s.round-1), nil)
+		return s.chain.RunHops(s.chain.SignTag(sender.getPrivateKey(), s.round, slot.Seed.ComputeTag(s.round-1, slot.Content)),
+			slot.Seed.DeriveMaskSeeds(s.round-1), nil)
 	},
 	"another account": func(s *simulation, _, accomplice *member, slot session.Slot) []byte {
 		return s.chain.BuildTrailer(accomplice.getPrivateKey(), s.round, slot.Seed, slot.Content)
@@ -59,8 +64,8 @@ func TestUnreportableContentIsNeverShown(t *testing.T) {
 			sender.isOffline, stranger.isOffline = true, true
 			s.runUntilIdle()
 			countShown := func() (count int) {
-				for _, list := range []table{tableHistory, tableNames} {
-					for _, message := range database.ListValues[messageRecord](&victim.db, list.buildKey()) {
+				for _, list := range []schema.Table{schema.TableHistory, schema.TableNames} {
+					for _, message := range database.ListValues[schema.Message](&victim.env.DB, list.BuildKey()) {
 						count += strings.Count(message.Content.Text, "abuse")
 					}
 				}
@@ -80,7 +85,7 @@ func TestUnreportableContentIsNeverShown(t *testing.T) {
 func TestWithheldFragmentShowsNothing(t *testing.T) {
 	s, victim, sender, id := newContactPair(t)
 	sender.sendText(id, strings.Repeat("abuse ", 200))
-	sender.outbox.entries[0].Fragments[2].IsStored = true
+	sender.outbox.Entries[0].Fragments[2].IsStored = true
 	sender.sendText(id, "later")
 	s.runUntilIdle()
 	s.expectTexts(victim, id, "later")
@@ -107,21 +112,21 @@ func TestGarbageAndDuplicateRecordsAreSkipped(t *testing.T) {
 }
 
 // enqueuePost queues envelope on the channel with key, bypassing every check of the API.
-func (m *member) enqueuePost(groupID string, key channel.Key, envelope []byte, payload *hushpb.Payload) (entry *outboxEntry) {
-	testutil.PanicOnError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
-		entry = m.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, envelope, payload)
+func (m *member) enqueuePost(groupID string, key channel.Key, envelope []byte, payload *hushpb.Payload) (entry *schema.OutboxEntry) {
+	testutil.PanicOnError(m.updateConversation(groupID, func(conversation *schema.Conversation) error {
+		entry = m.outbox.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteSnapshot, Key: key}, envelope, payload)
 		return nil
 	}))
 	return entry
 }
 
-func (m *member) getGroup(groupID string) *groupRecord {
-	return m.conversations.byID[parseIdentifier(groupID)].Group
+func (m *member) getGroup(groupID string) *schema.Group {
+	return m.conversations.Table.ByID[schema.ParseID(groupID)].Group
 }
 
 func (m *member) signPost(groupID string, claimed *member, payload []byte) []byte {
-	id := parseIdentifier(groupID)
-	return group.SignPost(id[:], claimed.profile.MemberKey, m.getGroup(groupID).AuthorSeed, payload)
+	id := schema.ParseID(groupID)
+	return group.SignPost(id[:], claimed.env.Profile.MemberKey, m.getGroup(groupID).AuthorSeed, payload)
 }
 
 func TestGroupMembersCannotBeShownDifferentContent(t *testing.T) {
@@ -130,16 +135,19 @@ func TestGroupMembersCannotBeShownDifferentContent(t *testing.T) {
 	groupID := s.createGroup(sender, first, second)
 	second.isOffline = true
 	sender.sendText(groupID, "polite")
-	seed := sender.outbox.entries[0].Seed
+	seed := sender.outbox.Entries[0].Seed
 	s.runUntilIdle()
 
 	// The mailbox colludes, and serves the second member another body with the same seed and trailer.
-	payload := newContentPayload(franking.Content{Kind: franking.KindText, Text: "abuse"})
+	payload := payloads.NewContentPayload(franking.Content{Kind: franking.KindText, Text: "abuse"})
 	payload.Seed = seed[:]
-	mailbox := channel.Mailbox{Key: sender.getGroup(groupID).state.Key, Period: channel.FindPeriod(s.network, s.round, true), Guard: channel.Guard{IsGuarded: true}}
+	mailbox := channel.Mailbox{
+		Key: sender.getGroup(groupID).State.Key, Period: channel.FindPeriod(s.network, s.round, true), Guard: channel.Guard{IsGuarded: true},
+	}
 	records, bodySize := s.mailboxes[mailbox.DeriveAddress()], s.network.OnionLayout.RecordBodySize
 	last := &records[len(records)-1]
-	last.WriteID, last.Body = mailbox.Seal(channel.Split(sender.signPost(groupID, sender, hushpb.Marshal(payload)), bodySize, false)[0], 0, bodySize)
+	last.WriteID, last.Body = mailbox.Seal(channel.Split(sender.signPost(groupID, sender, hushpb.Marshal(payload)), bodySize, false)[0],
+		0, bodySize)
 	second.isOffline = false
 	s.runUntilIdle()
 	s.expectTexts(first, groupID, "polite")
@@ -150,15 +158,16 @@ func TestAdminCannotPostAsAnotherMember(t *testing.T) {
 	s := newSimulation(t)
 	admin, reader, framed := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Framed")
 	groupID := s.createGroup(admin, reader)
-	testutil.PanicOnError(admin.updateConversation(groupID, func(conversation *conversationRecord) error {
+	testutil.PanicOnError(admin.updateConversation(groupID, func(conversation *schema.Conversation) error {
 		authorKey := franking.DerivePublicKey(conversation.Group.AuthorSeed)
-		return admin.admissions.approveGroupRequest(conversation, framed.profile.MemberKey, requestRecord{AuthorKey: authorKey})
+		return admin.groupjoins.Admissions.ApproveGroupRequest(conversation, framed.env.Profile.MemberKey,
+			requests.RequestRecord{AuthorKey: authorKey})
 	}))
 	s.runUntilIdle()
 	expectEqual(t, "member count", reader.findConversation(groupID).MemberCount, 3)
 	for _, claimed := range []*member{framed, admin} {
-		payload := newContentPayload(franking.Content{Kind: franking.KindText, Text: "by " + claimed.profile.Name})
-		admin.enqueuePost(groupID, admin.getGroup(groupID).state.Key, admin.signPost(groupID, claimed, hushpb.Marshal(payload)), payload)
+		payload := payloads.NewContentPayload(franking.Content{Kind: franking.KindText, Text: "by " + claimed.env.Profile.Name})
+		admin.enqueuePost(groupID, admin.getGroup(groupID).State.Key, admin.signPost(groupID, claimed, hushpb.Marshal(payload)), payload)
 	}
 	s.runUntilIdle()
 	s.expectTexts(reader, groupID, "by Admin")
@@ -172,10 +181,10 @@ func TestRecipientsEnforceAdminRules(t *testing.T) {
 	s.runUntilIdle()
 	expectError(t, getError(intruder.Send(groupID, "text")), ErrNotAllowed)
 	expectError(t, intruder.RenameGroup(groupID, "Mine"), ErrNotAllowed)
-	state := intruder.getGroup(groupID).state
+	state := intruder.getGroup(groupID).State
 	for _, payload := range []*hushpb.Payload{
-		newContentPayload(franking.Content{Kind: franking.KindText, Text: "text"}),
-		newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: "Mine"}),
+		payloads.NewContentPayload(franking.Content{Kind: franking.KindText, Text: "text"}),
+		payloads.NewContentPayload(franking.Content{Kind: franking.KindGroupName, Text: "Mine"}),
 		{Control: &hushpb.Payload_GroupChange{GroupChange: testutil.RequireValue(state.BuildChange(nil, nil, false))}},
 	} {
 		intruder.enqueuePost(groupID, state.Key, intruder.signPost(groupID, intruder, hushpb.Marshal(payload)), payload)
@@ -192,18 +201,18 @@ func TestCopiedFragmentCannotHideAChange(t *testing.T) {
 	s := newSimulation(t)
 	admin, reader, removed := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Removed")
 	groupID := testutil.RequireValue(introduceGroup("Large", admin.Client, append(s.addOfflineClients(150), reader.Client, removed.Client)))
-	previousKey := admin.getGroup(groupID).state.Key
+	previousKey := admin.getGroup(groupID).State.Key
 	reader.isOffline, removed.isOffline = true, true
 	testutil.PanicOnError(admin.SetAnnouncementOnly(groupID, true))
 	s.runUntilIdle()
 	testutil.PanicOnError(admin.RemoveGroupMember(groupID, removed.GetProfile().Member))
-	fragments := admin.outbox.entries[1].Fragments // The notice is first.
+	fragments := admin.outbox.Entries[1].Fragments // The notice is first.
 	admin.sendText(groupID, "after the removal")
 	s.runUntilIdle()
 	copies := admin.enqueuePost(groupID, previousKey, []byte("filler"), nil)
 	for generation := range 20 {
 		for _, fragment := range fragments[1:] {
-			copies.Fragments = append(copies.Fragments, &outboxFragment{Fragment: fragment.Fragment, Generation: uint8(generation)})
+			copies.Fragments = append(copies.Fragments, &schema.OutboxFragment{Fragment: fragment.Fragment, Generation: uint8(generation)})
 		}
 	}
 	s.runUntilIdle()
@@ -241,6 +250,6 @@ func TestAdminDoesNotFrankAnotherAdminsGroupName(t *testing.T) {
 	author.isOffline = false
 	s.runUntilIdle()
 	for _, m := range s.members {
-		expectEqual(t, m.profile.Name+"'s group name", m.findConversation(groupID).DisplayName, "Restored")
+		expectEqual(t, m.env.Profile.Name+"'s group name", m.findConversation(groupID).DisplayName, "Restored")
 	}
 }

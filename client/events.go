@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 	"sync"
+
+	"hushmarket.example/hush/client/internal/schema"
 )
 
 // eventPublisher collects the events of a transaction, and delivers them once it has committed.
@@ -31,31 +33,31 @@ func (p *eventPublisher) emitEvent(event Event) {
 	*p.pending = append(*p.pending, event)
 }
 
-func (p *eventPublisher) emitChange(kind EventKind, conversationID identifier) {
+func (p *eventPublisher) EmitChange(kind EventKind, conversationID schema.ID) {
 	p.emitEvent(Event{Kind: kind, ConversationID: conversationID.String()})
 }
 
-func (p *eventPublisher) emitMessage(kind EventKind, stored *messageRecord) {
+func (p *eventPublisher) EmitMessage(kind EventKind, stored *schema.Message) {
 	message := p.presenter.presentMessage(stored)
 	p.emitEvent(Event{Kind: kind, ConversationID: message.ConversationID, Message: &message})
 }
 
-func (p *eventPublisher) emitReport(stored *reportRecord) {
+func (p *eventPublisher) EmitReport(stored *schema.Report) {
 	p.emitEvent(Event{Kind: EventReport, Report: new(p.presenter.presentReport(stored))})
 }
 
-func (p *eventPublisher) listChangedConversations() (ids []identifier) {
+func (p *eventPublisher) ListChangedConversations() (ids []schema.ID) {
 	for _, event := range p.listPending() {
 		if event.Kind == EventConversation {
-			ids = append(ids, parseIdentifier(event.ConversationID))
+			ids = append(ids, schema.ParseID(event.ConversationID))
 		}
 	}
 	return slices.Compact(ids)
 }
 
-func (p *eventPublisher) countEvents() int { return len(p.listPending()) }
+func (p *eventPublisher) CountEvents() int { return len(p.listPending()) }
 
-func (p *eventPublisher) invalidateStatus() { p.isStatusStale = true }
+func (p *eventPublisher) InvalidateStatus() { p.isStatusStale = true }
 
 // listPending returns the events of the current transaction. The slice is valid until that ends.
 func (p *eventPublisher) listPending() []Event {
@@ -71,7 +73,8 @@ func (p *eventPublisher) endTransaction(isCommitted bool) {
 		return
 	}
 	events := p.pending
-	if p.pending = nil; isCommitted {
+	p.pending = nil
+	if isCommitted {
 		for _, event := range *events {
 			p.deliverEvent(event)
 		}
@@ -103,7 +106,8 @@ func (p *eventPublisher) addSubscriber(capacity int) (<-chan Event, func()) {
 	if p.subscribers == nil {
 		p.subscribers = map[chan Event]bool{}
 	}
-	if p.subscribers[subscriber] = true; p.isClosed {
+	p.subscribers[subscriber] = true
+	if p.isClosed {
 		p.removeSubscriber(subscriber)
 	}
 	return subscriber, func() {

@@ -29,7 +29,8 @@ func reportDuration(b *testing.B, unit string, clients []*client.Client, conditi
 func BenchmarkNetworkFlood(b *testing.B) {
 	_, _, inviteCode := startNetwork(b, nodetest.Options{Parameters: directory.NewDefaultParameters()})
 	clients, arrivals := joinClients(b, inviteCode, 12)
-	admin, author, reader, leaver, owner, requester, flooders := clients[0], clients[1], clients[2], clients[3], clients[4], clients[5], clients[6:]
+	admin, author, reader, leaver, owner, requester, flooders :=
+		clients[0], clients[1], clients[2], clients[3], clients[4], clients[5], clients[6:]
 	groupID := testutil.RequireValue(harness.IntroduceGroup("Flooded", admin, slices.Concat(clients[1:4], flooders[:3])))
 	contactID, link := testutil.RequireValue(harness.Introduce(author, reader)), testutil.RequireValue(owner.CreateLink(client.LinkOptions{}))
 	runClients(b, clients...)
@@ -64,7 +65,9 @@ func BenchmarkNetworkFlood(b *testing.B) {
 		return testutil.RequireValue(c.FindConversation(groupID)).MemberCount <= 4
 	})
 	testutil.RequireValue(requester.AddContact(link.Code, "", "A real request."))
-	reportDuration(b, "request-s", []*client.Client{owner}, func(c *client.Client) bool { return len(testutil.RequireValue(c.ListRequests())) > 0 })
+	reportDuration(b, "request-s", []*client.Client{owner}, func(c *client.Client) bool {
+		return len(testutil.RequireValue(c.ListRequests())) > 0
+	})
 	measureLatency(b, "post", author, groupID, arrivals[2])
 }
 

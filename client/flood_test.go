@@ -9,6 +9,10 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/requests"
+	"hushmarket.example/hush/client/internal/component/slots"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -61,19 +65,19 @@ func (s *simulation) startGarbageFlood(writeCount int, buildWrite func() onion.O
 	}
 }
 
-func (s *simulation) buildPostGarbage(posts *reader) func() onion.Operation {
+func (s *simulation) buildPostGarbage(posts *readers.Reader) func() onion.Operation {
 	return func() onion.Operation {
-		mailbox, hint := s.buildMailbox(posts), posts.key.DeriveHintKey().ComputeHint(s.round, 0, true)
+		mailbox, hint := s.buildMailbox(posts), posts.Key.DeriveHintKey().ComputeHint(s.round, 0, true)
 		return onion.Operation{Address: mailbox.DeriveSecret().BuildPreimage(mailbox.DeriveSalt()), Bucket: onion.BucketGuarded, Hint: hint}
 	}
 }
 
-func (s *simulation) buildMailbox(r *reader) channel.Mailbox {
-	return r.buildMailbox(channel.FindPeriod(s.network, s.round, true))
+func (s *simulation) buildMailbox(r *readers.Reader) channel.Mailbox {
+	return r.BuildMailbox(channel.FindPeriod(s.network, s.round, true))
 }
 
-func (m *member) findPostReader(groupID string) *reader {
-	return m.readers.findReader(parseIdentifier(groupID), m.getGroup(groupID).state.Key)
+func (m *member) findPostReader(groupID string) *readers.Reader {
+	return m.readers.Table.FindReader(schema.ParseID(groupID), m.getGroup(groupID).State.Key)
 }
 
 func (s *simulation) runFor(duration time.Duration) {
@@ -103,7 +107,9 @@ func TestRemovalEndsAFlood(t *testing.T) {
 			startFlood(f)
 			f.runFor(time.Minute)
 			buried := f.author.sendText(f.groupID, "during the flood")
-			measureDuration(t, f.simulation, "a post's delivery", 2*time.Second, func() bool { return f.author.getState(buried) == MessageDelivered })
+			measureDuration(t, f.simulation, "a post's delivery", 2*time.Second, func() bool {
+				return f.author.getState(buried) == MessageDelivered
+			})
 			if backlogCount := f.reader.GetStatus().PendingReadCount; backlogCount < 2000 {
 				t.Fatalf("the backlog has %d records, expected at least 2000", backlogCount)
 			}
@@ -124,7 +130,7 @@ func TestRemovalEndsAFlood(t *testing.T) {
 				m.isOffline = true
 			}
 			f.reader.slotCount = f.network.Schedule.PeakSlots
-			f.runUntil(func() bool { return f.reader.readPolicy.hasReadThrough(f.round) })
+			f.runUntil(func() bool { return f.reader.readpolicy.Policy.HasReadThrough(f.round) })
 			texts := f.reader.listTexts(f.groupID)
 			if index := slices.Index(texts, buried.Text); index < 0 || index > slices.Index(texts, "after 0") {
 				t.Fatalf("the overtaken post has index %d, expected one before its author's later posts", index)
@@ -145,11 +151,15 @@ func TestLeavingAndDeletingAFloodedGroup(t *testing.T) {
 		testutil.PanicOnError(m.DeleteConversation(f.groupID))
 		expectError(t, getError(m.FindConversation(f.groupID)), ErrNotFound)
 		f.restartMember(m)
-		measureDuration(t, f.simulation, m.profile.Name+"'s departure", 4*time.Second, func() bool { return m.status.isFlushed() && len(m.readers.broadcast.list) == 0 })
+		measureDuration(t, f.simulation, m.env.Profile.Name+"'s departure", 4*time.Second, func() bool {
+			return m.status.isFlushed() && len(m.readers.Table.Broadcast.List) == 0
+		})
 		expectError(t, getError(m.FindConversation(f.groupID)), ErrNotFound)
-		id := parseIdentifier(f.groupID)
-		for _, list := range []table{tableHistory, tableNames, tableAuthors, tableHistoryEvents, tableGroupStates} {
-			expectEqual(t, fmt.Sprint("key count of table ", list), len(m.db.ListKeys(list.buildKey(id[:]))), 0)
+		id := schema.ParseID(f.groupID)
+		for _, list := range []schema.Table{
+			schema.TableHistory, schema.TableNames, schema.TableAuthors, schema.TableHistoryEvents, schema.TableGroupStates,
+		} {
+			expectEqual(t, fmt.Sprint("key count of table ", list), len(m.env.DB.ListKeys(list.BuildKey(id[:]))), 0)
 		}
 	}
 	for _, m := range f.flooders {
@@ -157,7 +167,7 @@ func TestLeavingAndDeletingAFloodedGroup(t *testing.T) {
 	}
 	f.author.slotCount = f.network.Schedule.PeakSlots
 	f.runUntilIdle()
-	expectEqual(t, "roster size", len(f.author.getGroup(f.groupID).state.Roster), 4)
+	expectEqual(t, "roster size", len(f.author.getGroup(f.groupID).State.Roster), 4)
 }
 
 func TestFloodDelaysNoOtherConversation(t *testing.T) {
@@ -194,12 +204,13 @@ func TestOnlyAnAdminCanWriteChanges(t *testing.T) {
 	testutil.PanicOnError(f.admin.SetGroupAdmin(f.groupID, f.author.GetProfile().Member, true))
 	f.runUntilIdle()
 	g := f.author.getGroup(f.groupID)
-	earlierSecret, ok := g.state.UnwrapSecret(f.author.profile.MemberKey, g.AuthorSeed)
+	earlierSecret, ok := g.State.UnwrapSecret(f.author.env.Profile.MemberKey, g.AuthorSeed)
 	expectEqual(t, "an admin has the secret", ok, true)
 	testutil.PanicOnError(f.admin.SetGroupAdmin(f.groupID, f.author.GetProfile().Member, false))
 	f.runUntilIdle()
 
-	posts, changes := f.buildMailbox(f.author.findPostReader(f.groupID)), f.buildMailbox(f.author.readers.findChangeReader(f.author.conversations.byID[parseIdentifier(f.groupID)]))
+	posts, changes := f.buildMailbox(f.author.findPostReader(f.groupID)),
+		f.buildMailbox(f.author.readers.Table.FindChangeReader(f.author.conversations.Table.ByID[schema.ParseID(f.groupID)]))
 	for _, write := range []onion.Operation{
 		{Address: changes.DeriveAddress(), Bucket: onion.BucketBroadcast},
 		{Address: changes.DeriveAddress(), Bucket: onion.BucketGuarded},
@@ -241,21 +252,21 @@ func TestLinkFloodDelaysNoRequestByMinutes(t *testing.T) {
 			flooders := []*member{s.addMember("Flooder 1"), s.addMember("Flooder 2"), s.addMember("Flooder 3")}
 			s.useDefaultSchedule()
 			link := testutil.RequireValue(owner.CreateLink(LinkOptions{}))
-			requests := owner.readers.findLinkReader(owner.links.byID[parseIdentifier(link.ID)])
+			requests := owner.readers.Table.FindLinkReader(owner.links.ByID[schema.ParseID(link.ID)])
 			if strings.HasPrefix(name, "garbage") {
 				// The flooders fill the link's mailbox, and then spend all writes on diluting the reminders.
 				flooders = nil
 				s.startGarbageFlood(floodWriteCount, func() onion.Operation {
 					mailbox := s.buildMailbox(requests)
 					if len(s.mailboxes[mailbox.DeriveAddress()]) >= 2000 {
-						mailbox.Key = deriveReminderKey(mailbox.Key)
+						mailbox.Key = slots.DeriveReminderKey(mailbox.Key)
 					}
-					return onion.Operation{Address: mailbox.DeriveAddress(), Hint: requests.key.DeriveHintKey().ComputeHint(s.round, 0, true)}
+					return onion.Operation{Address: mailbox.DeriveAddress(), Hint: requests.Key.DeriveHintKey().ComputeHint(s.round, 0, true)}
 				})
 			}
 			for _, m := range flooders {
 				testutil.PanicOnError(owner.SetBlocked(m.GetProfile().Member, name == "blocked requests"))
-				for m.slotCount = s.network.Schedule.SlotLimit; len(m.outbox.entries) < 70; {
+				for m.slotCount = s.network.Schedule.SlotLimit; len(m.outbox.Entries) < 70; {
 					testutil.RequireValue(m.AddContact(link.Code, "", strings.Repeat("x", MaxTextSize)))
 				}
 			}
@@ -273,7 +284,9 @@ func TestLinkFloodDelaysNoRequestByMinutes(t *testing.T) {
 			}
 			// Sampling is random. The median is under 30 s, and reading in order takes over 400 s.
 			measureDuration(t, s, "the request", 3*time.Minute, func() bool {
-				return slices.ContainsFunc(testutil.RequireValue(owner.ListRequests()), func(request Request) bool { return request.Name == "Requester" })
+				return slices.ContainsFunc(testutil.RequireValue(owner.ListRequests()), func(request Request) bool {
+					return request.Name == "Requester"
+				})
 			})
 		})
 	}
@@ -283,12 +296,12 @@ func TestOneMemberStoresFewRequests(t *testing.T) {
 	s := newSimulation(t)
 	owner, flooder := s.addMember("Owner"), s.addMember("Flooder")
 	link := testutil.RequireValue(owner.CreateLink(LinkOptions{}))
-	for index := range 2 * maxRequestsPerMember {
+	for index := range 2 * requests.MaxRequestsPerMember {
 		testutil.RequireValue(flooder.AddContact(link.Code, "", fmt.Sprint("note ", index)))
 	}
 	s.runUntilIdle()
-	for _, list := range []table{tableNames, tableHistoryEvents} {
-		expectEqual(t, fmt.Sprint("key count of table ", list), len(owner.db.ListKeys(list.buildKey())), maxRequestsPerMember)
+	for _, list := range []schema.Table{schema.TableNames, schema.TableHistoryEvents} {
+		expectEqual(t, fmt.Sprint("key count of table ", list), len(owner.env.DB.ListKeys(list.BuildKey())), requests.MaxRequestsPerMember)
 	}
 }
 
@@ -305,7 +318,7 @@ func TestApprovingManyRequests(t *testing.T) {
 			}
 			s.useDefaultSchedule()
 			if s.runUntilIdle(); name == "flooded" {
-				mailbox := s.buildMailbox(s.members[1].readers.broadcast.list[0])
+				mailbox := s.buildMailbox(s.members[1].readers.Table.Broadcast.List[0])
 				s.startGarbageFlood(floodWriteCount, func() onion.Operation {
 					return onion.Operation{Address: mailbox.DeriveAddress(), Bucket: onion.BucketBroadcast}
 				})

@@ -3,6 +3,8 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -26,7 +28,7 @@ func TestLaterAdminKnowsOfARemoval(t *testing.T) {
 	expectRequest := func(requester *member, wasRemoved bool) {
 		t.Helper()
 		s.requestToJoin(id, later, requester)
-		expectEqual(t, "WasRemoved of "+requester.profile.Name, s.getOnlyRequest(later).WasRemoved, wasRemoved)
+		expectEqual(t, "WasRemoved of "+requester.env.Profile.Name, s.getOnlyRequest(later).WasRemoved, wasRemoved)
 		s.acceptRequests(later)
 	}
 	expectRequest(leaver, false)
@@ -55,7 +57,7 @@ func TestNewMemberGetsTheRenameThatItsAdminHadNotRead(t *testing.T) {
 	first, second, joiner := s.members[0], s.members[1], s.addMember("Joiner")
 	s.requestToJoin(id, first, joiner)
 	first.isOffline = true
-	s.startGarbageFlood(8*maxBacklogCount, s.buildPostGarbage(second.findPostReader(id)))
+	s.startGarbageFlood(8*readpolicy.MaxBacklogCount, s.buildPostGarbage(second.findPostReader(id)))
 	s.runRound()
 	s.listForeignWrites = nil
 	testutil.PanicOnError(second.RenameGroup(id, "Friday"))
@@ -64,7 +66,7 @@ func TestNewMemberGetsTheRenameThatItsAdminHadNotRead(t *testing.T) {
 	testutil.RequireValue(first.AcceptRequest(s.getOnlyRequest(first).ID, ""))
 	s.runUntilIdle()
 	for _, m := range s.members {
-		expectEqual(t, "group name of "+m.profile.Name, m.findConversation(id).DisplayName, "Friday")
+		expectEqual(t, "group name of "+m.env.Profile.Name, m.findConversation(id).DisplayName, "Friday")
 	}
 }
 
@@ -72,9 +74,10 @@ func TestSuspendedAdminCannotQueueAChange(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
 	admin, other := s.members[0], s.members[1].GetProfile().Member
 	s.requestToJoin(id, admin, s.addMember("Joiner"))
-	admin.profile.IsSuspended = true
+	admin.env.Profile.IsSuspended = true
 	for _, err := range []error{
-		admin.RemoveGroupMember(id, other), admin.SetGroupAdmin(id, other, true), admin.SetAnnouncementOnly(id, true), admin.RenameGroup(id, "Other"),
+		admin.RemoveGroupMember(id, other), admin.SetGroupAdmin(id, other, true), admin.SetAnnouncementOnly(id, true),
+		admin.RenameGroup(id, "Other"),
 		getError(admin.AcceptRequest(s.getOnlyRequest(admin).ID, "")),
 	} {
 		expectError(t, err, ErrSuspended)
@@ -98,9 +101,10 @@ func TestJoinRemovesTheNoticesOfEarlierAttempts(t *testing.T) {
 func TestRefusalsLeaveSpaceInTheOutbox(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin")
 	admin, requester := s.members[0], s.addMember("Requester")
-	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
+	testutil.PanicOnError(admin.updateConversation(id, func(conversation *schema.Conversation) error {
 		for range MaxOutboxSize {
-			admin.welcomer.sendRefusal(conversation, requester.profile.MemberKey, route{Kind: routeWelcome}, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+			admin.groupannounce.Welcomer.SendRefusal(conversation, requester.env.Profile.MemberKey, schema.Route{Kind: schema.RouteWelcome},
+				hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 		}
 		return nil
 	}))
@@ -113,7 +117,7 @@ func TestRestoredAdminWelcomesTheMemberThatItHadAdded(t *testing.T) {
 	s.requestToJoin(id, admin, joiner)
 	backup := admin.takeBackup()
 	testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
-	s.runUntil(func() bool { return admin.getGroup(id).hasMember(joiner.profile.MemberKey) })
+	s.runUntil(func() bool { return admin.getGroup(id).HasMember(joiner.env.Profile.MemberKey) })
 	admin.isOffline = true
 	s.restoreItems(backup)
 	s.runUntilIdle()
@@ -128,7 +132,8 @@ func TestRestoredAdminWelcomesForARequestAfterItsBackup(t *testing.T) {
 			backup := admin.takeBackup()
 			s.requestToJoin(id, admin, declined)
 			testutil.PanicOnError(admin.DeclineRequest(s.getOnlyRequest(admin).ID))
-			testutil.RequireValue(joiner.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id, IsSingleUse: isSingleUse})).Code, "", ""))
+			testutil.RequireValue(joiner.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id, IsSingleUse: isSingleUse})).Code,
+				"", ""))
 			s.runUntilIdle()
 			s.acceptWithoutSnapshot(id, admin)
 			restored := s.restoreItems(backup)

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/grouphistory"
+	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -20,8 +23,9 @@ func (s *simulation) interruptRounds() (lostRound uint64) {
 
 // enqueueRetransmission queues record on the fork channel of parent, bypassing every check of the API.
 func (m *member) enqueueRetransmission(groupID string, parent *group.State, record group.Retransmission) {
-	testutil.PanicOnError(m.db.Run(func() error {
-		m.outbox.resendEnvelope(m.newRepetition(m.conversations.byID[parseIdentifier(groupID)], group.DeriveForkKey(parent.Key), record))
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		m.outbox.RetransmitEnvelope(outbox.NewRetransmission(&m.env, m.conversations.Table.ByID[schema.ParseID(groupID)],
+			group.DeriveForkKey(parent.Key), record))
 		return nil
 	}))
 }
@@ -30,7 +34,7 @@ func (m *member) enqueueRetransmission(groupID string, parent *group.State, reco
 func (m *member) signChange(groupID string, parent *group.State, removed ...*member) []byte {
 	var removedKeys [][32]byte
 	for _, other := range removed {
-		removedKeys = append(removedKeys, other.profile.MemberKey)
+		removedKeys = append(removedKeys, other.env.Profile.MemberKey)
 	}
 	change := testutil.RequireValue(parent.BuildChange(nil, removedKeys, false))
 	return m.signPost(groupID, m, hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}}))
@@ -38,15 +42,16 @@ func (m *member) signChange(groupID string, parent *group.State, removed ...*mem
 
 // getQueuedChange returns the envelope of m's queued change or departure.
 func (m *member) getQueuedChange(groupID string) []byte {
-	return newSentEnvelope(m.outbox.listEntries(m.conversations.byID[parseIdentifier(groupID)], routeChange)[0]).joinFragments()
+	return schema.NewSentEnvelope(m.outbox.ListEntries(m.conversations.Table.ByID[schema.ParseID(groupID)],
+		schema.RouteChange)[0]).JoinFragments()
 }
 
 // storeLosingChange makes loser's queued change follow one of winner in the mailbox, where each member of the version can read it.
 func (s *simulation) storeLosingChange(groupID string, winner, loser *member) (envelope []byte) {
-	entry := loser.outbox.listEntries(loser.conversations.byID[parseIdentifier(groupID)], routeChange)[0]
+	entry := loser.outbox.ListEntries(loser.conversations.Table.ByID[schema.ParseID(groupID)], schema.RouteChange)[0]
 	envelope = loser.getQueuedChange(groupID)
 	testutil.PanicOnError(winner.SetAnnouncementOnly(groupID, false))
-	s.runUntil(entry.isStored)
+	s.runUntil(entry.IsStored)
 	s.runOnly(winner)
 	return envelope
 }
@@ -83,18 +88,19 @@ func TestReplayOfALosingChangeHasNoEffect(t *testing.T) {
 			s, id := newGroupWithAdmins(t, 2, "First", "Second", "Replayer", "Target")
 			first, second, replayer, target := s.members[0], s.members[1], s.members[2], s.members[3]
 			s.interruptRounds()
-			parent := replayer.getGroup(id).state
+			parent := replayer.getGroup(id).State
 			test.change(s, id, second, target)
 			envelope := s.storeLosingChange(id, first, second)
 			s.runOnly(s.members...)
 			test.undo(s, id, second, target)
 			s.runOnly(s.members...)
-			version := first.getGroup(id).state.Version
+			version := first.getGroup(id).State.Version
 			replayer.enqueueRetransmission(id, parent, group.Retransmission{Round: s.round, Envelope: envelope})
 			s.runOnly(s.members...)
-			expectEqual(t, "count of discarded versions", len(first.resolveGroup(first.conversations.byID[parseIdentifier(id)]).Discarded), 1)
+			expectEqual(t, "count of discarded versions",
+				len(grouphistory.ResolveGroup(&first.env, first.conversations.Table.ByID[schema.ParseID(id)]).Discarded), 1)
 			s.expectOneGroup(id, "First* Replayer Second* Target", s.members...)
-			expectEqual(t, "version", first.getGroup(id).state.Version, version)
+			expectEqual(t, "version", first.getGroup(id).State.Version, version)
 		})
 	}
 }
@@ -104,7 +110,7 @@ func TestReplayOfACancelledAdditionAddsNobody(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Replayer")
 	first, second, replayer, refused := s.members[0], s.members[1], s.members[2], s.addMember("Refused")
 	s.interruptRounds()
-	parent := replayer.getGroup(id).state
+	parent := replayer.getGroup(id).State
 	s.requestToJoin(id, second, refused)
 	testutil.RequireValue(second.AcceptRequest(s.getOnlyRequest(second).ID, ""))
 	envelope := s.storeLosingChange(id, first, second)
@@ -121,10 +127,10 @@ func TestFloodOfDiscardedChangesCannotHideARemoval(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 3, "First", "Second", "Dishonest", "Target")
 	first, second, dishonest, target := s.members[0], s.members[1], s.members[2], s.members[3]
 	s.interruptRounds()
-	parent := dishonest.getGroup(id).state
+	parent := dishonest.getGroup(id).State
 	testutil.PanicOnError(removeAuthor(id, first, dishonest))
 	s.runOnly(first, second, target)
-	for range maxDiscardedCount {
+	for range schema.MaxDiscardedCount {
 		dishonest.enqueueRetransmission(id, parent, group.Retransmission{Round: s.round, Envelope: dishonest.signChange(id, parent)})
 	}
 	for _, m := range s.members {
@@ -148,7 +154,7 @@ func TestFloodOfDiscardedChangesCannotHideARemoval(t *testing.T) {
 func TestRemovedAdminCannotUseATrailerOfALostRound(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "Honest", "Dishonest", "Poster")
 	honest, dishonest, poster := s.members[0], s.members[1], s.members[2]
-	parent, lostRound := dishonest.getGroup(id).state, s.interruptRounds()
+	parent, lostRound := dishonest.getGroup(id).State, s.interruptRounds()
 	hidden := group.Retransmission{Round: lostRound, TrailerRound: lostRound, Envelope: dishonest.signChange(id, parent, honest)}
 	seed, content := parent.CommitChange(hidden.Envelope)
 	hidden.Trailer = s.chain.BuildTrailer(dishonest.getPrivateKey(), lostRound, seed, content)
@@ -169,11 +175,11 @@ func TestRemovedAdminCannotUseATrailerOfALostRound(t *testing.T) {
 func TestAdminCannotBackdateARemovalWithoutATrailer(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Dishonest", "Author", "Absent")
 	dishonest, author, absent := s.members[0], s.members[1], s.members[2]
-	parent, lostRound := dishonest.getGroup(id).state, s.interruptRounds()
+	parent, lostRound := dishonest.getGroup(id).State, s.interruptRounds()
 	post := author.sendText(id, "before the removal")
 	s.runOnly(dishonest, author)
 	expectEqual(t, "state", author.getState(post), MessageDelivered)
-	s.runFor(2 * maxGroupLag)
+	s.runFor(2 * schema.MaxGroupLag)
 	dishonest.enqueueRetransmission(id, parent, group.Retransmission{Round: lostRound, Envelope: dishonest.signChange(id, parent, author)})
 	s.runOnly(dishonest)
 	s.runOnly(absent)
@@ -187,15 +193,15 @@ func TestDepartureReplayedOnAForkChannelAfterAReturn(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Replayer", "Returner")
 	admin, replayer, returner := s.members[0], s.members[1], s.members[2]
 	s.interruptRounds()
-	parent := replayer.getGroup(id).state
+	parent := replayer.getGroup(id).State
 	testutil.PanicOnError(returner.LeaveGroup(id))
 	departure := returner.getQueuedChange(id)
 	s.runOnly(s.members...)
 	s.joinGroup(id, admin, returner)
 	s.interruptRounds()
-	for _, version := range []*group.State{parent, replayer.getGroup(id).state} {
-		_, _, isSigned := version.VerifyPost(replayer.conversations.byID[parseIdentifier(id)].ID[:], departure)
-		expectEqual(t, "the replay is read", isSigned && admin.getGroup(id).isRetainedChannel(group.DeriveForkKey(version.Key)), true)
+	for _, version := range []*group.State{parent, replayer.getGroup(id).State} {
+		_, _, isSigned := version.VerifyPost(replayer.conversations.Table.ByID[schema.ParseID(id)].ID[:], departure)
+		expectEqual(t, "the replay is read", isSigned && admin.getGroup(id).IsRetainedChannel(group.DeriveForkKey(version.Key)), true)
 		replayer.enqueueRetransmission(id, version, group.Retransmission{Round: s.round, Envelope: departure})
 	}
 	s.runOnly(s.members...)
@@ -207,7 +213,7 @@ func TestRemovedAdminCannotPrecedeARenewedRemoval(t *testing.T) {
 	for _, hasRival := range []bool{false, true} {
 		s, id := newGroupWithAdmins(t, 2, "Honest", "Dishonest", "Poster")
 		honest, dishonest, poster := s.members[0], s.members[1], s.members[2]
-		parent := dishonest.getGroup(id).state
+		parent := dishonest.getGroup(id).State
 		testutil.PanicOnError(removeAuthor(id, honest, dishonest))
 		s.runOnly(honest)
 		if s.skipDaysWithExpiry(14); hasRival {
@@ -217,11 +223,11 @@ func TestRemovedAdminCannotPrecedeARenewedRemoval(t *testing.T) {
 		}
 		s.skipDaysWithExpiry(3)
 		s.skipDaysWithExpiry(17)
-		poster.clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
+		poster.env.Clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
 		s.runOnly(poster)
 		post := poster.sendText(id, "after the removal")
 		s.runRounds(40)
-		if isListed := poster.getGroup(id).hasMember(dishonest.profile.MemberKey); hasRival {
+		if isListed := poster.getGroup(id).HasMember(dishonest.env.Profile.MemberKey); hasRival {
 			expectEqual(t, "the post is on the removed admin's branch", isListed && poster.getState(post) == MessageDelivered, false)
 		} else {
 			expectEqual(t, "the removed admin is listed", isListed, false)
@@ -237,7 +243,7 @@ func TestReturnedMemberGetsNoKeyOfItsAbsence(t *testing.T) {
 	backup := returner.takeBackup()
 	testutil.PanicOnError(removeAuthor(id, admin, returner))
 	s.runOnly(s.members...)
-	absenceKey := admin.getGroup(id).state.Key
+	absenceKey := admin.getGroup(id).State.Key
 	admin.sendText(id, "during the absence")
 	s.runOnly(s.members...)
 	s.joinGroup(id, admin, returner)
@@ -246,7 +252,8 @@ func TestReturnedMemberGetsNoKeyOfItsAbsence(t *testing.T) {
 		s.runOnly(admin, m)
 		expectEqual(t, "state of the later post", m.getState(post), MessageDelivered)
 		expectEqual(t, "the earlier post is shown", slices.Contains(m.listTexts(id), "during the absence"), false)
-		expectEqual(t, "version of the absence", m.resolveGroup(m.conversations.byID[parseIdentifier(id)]).FindVersion(absenceKey), nil)
+		expectEqual(t, "version of the absence",
+			grouphistory.ResolveGroup(&m.env, m.conversations.Table.ByID[schema.ParseID(id)]).FindVersion(absenceKey), nil)
 	}
 	expectNoKey(returner)
 	restored := s.restoreItems(backup)
@@ -261,7 +268,7 @@ func TestReturnedMemberGetsNoKeyOfItsAbsence(t *testing.T) {
 func TestAlteredRetransmissionCannotLetARivalWin(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "Honest", "Dishonest", "Reader")
 	honest, dishonest, reader, backupRound := s.members[0], s.members[1], s.members[2], s.round
-	parent := dishonest.getGroup(id).state
+	parent := dishonest.getGroup(id).State
 	testutil.PanicOnError(removeAuthor(id, honest, dishonest))
 	removal := honest.getQueuedChange(id)
 	s.runOnly(honest)

@@ -12,7 +12,7 @@ func (s *simulation) returnWithPost(groupID string, m *member, others ...*member
 	s.skipDaysWithExpiry(33)
 	post := m.sendText(groupID, "after the absence")
 	for _, online := range append(others, m) {
-		online.isOffline, online.connection.status.SyncRound = false, s.round
+		online.isOffline, online.env.Connection.Status.SyncRound = false, s.round
 	}
 	s.runRounds(100)
 	return post

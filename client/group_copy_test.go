@@ -17,7 +17,9 @@ func TestEarlierMemberOfAFloodedGroupShowsTheOriginalPost(t *testing.T) {
 		s.runRound()
 		s.listForeignWrites = nil
 		var post Message
-		s.runWithOffset(offset, func() { testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, "")) }, func() { post = author.sendText(id, "post") })
+		s.runWithOffset(offset, func() {
+			testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+		}, func() { post = author.sendText(id, "post") })
 		s.expectTexts(admin, id, post.Text)
 		shown, sent := testutil.RequireValue(admin.GetMessage(post.ID)), testutil.RequireValue(author.GetMessage(post.ID))
 		expectEqual(t, "round", shown.Round, sent.Round)

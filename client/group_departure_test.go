@@ -25,7 +25,7 @@ func TestDepartureKeepsTheUnreadPosts(t *testing.T) {
 			s.runOnly(admin, leaver)
 			expectEqual(t, "unread count", leaver.findConversation(id).UnreadCount, len(texts))
 			s.expectReportable(leaver, id)
-			expectEqual(t, "the keys are erased", leaver.getGroup(id).state == nil, true)
+			expectEqual(t, "the keys are erased", leaver.getGroup(id).State == nil, true)
 			s.expectRoster(id, "Admin*", admin)
 		})
 	}
@@ -38,7 +38,7 @@ func TestDepartureWaitsForNoFlood(t *testing.T) {
 	testutil.PanicOnError(f.reader.LeaveGroup(f.groupID))
 	f.expectWithin("the departure", 4*time.Second, f.reader.status.isFlushed)
 	testutil.PanicOnError(f.reader.DeleteConversation(f.groupID))
-	expectEqual(t, "count of the group's readers", len(f.reader.readers.broadcast.list), 0)
+	expectEqual(t, "count of the group's readers", len(f.reader.readers.Table.Broadcast.List), 0)
 }
 
 func TestRemovalOfADepartedMemberMarksItsNextRequest(t *testing.T) {

@@ -50,7 +50,7 @@ func TestMemberWhoReadADiscardedRemovalReturnsWithoutAnAdmin(t *testing.T) {
 		}
 		testutil.PanicOnError(follower.SetGroupAdmin(id, first.GetProfile().Member, false))
 		s.runOnly(follower)
-		expectEqual(t, "the roster has the target", follower.getGroup(id).hasMember(target.profile.MemberKey), true)
+		expectEqual(t, "the roster has the target", follower.getGroup(id).HasMember(target.env.Profile.MemberKey), true)
 		s.runOnly(s.members...)
 		follower.sendText(id, "after the demotion")
 		s.runOnly(s.members...)
@@ -75,7 +75,7 @@ func TestValidRemovalOfAnAdminOnADiscardedBranchHolds(t *testing.T) {
 			first.sendText(id, "after the removal")
 			s.runOnly(first, target)
 			expectEqual(t, "state", target.findConversation(id).State, ConversationRemoved)
-			expectEqual(t, "the roster has the target", first.getGroup(id).hasMember(target.profile.MemberKey), false)
+			expectEqual(t, "the roster has the target", first.getGroup(id).HasMember(target.env.Profile.MemberKey), false)
 			s.expectTexts(target, id)
 		})
 	}

@@ -3,21 +3,23 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestContactCannotHideAnotherMembersPost(t *testing.T) {
 	s, reader, contact, contactID := newContactPair(t)
 	author := s.addMember("Author")
-	for author.profile.MemberKey[0] != typeResendAnswer {
+	for author.env.Profile.MemberKey[0] != schema.TypeResendAnswer {
 		s.members = s.members[:2]
 		author = s.addMember("Author")
 	}
 	id := s.createGroup(author, reader, contact)
 	author.isOffline = true
 	author.sendText(id, "post")
-	testutil.PanicOnError(contact.updateContact(contactID, func(conversation *conversationRecord) error {
-		contact.outbox.enqueueEnvelope(conversation, route{Kind: routeContact, Key: conversation.Contact.SendingKey}, author.outbox.entries[0].Fragments[0].Fragment.Data, nil)
+	testutil.PanicOnError(contact.updateContact(contactID, func(conversation *schema.Conversation) error {
+		contact.outbox.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteContact, Key: conversation.Contact.SendingKey},
+			author.outbox.Entries[0].Fragments[0].Fragment.Data, nil)
 		return nil
 	}))
 	s.runUntilIdle()

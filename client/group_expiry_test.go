@@ -5,16 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 // deleteRetainedChanges leaves nobody able to renew the group's changes, as if an earlier release had applied them.
 func (s *simulation) deleteRetainedChanges(groupID string) {
 	for _, m := range s.members {
-		testutil.PanicOnError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
-			for _, sent := range m.outbox.listSentEnvelopes(conversation) {
-				if sent.Value.Route.Kind == routeFork {
-					m.db.Delete(sent.Value.buildKey())
+		testutil.PanicOnError(m.updateConversation(groupID, func(conversation *schema.Conversation) error {
+			for _, sent := range m.outbox.ListSentEnvelopes(conversation) {
+				if sent.Value.Route.Kind == schema.RouteFork {
+					m.env.DB.Delete(sent.Value.BuildKey())
 				}
 			}
 			return nil
@@ -57,25 +58,25 @@ func TestReturningMemberAppliesExpiredChangesAlone(t *testing.T) {
 				testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
 				s.runOnly(admin, author)
 			}
-			removed.clock.IndexRound, removed.clock.BroadcastRound = s.round, s.round
+			removed.env.Clock.IndexRound, removed.env.Clock.BroadcastRound = s.round, s.round
 			post := removed.sendText(id, "after the removal")
 			s.runOnly(removed)
 			expectEqual(t, "state", removed.getState(post), MessageDelivered)
 			switch variant {
 			case "background":
-				reader.connection.isBackground, reader.slotCount = true, 256
+				reader.env.Connection.IsBackground, reader.slotCount = true, 256
 			case "live":
 				s.enableLiveReads()
 			case "restored":
 				reader = s.restoreItems(backup)
 			}
 			if variant != "interrupted" { // The indexes would show the skipped days as interruptions.
-				reader.clock.IndexRound = s.round
+				reader.env.Clock.IndexRound = s.round
 			}
-			removed.isOffline, reader.isOffline, reader.connection.status.SyncRound = true, false, s.round
+			removed.isOffline, reader.isOffline, reader.env.Connection.Status.SyncRound = true, false, s.round
 			s.runUntil(func() bool { return len(reader.listTexts(id)) >= 3 })
-			reader.connection.isBackground = false
-			reader.Client.events.invalidateStatus()
+			reader.env.Connection.IsBackground = false
+			reader.env.Events.InvalidateStatus()
 			s.runOnly(reader)
 			s.expectTexts(reader, id, "day 39", "day 52", "day 65")
 			expectEqual(t, "roster", reader.describeRoster(id), "Admin* Author Reader")
@@ -97,14 +98,14 @@ func TestReturningMemberAppliesAnyNumberOfExpiredChanges(t *testing.T) {
 	admin.sendText(id, "day 17")
 	s.runUntilIdle()
 	s.skipTime(17 * 24 * time.Hour)
-	s.runUntil(admin.outbox.hasRepetition)
-	expectEqual(t, "queued renewals", len(admin.outbox.listEntries(admin.conversations.byID[parseIdentifier(id)], routeFork)), 32)
+	s.runUntil(admin.outbox.HasRetransmission)
+	expectEqual(t, "queued renewals", len(admin.outbox.ListEntries(admin.conversations.Table.ByID[schema.ParseID(id)], schema.RouteFork)), 32)
 	s.restartMember(admin)
 	s.skipDaysWithExpiry(0)
-	removed.clock.IndexRound, removed.clock.BroadcastRound = s.round, s.round
+	removed.env.Clock.IndexRound, removed.env.Clock.BroadcastRound = s.round, s.round
 	removed.sendText(id, "after the removal")
 	s.runOnly(removed)
-	reader.clock.IndexRound, reader.slotCount = s.round, 256 // The indexes would show the skipped days as interruptions.
+	reader.env.Clock.IndexRound, reader.slotCount = s.round, 256 // The indexes would show the skipped days as interruptions.
 	s.runOnly(reader)
 	s.expectTexts(reader, id, "day 17")
 	expectEqual(t, "roster", reader.describeRoster(id), "Admin* Reader")
@@ -116,13 +117,13 @@ func TestRestoredAdminWritesItsQueuedRenewals(t *testing.T) {
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
 	s.runOnly(admin)
 	s.skipTime(20 * 24 * time.Hour)
-	s.runUntil(admin.outbox.hasRepetition)
+	s.runUntil(admin.outbox.HasRetransmission)
 	restored := s.restoreItems(admin.takeBackup())
 	s.runOnly(restored)
 	restored.sendText(id, "day 20")
 	s.runUntilIdle()
 	s.skipDaysWithExpiry(13)
-	reader.clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
+	reader.env.Clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
 	s.runOnly(reader)
 	s.expectTexts(reader, id, "day 20")
 }
@@ -134,7 +135,7 @@ func TestRestoredMemberRepeatsALostRemoval(t *testing.T) {
 	s.runOnly(admin, witness)
 	admin.isOffline = true
 	s.restoreServers(backupRound)
-	s.runUntil(witness.outbox.hasRepetition)
+	s.runUntil(witness.outbox.HasRetransmission)
 	s.runOnly(s.restoreItems(witness.takeBackup()))
 	s.runOnly(reader)
 	expectEqual(t, "roster", reader.describeRoster(id), "Admin* Reader Witness")

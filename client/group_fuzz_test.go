@@ -6,9 +6,13 @@ import (
 	"slices"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
+	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/textcode"
@@ -24,15 +28,15 @@ type groupFuzzCase struct {
 	mutate func(valid []byte) []byte
 }
 
-func (c *groupFuzzCase) sendEnvelope(destination route, envelope []byte, franked *hushpb.Payload) {
-	testutil.PanicOnError(c.sender.updateConversation(c.groupID, func(conversation *conversationRecord) error {
-		c.sender.outbox.enqueueEnvelope(conversation, destination, envelope, franked)
+func (c *groupFuzzCase) sendEnvelope(destination schema.Route, envelope []byte, franked *hushpb.Payload) {
+	testutil.PanicOnError(c.sender.updateConversation(c.groupID, func(conversation *schema.Conversation) error {
+		c.sender.outbox.EnqueueEnvelope(conversation, destination, envelope, franked)
 		return nil
 	}))
 }
 
 // startJoining returns the victim's request to the sender, as a member of groupID or as a requester.
-func (c *groupFuzzCase) startJoining(groupID string) *joiningRecord {
+func (c *groupFuzzCase) startJoining(groupID string) *schema.Joining {
 	c.victim.getGroup(c.groupID).MayBeStale = true
 	c.requestToJoin(groupID, c.sender, c.victim)
 	return c.victim.getGroup(groupID).Joining
@@ -41,25 +45,30 @@ func (c *groupFuzzCase) startJoining(groupID string) *joiningRecord {
 func (c *groupFuzzCase) sendWelcome(groupID string, mutateWelcome, mutateSnapshot func([]byte) []byte) {
 	key := c.startJoining(groupID).WelcomeKey
 	snapshot := mutateSnapshot(group.NewState(
-		group.Member{MemberKey: c.sender.profile.MemberKey, AuthorKey: c.sender.getGroup(groupID).getAuthorKeyPair().Public, IsAdmin: true},
-		group.Member{MemberKey: c.victim.profile.MemberKey, AuthorKey: c.victim.getGroup(groupID).getAuthorKeyPair().Public, IsAdmin: true},
+		group.Member{MemberKey: c.sender.env.Profile.MemberKey, AuthorKey: c.sender.getGroup(groupID).GetAuthorKeyPair().Public, IsAdmin: true},
+		group.Member{MemberKey: c.victim.env.Profile.MemberKey, AuthorKey: c.victim.getGroup(groupID).GetAuthorKeyPair().Public, IsAdmin: true},
 	).EncodeSnapshot())
 	snapshotKey := group.DeriveSnapshotKey(snapshot)
-	welcome := mutateWelcome(encodeWelcome(&hushpb.GroupWelcome{SnapshotKey: snapshotKey[:], Round: c.round}))
-	c.sendEnvelope(route{Kind: routeSnapshot, Key: snapshotKey}, snapshot, nil)
-	c.sendEnvelope(route{Kind: routeWelcome, Key: key}, c.sender.profile.appendWelcomeMAC(welcome, c.victim.profile.MemberKey, key), nil)
+	welcome := mutateWelcome(groupannounce.EncodeWelcome(&hushpb.GroupWelcome{SnapshotKey: snapshotKey[:], Round: c.round}))
+	c.sendEnvelope(schema.Route{Kind: schema.RouteSnapshot, Key: snapshotKey}, snapshot, nil)
+	c.sendEnvelope(schema.Route{Kind: schema.RouteWelcome, Key: key},
+		authentication.AppendWelcomeMAC(&c.sender.env.Profile, welcome, c.victim.env.Profile.MemberKey, key), nil)
 }
 
-func (c *groupFuzzCase) sendRequest(header linkHeader, destination route) {
-	authorKey, payload := c.sender.getGroup(c.groupID).getAuthorKeyPair(), testutil.RequireValue(c.sender.composer.newRequestPayload(""))
-	changeKey := c.sender.getGroup(c.groupID).state.GetChangeKey()
+func (c *groupFuzzCase) sendRequest(header schema.LinkHeader, destination schema.Route) {
+	authorKey, payload := c.sender.getGroup(c.groupID).GetAuthorKeyPair(), testutil.RequireValue(c.sender.composer.NewRequestPayload(""))
+	changeKey := c.sender.getGroup(c.groupID).State.GetChangeKey()
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: &hushpb.GroupRequest{
-		MemberKey: c.sender.profile.MemberKey[:], AuthorKey: authorKey.Public[:], WelcomeKey: changeKey[:], KeyId: make([]byte, len(identifier{})),
+		MemberKey: c.sender.env.Profile.MemberKey[:], AuthorKey: authorKey.Public[:], WelcomeKey: changeKey[:],
+		KeyId: make([]byte, len(schema.ID{})),
 	}}
-	plaintext := c.sender.profile.appendRequestMACs(c.mutate(hushpb.Marshal(payload)), authorKey, header, parseIdentifier(c.groupID))
-	c.sendEnvelope(destination, testutil.RequireValue(header.sealRequest(plaintext)), payload)
+	plaintext := authentication.AppendRequestMACs(&c.sender.env.Profile, c.mutate(hushpb.Marshal(payload)),
+		authorKey, header, schema.ParseID(c.groupID))
+	c.sendEnvelope(destination, testutil.RequireValue(header.SealRequest(plaintext)), payload)
 	c.runRounds(20)
-	changes := channel.Mailbox{Key: changeKey, Period: channel.FindPeriod(c.network, c.round, true), Guard: c.sender.getGroup(c.groupID).findGuard(changeKey)}
+	changes := channel.Mailbox{
+		Key: changeKey, Period: channel.FindPeriod(c.network, c.round, true), Guard: c.sender.getGroup(c.groupID).FindGuard(changeKey),
+	}
 	expectEqual(c.t, "record count of the channel of changes", len(c.mailboxes[changes.DeriveAddress()]), 0)
 }
 
@@ -75,49 +84,61 @@ var groupFuzzPaths = []func(*groupFuzzCase){
 	func(c *groupFuzzCase) { c.sendWelcome(c.groupID, bytes.Clone, c.mutate) },
 	func(c *groupFuzzCase) {
 		joining := c.startJoining(c.createOtherGroup())
-		tag, _ := deriveApprovalPad(joining.WelcomeKey, c.round)
-		approvals := &hushpb.GroupApprovals{Round: c.round, Entries: slices.Concat(tag, make([]byte, approvalSize))}
-		c.sendEnvelope(route{Kind: routeSnapshot, Key: joining.ApprovalKey}, c.mutate(hushpb.Marshal(approvals)), nil)
+		tag, _ := groupannounce.DeriveApprovalPad(joining.WelcomeKey, c.round)
+		approvals := &hushpb.GroupApprovals{Round: c.round, Entries: slices.Concat(tag, make([]byte, groupannounce.ApprovalSize))}
+		c.sendEnvelope(schema.Route{Kind: schema.RouteSnapshot, Key: joining.ApprovalKey}, c.mutate(hushpb.Marshal(approvals)), nil)
 	},
 	func(c *groupFuzzCase) {
 		link := testutil.RequireValue(c.victim.CreateLink(LinkOptions{GroupID: c.groupID}))
-		header := testutil.RequireValue(c.sender.links.parseLink(textcode.GroupLink, link.Code, new(identifier)))
-		c.sendRequest(header, header.getRoute())
+		header := testutil.RequireValue(c.sender.links.ParseLink(textcode.GroupLink, link.Code, new(schema.ID)))
+		c.sendRequest(header, header.GetRoute())
 	},
 	func(c *groupFuzzCase) {
-		header := linkHeader{MemberKey: c.victim.profile.MemberKey, SealingKey: deniable.ConvertPublicKey(c.victim.getGroup(c.groupID).getAuthorKeyPair().Public)}
-		c.sendRequest(header, route{Kind: routeCheck, Key: header.deriveChannelKey()})
+		header := schema.LinkHeader{
+			MemberKey: c.victim.env.Profile.MemberKey, SealingKey: deniable.ConvertPublicKey(c.victim.getGroup(c.groupID).GetAuthorKeyPair().Public),
+		}
+		c.sendRequest(header, schema.Route{Kind: schema.RouteCheck, Key: header.DeriveChannelKey()})
 	},
 	func(c *groupFuzzCase) {
-		payload := c.sender.profile.newNamePayload()
-		c.sendEnvelope(route{Kind: routePost}, c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload))), payload)
+		payload := c.sender.env.Profile.NewNamePayload()
+		c.sendEnvelope(schema.Route{Kind: schema.RoutePost}, c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload))), payload)
 	},
 	func(c *groupFuzzCase) {
-		state := c.sender.getGroup(c.groupID).state
-		payload := &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: testutil.RequireValue(state.BuildChange(nil, [][32]byte{{1}}, false))}}
-		c.sendEnvelope(route{Kind: routeChange, Key: state.GetChangeKey()}, c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload))), nil)
+		state := c.sender.getGroup(c.groupID).State
+		payload := &hushpb.Payload{
+			Control: &hushpb.Payload_GroupChange{GroupChange: testutil.RequireValue(state.BuildChange(nil, [][32]byte{{1}}, false))},
+		}
+		c.sendEnvelope(schema.Route{Kind: schema.RouteChange, Key: state.GetChangeKey()},
+			c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload))), nil)
 	},
 	func(c *groupFuzzCase) {
-		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.changes.recordLoss(roundRange{c.round, c.round}); return nil }))
-		c.sendEnvelope(route{Kind: routeFork, Key: group.DeriveForkKey(c.sender.getGroup(c.groupID).state.Key)},
+		testutil.PanicOnError(c.victim.env.DB.Run(func() error {
+			c.victim.groupchanges.Changes.RecordLoss(schema.RoundRange{FirstRound: c.round, LastRound: c.round})
+			return nil
+		}))
+		c.sendEnvelope(schema.Route{Kind: schema.RouteFork, Key: group.DeriveForkKey(c.sender.getGroup(c.groupID).State.Key)},
 			c.mutate(group.Retransmission{Trailer: []byte{1}}.Encode()), nil)
 	},
 	func(c *groupFuzzCase) {
-		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.changes.recordLoss(roundRange{c.round, c.round}); return nil }))
-		state := c.sender.getGroup(c.groupID).state
+		testutil.PanicOnError(c.victim.env.DB.Run(func() error {
+			c.victim.groupchanges.Changes.RecordLoss(schema.RoundRange{FirstRound: c.round, LastRound: c.round})
+			return nil
+		}))
+		state := c.sender.getGroup(c.groupID).State
 		payload := &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: testutil.RequireValue(state.BuildChange(nil, nil, false))}}
 		change := c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload)))
-		c.sendEnvelope(route{Kind: routeFork, Key: group.DeriveForkKey(state.Key)},
+		c.sendEnvelope(schema.Route{Kind: schema.RouteFork, Key: group.DeriveForkKey(state.Key)},
 			group.Retransmission{Round: math.MaxUint64, Envelope: change}.Encode(), nil)
 	},
 	func(c *groupFuzzCase) {
-		key, payload := deriveResendKey(group.DeriveForkKey(c.sender.getGroup(c.groupID).state.Key)), c.sender.profile.newNamePayload()
+		key, payload := outbox.DeriveRetransmissionKey(group.DeriveForkKey(c.sender.getGroup(c.groupID).State.Key)),
+			c.sender.env.Profile.NewNamePayload()
 		testutil.PanicOnError(c.sender.SetAnnouncementOnly(c.groupID, false))
 		c.runUntilIdle()
 		sealed := append(make([]byte, symmetric.Overhead), c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload)))...)
 		symmetric.Seal(key, nil, sealed)
 		copied := hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})
-		c.sendEnvelope(route{Kind: routePost}, c.sender.signPost(c.groupID, c.sender, copied), payload)
+		c.sendEnvelope(schema.Route{Kind: schema.RoutePost}, c.sender.signPost(c.groupID, c.sender, copied), payload)
 	},
 }
 
@@ -125,12 +146,18 @@ func listGroupFuzzSeeds() [][]byte {
 	zeros, ones := make([]byte, 32), bytes.Repeat([]byte{0xff}, 32)
 	return [][]byte{
 		nil, {0xff}, zeros,
-		encodeWelcome(&hushpb.GroupWelcome{Round: math.MaxUint64}),
-		encodeWelcome(&hushpb.GroupWelcome{SnapshotKey: zeros}),
-		hushpb.Marshal(&hushpb.Payload{IsPaired: true, Seed: []byte{1}, Content: ones, PairedName: ones, AuthorProof: ones, Sequence: math.MaxUint64}),
+		groupannounce.EncodeWelcome(&hushpb.GroupWelcome{Round: math.MaxUint64}),
+		groupannounce.EncodeWelcome(&hushpb.GroupWelcome{SnapshotKey: zeros}),
+		hushpb.Marshal(&hushpb.Payload{
+			IsPaired: true, Seed: []byte{1}, Content: ones, PairedName: ones, AuthorProof: ones, Sequence: math.MaxUint64,
+		}),
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupRefusal{GroupRefusal: hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED}}),
-		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupRequest{GroupRequest: &hushpb.GroupRequest{WelcomeKey: zeros, ReadRound: math.MaxUint64}}}),
-		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{EphemeralKey: zeros, RemovedMemberKeys: [][]byte{{1}}}}}),
+		hushpb.Marshal(&hushpb.Payload{
+			Control: &hushpb.Payload_GroupRequest{GroupRequest: &hushpb.GroupRequest{WelcomeKey: zeros, ReadRound: math.MaxUint64}},
+		}),
+		hushpb.Marshal(&hushpb.Payload{
+			Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{EphemeralKey: zeros, RemovedMemberKeys: [][]byte{{1}}}},
+		}),
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{}}}),
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_ContactOffer{ContactOffer: []byte{1}}}),
 		hushpb.Marshal(&hushpb.GroupSnapshot{Key: zeros, Version: math.MaxUint64}),
@@ -157,12 +184,12 @@ func FuzzGroupEnvelope(f *testing.F) {
 		groupFuzzPaths[int(pathIndex)%len(groupFuzzPaths)](c)
 		s.runUntilIdle()
 		s.restartMember(c.victim)
-		for groupID, conversation := range c.victim.conversations.byID {
+		for groupID, conversation := range c.victim.conversations.Table.ByID {
 			_, _ = c.victim.Send(groupID.String(), "text") // The envelope may have ended the right to post.
 			s.runUntilIdle()
 			s.expectReportable(c.victim, groupID.String())
 			expectEqual(t, "VersionRound is in the future", conversation.Group.VersionRound > s.round, false)
 		}
-		testutil.PanicOnError(c.victim.db.Err())
+		testutil.PanicOnError(c.victim.env.DB.Err())
 	})
 }

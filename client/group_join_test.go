@@ -31,5 +31,6 @@ func TestDataSaverReadsAPostWithinThreeMinutesOfItsJoin(t *testing.T) {
 	s.runUntil(func() bool { return saver.findConversation(id).State == ConversationActive })
 	admin.sendText(id, "first")
 	roundCount := s.runUntil(func() bool { return len(saver.listTexts(id)) == 1 })
-	expectGroupIssue(t, "with Data saver, a post right after a join takes over 3 minutes", uint64(roundCount) <= s.network.CountRounds(3*time.Minute), true)
+	expectGroupIssue(t, "with Data saver, a post right after a join takes over 3 minutes",
+		uint64(roundCount) <= s.network.CountRounds(3*time.Minute), true)
 }

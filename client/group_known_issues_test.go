@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -32,7 +34,7 @@ func TestLostRemovalHoldsWhileItsWitnessesAreOffline(t *testing.T) {
 }
 
 func TestReaderRefusesAPostBeforeALostRemovalIsRepeated(t *testing.T) {
-	s, post := postBeforeRepetition(t, (*simulation).restoreServers, removeAuthor)
+	s, post := postBeforeRetransmission(t, (*simulation).restoreServers, removeAuthor)
 	reader := s.members[2]
 	s.runOnly(reader)
 	expectGroupIssue(t, "a lost removal holds only once a member who saw it has been online", len(reader.listTexts(post.ConversationID)), 0)
@@ -45,7 +47,7 @@ func TestExpiredRemovalHoldsWhileNoAdminRenewsIt(t *testing.T) {
 	s.runOnly(admin)
 	admin.isOffline = true
 	s.skipDaysWithExpiry(33)
-	removed.clock.IndexRound, removed.clock.BroadcastRound = s.round, s.round // Its client ignores the absence.
+	removed.env.Clock.IndexRound, removed.env.Clock.BroadcastRound = s.round, s.round // Its client ignores the absence.
 	removed.sendText(id, "after the removal")
 	s.runOnly(removed, reader)
 	expectGroupIssue(t, "a member misses an expired change that no admin has renewed", len(reader.listTexts(id)), 0)
@@ -55,7 +57,8 @@ func TestLateAdminLeavesTheWholeTimeToReportAnAbsentAuthor(t *testing.T) {
 	s, post := postBeforeLateWelcome(t, 1)
 	admin, joiner := s.members[0], s.members[2]
 	s.runOnly(admin, joiner)
-	expectGroupIssue(t, "a late admin shortens a new member's time to report an absent author's posts", s.hasWholeReportingTime(joiner, post), true)
+	expectGroupIssue(t, "a late admin shortens a new member's time to report an absent author's posts",
+		s.hasWholeReportingTime(joiner, post), true)
 }
 
 func TestMemberAndHopCannotReplayAPostToALaterMember(t *testing.T) {
@@ -63,13 +66,13 @@ func TestMemberAndHopCannotReplayAPostToALaterMember(t *testing.T) {
 	author, replayer, newcomer := s.members[0], s.members[1], s.addMember("Newcomer")
 	author.sendText(id, "before the addition")
 	// Every reader of the post has its fragments and its seed.
-	sent := newSentEnvelope(author.outbox.listEntries(author.conversations.byID[parseIdentifier(id)], routePost)[0])
+	sent := schema.NewSentEnvelope(author.outbox.ListEntries(author.conversations.Table.ByID[schema.ParseID(id)], schema.RoutePost)[0])
 	s.runUntilIdle()
 	s.joinGroup(id, author, newcomer)
-	accountKey := replayer.profile.MemberKey
+	accountKey := replayer.env.Profile.MemberKey
 	s.claimMemberKey(replayer, author)
-	replayer.profile.MemberKey = accountKey
-	testutil.PanicOnError(replayer.db.Run(func() error { replayer.outbox.resendEnvelope(*sent); return nil }))
+	replayer.env.Profile.MemberKey = accountKey
+	testutil.PanicOnError(replayer.env.DB.Run(func() error { replayer.outbox.RetransmitEnvelope(*sent); return nil }))
 	s.runRounds(10)
 	expectGroupIssue(t, "with a hop's help, a member can replay another's post to a later member", len(newcomer.listTexts(id)), 0)
 }
@@ -78,19 +81,22 @@ func TestMemberAndHopCannotReplayAPostToALaterMember(t *testing.T) {
 func TestAuthorProofIsDeniableWithAKeyThatIsAHash(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
 	admin, author := s.members[0], s.members[1]
-	listed := group.Member{MemberKey: s.addMember("Listed").profile.MemberKey, AuthorKey: sha256.Sum256(nil)}
+	listed := group.Member{MemberKey: s.addMember("Listed").env.Profile.MemberKey, AuthorKey: sha256.Sum256(nil)}
 	for franking.ValidatePublicKey(listed.AuthorKey) != nil {
 		listed.AuthorKey = sha256.Sum256(listed.AuthorKey[:])
 	}
-	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
-		admin.intents.addIntent(conversation, intent{Kind: intentAdd, Member: listed, WelcomeRoute: route{Kind: routeWelcome}})
+	testutil.PanicOnError(admin.updateConversation(id, func(conversation *schema.Conversation) error {
+		admin.groupintents.Intents.AddIntent(conversation, schema.Intent{
+			Kind: schema.IntentAdd, Member: listed, WelcomeRoute: schema.Route{Kind: schema.RouteWelcome},
+		})
 		return nil
 	}))
 	s.runUntilIdle()
-	conversation := author.conversations.byID[parseIdentifier(id)]
-	state := conversation.Group.state
-	entry, _ := state.FindMember(author.profile.MemberKey)
-	isTransferable := state.FindRole(listed) != group.RoleNone && state.VerifyAuthor(conversation.ID[:], entry, author.profile.proveAuthor(conversation))
+	conversation := author.conversations.Table.ByID[schema.ParseID(id)]
+	state := conversation.Group.State
+	entry, _ := state.FindMember(author.env.Profile.MemberKey)
+	isTransferable := state.FindRole(listed) != group.RoleNone &&
+		state.VerifyAuthor(conversation.ID[:], entry, authentication.ProveAuthor(&author.env.Profile, conversation))
 	expectGroupIssue(t, "an admin can make later author proofs convincing to outsiders", isTransferable, false)
 }
 
@@ -101,10 +107,10 @@ func TestLostWelcomeOfAnEarlierReleaseIsWrittenAgain(t *testing.T) {
 	backupRound := s.round
 	requester.isOffline = true
 	s.acceptRequests(admin)
-	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
-		for _, sent := range admin.outbox.listSentEnvelopes(conversation) {
-			if sent.Value.Route.Kind != routePost { // Earlier releases retained no other envelope of an admin.
-				admin.db.Delete(sent.Value.buildKey())
+	testutil.PanicOnError(admin.updateConversation(id, func(conversation *schema.Conversation) error {
+		for _, sent := range admin.outbox.ListSentEnvelopes(conversation) {
+			if sent.Value.Route.Kind != schema.RoutePost { // Earlier releases retained no other envelope of an admin.
+				admin.env.DB.Delete(sent.Value.BuildKey())
 			}
 		}
 		return nil

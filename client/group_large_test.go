@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -19,7 +20,10 @@ func TestRemovalEndsAFloodOfAFullGroup(t *testing.T) {
 	for index, m := range flooders {
 		others = slices.Insert(others, 100+300*index, m.Client)
 	}
-	f := &floodedGroup{s, admin, author, reader, flooders, testutil.RequireValue(introduceGroup("Full", admin.Client, others)), s.connectContacts(author, reader)}
+	f := &floodedGroup{
+		s, admin, author, reader, flooders, testutil.RequireValue(introduceGroup("Full", admin.Client, others)),
+		s.connectContacts(author, reader),
+	}
 	s.useDefaultSchedule()
 	f.startTextFlood()
 	f.runFor(20 * time.Second)
@@ -40,7 +44,8 @@ func TestConcurrentRemovalsFromSubgroupsReachOfflineAndRestoredMembers(t *testin
 	s := newSimulation(t)
 	creator, first, second, absent := s.addMember("Creator"), s.addMember("First"), s.addMember("Second"), s.addMember("Absent")
 	neighbor, stranger := s.addMember("Neighbor"), s.addMember("Stranger")
-	others := slices.Concat([]*Client{first.Client}, s.addOfflineClients(80), []*Client{absent.Client, neighbor.Client, second.Client}, s.addOfflineClients(80), []*Client{stranger.Client})
+	others := slices.Concat([]*Client{first.Client}, s.addOfflineClients(80), []*Client{absent.Client, neighbor.Client, second.Client},
+		s.addOfflineClients(80), []*Client{stranger.Client})
 	id := testutil.RequireValue(introduceGroup("Large", creator.Client, others))
 	for _, m := range []*member{first, second} {
 		testutil.PanicOnError(creator.SetGroupAdmin(id, m.GetProfile().Member, true))
@@ -78,11 +83,12 @@ func TestFalseSubgroupKeyExcludesNoMember(t *testing.T) {
 	id := testutil.RequireValue(introduceGroup("Large", honest.Client, others))
 	testutil.PanicOnError(honest.SetGroupAdmin(id, dishonest.GetProfile().Member, true))
 	s.runUntilIdle()
-	testutil.PanicOnError(dishonest.updateConversation(id, func(conversation *conversationRecord) error {
-		change := testutil.RequireValue(conversation.Group.state.BuildChange(nil, [][32]byte{others[2].profile.MemberKey}, false))
+	testutil.PanicOnError(dishonest.updateConversation(id, func(conversation *schema.Conversation) error {
+		change := testutil.RequireValue(conversation.Group.State.BuildChange(nil, [][32]byte{others[2].env.Profile.MemberKey}, false))
 		change.Subgroups[0].WrappedSecrets[16] ^= 1
-		dishonest.composer.sendChangeNotice(conversation)
-		dishonest.composer.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
+		dishonest.composer.SendChangeMarker(conversation)
+		dishonest.composer.SendVersionPayload(conversation, schema.RouteChange,
+			&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
 		return nil
 	}))
 	s.runOnly(s.members...)

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -24,7 +26,7 @@ func TestCatchUpAfterAnAcceptedLossIsShort(t *testing.T) {
 		s.restartMember(admin)
 		poster.sendText(id, "after the loss")
 		s.runOnly(poster)
-		admin.isOffline, admin.connection.status.SyncRound = false, s.round
+		admin.isOffline, admin.env.Connection.Status.SyncRound = false, s.round
 		if roundCount := s.runUntilIdle(); roundCount > maxRoundCount {
 			t.Errorf("with onlineRoundCount %d, the catch-up takes %d rounds, expected at most %d", onlineRoundCount, roundCount, maxRoundCount)
 		}
@@ -86,15 +88,15 @@ func TestDepartureSurvivesALossAfterItsChatIsDeleted(t *testing.T) {
 		testutil.PanicOnError(leaver.DeleteConversation(id))
 		s.restartMember(leaver)
 		expectError(t, getError(leaver.FindConversation(id)), ErrNotFound)
-		leaver.db.View(func() {
-			expectEqual(t, "retained envelopes", len(leaver.db.ListKeys(tableSentEnvelopes.buildKey())), 1)
+		leaver.env.DB.View(func() {
+			expectEqual(t, "retained envelopes", len(leaver.env.DB.ListKeys(schema.TableSentEnvelopes.BuildKey())), 1)
 		})
 		loseRecords(s, backupRound)
 		s.runOnly(admin, leaver)
 		expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
 		s.skipDaysWithExpiry(34)
 		s.runOnly(leaver)
-		expectEqual(t, "count of hidden conversations", len(leaver.conversations.byID), 0)
+		expectEqual(t, "count of hidden conversations", len(leaver.conversations.Table.ByID), 0)
 	})
 }
 
@@ -103,32 +105,32 @@ func TestChangeFollowsARepetitionOfItsLostNotice(t *testing.T) {
 	for _, variant := range []string{"outage", "new session", "second outage", "background"} {
 		s, id := newGroupWithAdmins(t, 1, "Admin", "Poster")
 		admin, poster, backupRound := s.members[0], s.members[1], s.round
-		conversation := admin.conversations.byID[parseIdentifier(id)]
+		conversation := admin.conversations.Table.ByID[schema.ParseID(id)]
 		testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
-		poster.isOffline, admin.connection.isBackground = true, variant == "background"
-		admin.Client.events.invalidateStatus()
-		s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeNotice) })
+		poster.isOffline, admin.env.Connection.IsBackground = true, variant == "background"
+		admin.env.Events.InvalidateStatus()
+		s.runUntil(func() bool { return !admin.outbox.HasEntry(conversation, schema.RouteChangeMarker) })
 		if variant == "second outage" {
 			s.skipTime(time.Minute)
-			s.runUntil(func() bool { return admin.outbox.hasEntry(conversation, routeNotice) })
-			s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeNotice) })
+			s.runUntil(func() bool { return admin.outbox.HasEntry(conversation, schema.RouteChangeMarker) })
+			s.runUntil(func() bool { return !admin.outbox.HasEntry(conversation, schema.RouteChangeMarker) })
 		}
 		switch variant {
 		case "new session":
 			s.rollBackServers(backupRound)
 			s.skipTime(time.Second)
-			admin.connection.status.SyncRound = s.round
+			admin.env.Connection.Status.SyncRound = s.round
 		case "background":
 			s.rollBackServers(backupRound)
-			s.skipTime(minInterruption + time.Second)
+			s.skipTime(schema.MinInterruption + time.Second)
 		default:
 			s.restoreServers(backupRound)
 		}
-		s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeChange) })
+		s.runUntil(func() bool { return !admin.outbox.HasEntry(conversation, schema.RouteChange) })
 		admin.isOffline, poster.isOffline = true, false
 		s.alterSlot = func(_ *member, slot *session.Slot) {
-			changes := poster.readers.findChangeReader(poster.conversations.byID[conversation.ID])
-			if slot.Operation.Address == changes.buildMailbox(channel.FindPeriod(s.network, s.round, true)).DeriveAddress() {
+			changes := poster.readers.Table.FindChangeReader(poster.conversations.Table.ByID[conversation.ID])
+			if slot.Operation.Address == changes.BuildMailbox(channel.FindPeriod(s.network, s.round, true)).DeriveAddress() {
 				*slot = session.Slot{}
 			}
 		}
@@ -158,8 +160,10 @@ func TestAdminsDepartureSurvivesARivalOfItsLostDemotion(t *testing.T) {
 	})
 }
 
-// postBeforeRepetition has the servers lose the admin's change, and Author post before the admin returns.
-func postBeforeRepetition(t *testing.T, loseRecords func(*simulation, uint64), change func(id string, admin, author *member) error) (*simulation, Message) {
+// postBeforeRetransmission has the servers lose the admin's change, and Author post before the admin returns.
+func postBeforeRetransmission(
+	t *testing.T, loseRecords func(*simulation, uint64), change func(id string, admin, author *member) error,
+) (*simulation, Message) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Reader")
 	admin, author, backupRound := s.members[0], s.members[1], s.round
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
@@ -180,7 +184,7 @@ func TestReadersAgreeOnAPostBeforeARepeatedRemoval(t *testing.T) {
 	restrictGroup := func(id string, admin, _ *member) error { return admin.SetAnnouncementOnly(id, true) }
 	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
 		for _, change := range []func(string, *member, *member) error{removeAuthor, restrictGroup} {
-			s, post := postBeforeRepetition(t, loseRecords, change)
+			s, post := postBeforeRetransmission(t, loseRecords, change)
 			admin, author, reader := s.members[0], s.members[1], s.members[2]
 			for _, m := range []*member{admin, reader} {
 				s.runOnly(m)
@@ -198,11 +202,11 @@ func TestBackdatedRepetitionHidesNoEarlierPost(t *testing.T) {
 	post := author.sendText(id, "before the interruption")
 	s.runOnly(admin, author)
 	s.skipTime(time.Minute)
-	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
-		state := conversation.Group.state
-		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{author.profile.MemberKey}, false))
-		envelope := admin.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
-		admin.outbox.resendEnvelope(admin.newRepetition(conversation, group.DeriveForkKey(state.Key),
+	testutil.PanicOnError(admin.updateConversation(id, func(conversation *schema.Conversation) error {
+		state := conversation.Group.State
+		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{author.env.Profile.MemberKey}, false))
+		envelope := admin.composer.SealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
+		admin.outbox.RetransmitEnvelope(outbox.NewRetransmission(&admin.env, conversation, group.DeriveForkKey(state.Key),
 			group.Retransmission{Round: 1, Envelope: envelope}))
 		return nil
 	}))
@@ -215,13 +219,14 @@ func TestBackdatedRepetitionHidesNoEarlierPost(t *testing.T) {
 // A probe fetches the post before the index that shows the interruption. A short sleep leaves SyncRound unchanged.
 func TestSleepingBackgroundReaderRefusesAPostBeforeARepeatedRemoval(t *testing.T) {
 	for _, isSleepShort := range []bool{false, true} {
-		s, post := postBeforeRepetition(t, (*simulation).restoreServers, removeAuthor)
+		s, post := postBeforeRetransmission(t, (*simulation).restoreServers, removeAuthor)
 		admin, reader := s.members[0], s.members[2]
 		s.runOnly(admin)
 		reader.setSessionState(session.StateOnline)
-		reader.isOffline, reader.isIndexRefused, reader.connection.isBackground, reader.connection.status.SyncRound = false, true, true, s.round
+		reader.isOffline, reader.isIndexRefused, reader.env.Connection.IsBackground, reader.env.Connection.Status.SyncRound =
+			false, true, true, s.round
 		if isSleepShort {
-			reader.connection.status.SyncRound = reader.clock.BroadcastRound
+			reader.env.Connection.Status.SyncRound = reader.env.Clock.BroadcastRound
 		}
 		s.runFor(5 * time.Minute)
 		reader.isIndexRefused = false

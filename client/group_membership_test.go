@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -20,7 +21,7 @@ func (s *simulation) requestToJoin(groupID string, admin, requester *member) {
 func (s *simulation) acceptWithoutSnapshot(groupID string, admin *member) {
 	testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
 	s.runUntil(func() bool {
-		return admin.outbox.hasEntry(admin.conversations.byID[parseIdentifier(groupID)], routeSnapshot)
+		return admin.outbox.HasEntry(admin.conversations.Table.ByID[schema.ParseID(groupID)], schema.RouteSnapshot)
 	})
 	admin.isOffline = true
 	s.runUntilIdle()
@@ -159,7 +160,8 @@ func TestLateSnapshotLosesNoPost(t *testing.T) {
 	s.acceptWithoutSnapshot(id, admin)
 	post := author.sendText(id, "from the author")
 	s.runUntilIdle()
-	admin.outbox.listEntries(admin.conversations.byID[parseIdentifier(id)], routeSnapshot)[0].Fragments[0].retryRound = math.MaxUint64
+	admin.outbox.ListEntries(admin.conversations.Table.ByID[schema.ParseID(id)],
+		schema.RouteSnapshot)[0].Fragments[0].RetryRound = math.MaxUint64
 	admin.sendText(id, "from the admin")
 	admin.isOffline = false
 	s.runRounds(10)
@@ -199,7 +201,7 @@ func TestStoredRequestOfRelease1CanBeAccepted(t *testing.T) {
 	s.claimMemberKey(requester, s.addMember("Claimed")) // Its MACs are invalid, as if they were absent.
 	admin.isOffline = true
 	s.requestToJoin(id, admin, requester)
-	admin.profile.FirstProofRound, admin.isOffline = s.round+1, false
+	admin.env.Profile.FirstProofRound, admin.isOffline = s.round+1, false
 	s.runRounds(40)
 	testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
 	s.runRounds(40)

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -52,7 +53,7 @@ func TestLinkAdoptsAVersionThatLacksARemoval(t *testing.T) {
 	s.runOnly(first, follower)
 	s.requestToJoin(id, first, follower)
 	s.runOnly(first, follower)
-	expectEqual(t, "the keys are equal", follower.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
+	expectEqual(t, "the keys are equal", follower.getGroup(id).State.Key == first.getGroup(id).State.Key, true)
 }
 
 // The second admin refuses the check while it is on its own branch, and the refusal is stored after the merge.
@@ -61,11 +62,14 @@ func TestLateRefusalAfterAMergeLeavesNoNotice(t *testing.T) {
 	first, second := s.members[0], s.members[1]
 	first.getGroup(id).IsCheckDue = true
 	s.runOnly(first, second)
-	destination := route{routeWelcome, first.getGroup(id).Joining.WelcomeKey, first.profile.BucketValue}
+	destination := schema.Route{
+		Kind: schema.RouteWelcome, Key: first.getGroup(id).Joining.WelcomeKey, BucketValue: first.env.Profile.BucketValue,
+	}
 	second.sendText(id, "on the merged version")
 	s.runUntilIdle()
-	testutil.PanicOnError(second.updateConversation(id, func(conversation *conversationRecord) error {
-		second.welcomer.sendRefusal(conversation, first.profile.MemberKey, destination, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
+	testutil.PanicOnError(second.updateConversation(id, func(conversation *schema.Conversation) error {
+		second.groupannounce.Welcomer.SendRefusal(conversation, first.env.Profile.MemberKey, destination,
+			hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
 		return nil
 	}))
 	s.runUntilIdle()

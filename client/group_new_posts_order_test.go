@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -14,7 +16,7 @@ func TestSecondAbsenceDuringACatchUpKeepsTheOrderOfPosts(t *testing.T) {
 	b := newBackloggedGroup(t, func(*backloggedGroup) {})
 	expected := append(b.backlog, b.expectShownAtOnce(b.admin, "first return"))
 	b.reader.isOffline = true
-	expected = append(expected, b.sendBacklog(b.newcomer, b.id, maxReorderDistance+1)...)
+	expected = append(expected, b.sendBacklog(b.newcomer, b.id, messages.MaxReorderDistance+1)...)
 	expected = append(expected, b.admin.sendText(b.id, "second absence").Text)
 	b.runRounds(40)
 	b.restartMember(b.reader)
@@ -43,7 +45,8 @@ func TestPostsAroundARenameInTheBacklogKeepTheirSenderNames(t *testing.T) {
 			})
 			b.expectShownAtOnce(b.newcomer, "new")
 			b.runUntilIdle()
-			b.expectHistory(b.reader, b.id, "Author: old 59", "Author renamed Second", "Second: as Second", "Second renamed Third", "Third: as Third", "Third: new")
+			b.expectHistory(b.reader, b.id, "Author: old 59", "Author renamed Second", "Second: as Second",
+				"Second renamed Third", "Third: as Third", "Third: new")
 			b.expectReportable(b.reader, b.id)
 		})
 	}
@@ -55,10 +58,10 @@ func TestNameOfADeletedNewPostOutlivesARestart(t *testing.T) {
 	b := newBackloggedGroup(t, func(b *backloggedGroup) {
 		author = b.addMember("Silent")
 		b.joinGroup(b.id, b.admin, author)
-		b.skipTime(2 * recentChangeDuration)
+		b.skipTime(2 * readpolicy.RecentChangeDuration)
 		b.sendBacklog(b.admin, b.id, 1000)
 	})
-	b.runUntil(func() bool { return b.reader.getGroup(b.id).hasMember(author.profile.MemberKey) })
+	b.runUntil(func() bool { return b.reader.getGroup(b.id).HasMember(author.env.Profile.MemberKey) })
 	for _, text := range []string{"first", "second"} {
 		b.expectShownAtOnce(author, text)
 		post := b.reader.findLastMessage(b.id)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -67,10 +68,10 @@ func TestNewPostDoesNotOvertakeTheRemovalOfItsAuthor(t *testing.T) {
 		b.newcomer.isOffline = true
 		testutil.PanicOnError(b.admin.RemoveGroupMember(b.id, b.newcomer.GetProfile().Member))
 		b.runUntilIdle()
-		b.skipTime(2 * recentChangeDuration) // The change then waits for the backlog.
+		b.skipTime(2 * readpolicy.RecentChangeDuration) // The change then waits for the backlog.
 	})
 	// The removed member's client ignores the change, and writes to the superseded channel.
-	b.newcomer.clock.BroadcastRound, b.newcomer.isOffline = b.round, false
+	b.newcomer.env.Clock.BroadcastRound, b.newcomer.isOffline = b.round, false
 	post := b.newcomer.sendText(b.id, "after the removal")
 	b.runUntil(func() bool { return b.newcomer.getState(post).IsFinal() })
 	expectEqual(t, "state at the removed member", b.newcomer.getState(post), MessageDelivered)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -16,14 +17,14 @@ func TestOvertakenPostReachesOnlyTheMembersOfItsPosition(t *testing.T) {
 			admin, author, removed, joiner := s.members[0], s.members[1], s.members[2], s.addMember("Joiner")
 			s.requestToJoin(id, admin, joiner)
 			post := author.sendText(id, "first")
-			delayed := []*outboxFragment{author.outbox.entries[0].Fragments[0]}
-			delayed[0].retryRound = s.round + 1e6
+			delayed := []*schema.OutboxFragment{author.outbox.Entries[0].Fragments[0]}
+			delayed[0].RetryRound = s.round + 1e6
 			author.sendText(id, "second")
 			if variant == "lost reply" {
-				second := author.outbox.entries[1].Fragments[0]
+				second := author.outbox.Entries[1].Fragments[0]
 				s.chooseFault = func(m *member) fault { return map[bool]fault{true: faultRepliesLost}[m == author] }
 				s.runUntil(func() bool { return second.AttemptRound != 0 })
-				s.chooseFault, second.retryRound, delayed = nil, s.round+1e6, append(delayed, second)
+				s.chooseFault, second.RetryRound, delayed = nil, s.round+1e6, append(delayed, second)
 			}
 			s.runRounds(5)
 			testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
@@ -36,7 +37,7 @@ func TestOvertakenPostReachesOnlyTheMembersOfItsPosition(t *testing.T) {
 			}
 			for _, fragment := range delayed {
 				s.runRounds(20)
-				fragment.retryRound = 0
+				fragment.RetryRound = 0
 			}
 			s.runUntilIdle()
 			expectEqual(t, "state", author.getState(post), MessageDelivered)
@@ -46,8 +47,8 @@ func TestOvertakenPostReachesOnlyTheMembersOfItsPosition(t *testing.T) {
 				index := slices.Index(lines, "Author: first")
 				expectEqual(t, "the post precedes the addition", index >= 0 && index < slices.Index(lines, "Admin added Joiner"), true)
 			}
-			messageID := parseIdentifier(post.ID)
-			expectEqual(t, "tag", string(admin.messages.findMessage(messageID).Tag), string(author.messages.findMessage(messageID).Tag))
+			messageID := schema.ParseID(post.ID)
+			expectEqual(t, "tag", string(admin.messages.FindMessage(messageID).Tag), string(author.messages.FindMessage(messageID).Tag))
 			if s.expectTexts(joiner, id); variant == "removal" {
 				s.expectTexts(removed, id, "second")
 			}

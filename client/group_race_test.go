@@ -79,7 +79,9 @@ func TestPostIsDeliveredExactlyIfTheGroupShowsIt(t *testing.T) {
 				admin, author, absent := s.members[0], s.members[1], s.members[2]
 				absent.isOffline = true
 				var post Message
-				s.runWithOffset(offset, func() { testutil.PanicOnError(change(admin, author, id)) }, func() { post, _ = author.Send(id, strings.Repeat("x", size)) })
+				s.runWithOffset(offset, func() {
+					testutil.PanicOnError(change(admin, author, id))
+				}, func() { post, _ = author.Send(id, strings.Repeat("x", size)) })
 				absent.isOffline = false
 				s.runUntilIdle()
 				if post.ID == "" {
@@ -89,7 +91,7 @@ func TestPostIsDeliveredExactlyIfTheGroupShowsIt(t *testing.T) {
 				stateCounts[state]++
 				for _, reader := range []*member{admin, absent} {
 					if isShown := len(reader.listTexts(id)) == 1; isShown != (state == MessageDelivered) {
-						t.Errorf("%s, size %d, offset %d: the post is %s, and shown to %s: %t", name, size, offset, state, reader.profile.Name, isShown)
+						t.Errorf("%s, size %d, offset %d: the post is %s, and shown to %s: %t", name, size, offset, state, reader.env.Profile.Name, isShown)
 					}
 				}
 			}
@@ -155,11 +157,14 @@ func TestDeparturesAlwaysLeaveAnAdmin(t *testing.T) {
 			})
 			_ = first.LeaveGroup(id)
 			s.runUntilIdle()
-			remaining := slices.DeleteFunc([]*member{first, second}, func(m *member) bool { return m.findConversation(id).State != ConversationActive })
+			remaining := slices.DeleteFunc([]*member{first, second}, func(m *member) bool {
+				return m.findConversation(id).State != ConversationActive
+			})
 			if len(remaining) != 1 {
-				t.Fatalf("offset %d, %d admins: %d of the two remain, and the roster is %q", offset, adminCount, len(remaining), third.describeRoster(id))
+				t.Fatalf("offset %d, %d admins: %d of the two remain, and the roster is %q", offset, adminCount,
+					len(remaining), third.describeRoster(id))
 			}
-			expectEqual(t, "roster", third.describeRoster(id), remaining[0].profile.Name+"* Third")
+			expectEqual(t, "roster", third.describeRoster(id), remaining[0].env.Profile.Name+"* Third")
 			if offset == 0 && adminCount == 2 {
 				expectEqual(t, "outcome", remaining[0].describeOutcome(id, ChangeLeave), "failed only_admin")
 			}
@@ -242,7 +247,7 @@ func TestPostSurvivesARestrictionThatEndedWhileItsAuthorWasOffline(t *testing.T)
 			}
 			s.runRounds(400)
 			post := poster.sendText(id, "after the restriction")
-			poster.isOffline, poster.connection.status.SyncRound = false, s.round
+			poster.isOffline, poster.env.Connection.Status.SyncRound = false, s.round
 			s.runUntil(func() bool { return poster.getState(post).IsFinal() })
 			s.runOnly(admin)
 			expectEqual(t, "state", poster.getState(post), expectedState)
@@ -262,7 +267,7 @@ func TestRemovalIsShownOnceEveryRecordIsRead(t *testing.T) {
 		s.runRounds(absentRoundCount)
 		removed.isOffline = false
 		lastRound := s.round
-		s.runUntil(func() bool { return removed.readPolicy.hasReadThrough(lastRound) })
+		s.runUntil(func() bool { return removed.readpolicy.Policy.HasReadThrough(lastRound) })
 		expectEqual(t, "state", removed.findConversation(id).State, ConversationRemoved)
 	}
 }

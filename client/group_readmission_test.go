@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -67,7 +68,7 @@ func TestMemberWhoReadADiscardedRemovalStays(t *testing.T) {
 	s.runOnly(s.members...)
 	s.runOnly(first, s.replaceProfile(target, backup))
 	for _, m := range s.members {
-		expectEqual(t, "roster of "+m.profile.Name, m.describeRoster(id), "First* Follower Second Target")
+		expectEqual(t, "roster of "+m.env.Profile.Name, m.describeRoster(id), "First* Follower Second Target")
 		s.expectTexts(m, id, "before the merge", "after the merge")
 	}
 }
@@ -94,7 +95,9 @@ func TestBackupFromBeforeTheJoinRecoversAReadmission(t *testing.T) {
 }
 
 func TestValidRemovalOnADiscardedBranchHolds(t *testing.T) {
-	for _, variant := range []string{"remover stays", "remover leaves", "demoted later", "later demotion lost", "promoted again", "open request"} {
+	for _, variant := range []string{
+		"remover stays", "remover leaves", "demoted later", "later demotion lost", "promoted again", "open request",
+	} {
 		t.Run(variant, func(t *testing.T) {
 			s, id := newGroupWithAdmins(t, 2, "First", "Second", "Target")
 			first, second, target, backupRound := s.members[0], s.members[1], s.members[2], s.round
@@ -137,7 +140,7 @@ func TestValidRemovalOnADiscardedBranchHolds(t *testing.T) {
 			s.expectTexts(target, id)
 			s.skipTime(31 * 24 * time.Hour)
 			s.runOnly(target)
-			expectEqual(t, "count of stored versions and changes", len(target.db.ListKeys(tableGroupHistory.buildKey())), 0)
+			expectEqual(t, "count of stored versions and changes", len(target.env.DB.ListKeys(schema.TableGroupHistory.BuildKey())), 0)
 		})
 	}
 }
@@ -171,7 +174,7 @@ func TestRosterDropsAMemberWhoGaveUpAfterADiscardedRemoval(t *testing.T) {
 			s.runOnly(target)
 			s.runOnly(first, follower)
 			s.runOnly(target)
-			expectEqual(t, "the roster has the target", follower.getGroup(id).hasMember(target.profile.MemberKey), variant == "successor")
+			expectEqual(t, "the roster has the target", follower.getGroup(id).HasMember(target.env.Profile.MemberKey), variant == "successor")
 			conversation, _ := target.FindConversation(id)
 			expectEqual(t, "the target is active", conversation.State == ConversationActive, variant == "successor")
 		})
@@ -202,7 +205,7 @@ func TestLaterPromotionDoesNotEndAReadmission(t *testing.T) {
 			}
 			s.runOnly(first, follower, target)
 			for _, m := range []*member{first, follower, target} {
-				expectEqual(t, "member count of "+m.profile.Name, m.findConversation(id).MemberCount, 4)
+				expectEqual(t, "member count of "+m.env.Profile.Name, m.findConversation(id).MemberCount, 4)
 			}
 		})
 	}

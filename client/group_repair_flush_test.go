@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -41,7 +42,7 @@ func TestRenewalIsWrittenOnceRepairsAreFlushed(t *testing.T) {
 	for _, m := range []*member{joiner, author} {
 		m.isOffline = false
 		s.runUntil(func() bool {
-			return m.outbox.hasEntry(m.conversations.byID[parseIdentifier(post.ConversationID)], routePost)
+			return m.outbox.HasEntry(m.conversations.Table.ByID[schema.ParseID(post.ConversationID)], schema.RoutePost)
 		})
 		s.runUntil(func() bool { return m.FlushContactRepairs(endedContext) == nil })
 		m.isOffline = true

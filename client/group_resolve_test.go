@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/grouphistory"
+	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -15,14 +18,14 @@ func (s *simulation) expectOneGroup(groupID, expected string, members ...*member
 	s.expectRoster(groupID, expected, members...)
 	var posts []Message
 	for _, m := range members {
-		if !m.profile.isRestricted(m.getGroup(groupID)) {
-			posts = append(posts, m.sendText(groupID, "from "+m.profile.Name))
+		if !m.env.Profile.IsRestricted(m.getGroup(groupID)) {
+			posts = append(posts, m.sendText(groupID, "from "+m.env.Profile.Name))
 		}
 	}
 	s.runOnly(members...)
 	for _, m := range members {
 		for _, post := range posts {
-			expectEqual(s.t, "state of "+post.Text+" for "+m.profile.Name, m.getState(post), MessageDelivered)
+			expectEqual(s.t, "state of "+post.Text+" for "+m.env.Profile.Name, m.getState(post), MessageDelivered)
 		}
 	}
 }
@@ -174,8 +177,8 @@ func TestPostOnASupersededVersionOutlivesItsAuthorsDeparture(t *testing.T) {
 func TestRemovedAdminCannotBackdateAChange(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "Honest", "Dishonest", "Reader")
 	honest, dishonest, reader := s.members[0], s.members[1], s.members[2]
-	state, conversation := dishonest.getGroup(id).state, dishonest.conversations.byID[parseIdentifier(id)]
-	change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{honest.profile.MemberKey}, false))
+	state, conversation := dishonest.getGroup(id).State, dishonest.conversations.Table.ByID[schema.ParseID(id)]
+	change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{honest.env.Profile.MemberKey}, false))
 	envelope := dishonest.signPost(id, dishonest, hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}}))
 	seed, content := state.CommitChange(envelope)
 	hidden := group.Retransmission{Round: s.round + 1, TrailerRound: s.round, Envelope: envelope}
@@ -185,14 +188,15 @@ func TestRemovedAdminCannotBackdateAChange(t *testing.T) {
 	s.runOnly(honest)
 	for _, trailerRound := range []uint64{hidden.TrailerRound, hidden.Round} {
 		hidden.TrailerRound = trailerRound
-		testutil.PanicOnError(dishonest.db.Run(func() error {
-			dishonest.outbox.resendEnvelope(dishonest.newRepetition(conversation, group.DeriveForkKey(state.Key), hidden))
+		testutil.PanicOnError(dishonest.env.DB.Run(func() error {
+			dishonest.outbox.RetransmitEnvelope(outbox.NewRetransmission(&dishonest.env, conversation, group.DeriveForkKey(state.Key), hidden))
 			return nil
 		}))
 	}
 	s.runOnly(dishonest)
 	s.runOnly(honest, reader)
-	expectEqual(t, "count of discarded versions", len(reader.resolveGroup(reader.conversations.byID[conversation.ID]).Discarded), 1)
+	expectEqual(t, "count of discarded versions",
+		len(grouphistory.ResolveGroup(&reader.env, reader.conversations.Table.ByID[conversation.ID]).Discarded), 1)
 	s.expectOneGroup(id, "Honest* Reader", honest, reader)
 	s.expectTexts(dishonest, id)
 }
@@ -204,9 +208,9 @@ func TestRemovedMemberCannotPostOnARetainedChannel(t *testing.T) {
 	s.runOnly(admin, removed)
 	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
 	s.runOnly(admin)
-	s.runFor(2 * maxGroupLag)
-	expectEqual(t, "the channel is retained", admin.getGroup(id).isRetainedChannel(removed.getGroup(id).state.Key), true)
-	removed.clock.IndexRound, removed.clock.BroadcastRound = s.round, s.round // Its client ignores the removal.
+	s.runFor(2 * schema.MaxGroupLag)
+	expectEqual(t, "the channel is retained", admin.getGroup(id).IsRetainedChannel(removed.getGroup(id).State.Key), true)
+	removed.env.Clock.IndexRound, removed.env.Clock.BroadcastRound = s.round, s.round // Its client ignores the removal.
 	post := removed.sendText(id, "after the removal")
 	s.runOnly(admin, removed)
 	expectEqual(t, "state", removed.getState(post), MessageDelivered)
@@ -226,7 +230,7 @@ func TestMembersAreToldOfADelayedRemoval(t *testing.T) {
 	s.runOnly(admin)
 	s.runOnly(poster, reader, absent)
 	for m, expected := range map[*member]bool{poster: true, reader: true, absent: false} {
-		expectEqual(t, "notice of "+m.profile.Name, m.hasNoticeKind(NoticeRemovalDelayed), expected)
+		expectEqual(t, "notice of "+m.env.Profile.Name, m.hasNoticeKind(NoticeRemovalDelayed), expected)
 	}
 	s.expectTexts(absent, id, "read by the removed member")
 }
@@ -236,15 +240,17 @@ func TestSupersededKeysAreErasedAfter30Days(t *testing.T) {
 	admin, m := s.members[0], s.members[1]
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
 	s.runUntilIdle()
-	s.runFor(2 * maxGroupLag)
-	countVersions := func() int { return len(m.resolveGroup(m.conversations.byID[parseIdentifier(id)]).Chain) }
+	s.runFor(2 * schema.MaxGroupLag)
+	countVersions := func() int {
+		return len(grouphistory.ResolveGroup(&m.env, m.conversations.Table.ByID[schema.ParseID(id)]).Chain)
+	}
 	s.skipTime(29 * 24 * time.Hour)
 	s.runOnly(admin, m)
 	expectEqual(t, "version count after 29 days", countVersions(), 2)
 	s.skipTime(2 * 24 * time.Hour)
 	s.runOnly(admin, m)
 	expectEqual(t, "version count after 31 days", countVersions(), 1)
-	expectEqual(t, "count of stored versions and changes", len(m.db.ListKeys(tableGroupHistory.buildKey())), 1)
+	expectEqual(t, "count of stored versions and changes", len(m.env.DB.ListKeys(schema.TableGroupHistory.BuildKey())), 1)
 	s.expectOneGroup(id, "Admin* Member", admin, m)
 }
 
@@ -256,10 +262,10 @@ func TestUpgradedMemberAppliesALostChange(t *testing.T) {
 	s.runOnly(admin)
 	s.restoreServers(backupRound)
 	s.runOnly(m)
-	testutil.PanicOnError(m.updateConversation(id, func(conversation *conversationRecord) error {
-		m.eraseHistory(conversation)
-		m.db.Delete(tableLosses.buildKey())
-		m.db.SaveRecord(conversation)
+	testutil.PanicOnError(m.updateConversation(id, func(conversation *schema.Conversation) error {
+		grouphistory.EraseHistory(&m.env, conversation)
+		m.env.DB.Delete(schema.TableLosses.BuildKey())
+		m.env.DB.SaveRecord(conversation)
 		return nil
 	}))
 	s.restartMember(m)
@@ -281,7 +287,7 @@ func TestRefusedPostOfADepartedAuthorLeavesAGap(t *testing.T) {
 	for _, m := range []*member{admin, reader} {
 		s.runOnly(m)
 		s.expectTexts(m, id)
-		expectEqual(t, "gaps of "+m.profile.Name, m.formatGaps(id), "restored")
+		expectEqual(t, "gaps of "+m.env.Profile.Name, m.formatGaps(id), "restored")
 	}
 }
 
@@ -289,17 +295,17 @@ func TestRefusedPostOfADepartedAuthorLeavesAGap(t *testing.T) {
 func TestFloodOfCertifiedChangesCannotHideAnEarlierOne(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "Honest", "Dishonest", "Reader")
 	honest, dishonest, reader, backupRound := s.members[0], s.members[1], s.members[2], s.round
-	state, conversation := dishonest.getGroup(id).state, dishonest.conversations.byID[parseIdentifier(id)]
+	state, conversation := dishonest.getGroup(id).State, dishonest.conversations.Table.ByID[schema.ParseID(id)]
 	testutil.PanicOnError(removeAuthor(id, honest, dishonest))
 	s.runOnly(honest)
-	testutil.PanicOnError(dishonest.db.Run(func() error {
-		for range maxCopyCount {
+	testutil.PanicOnError(dishonest.env.DB.Run(func() error {
+		for range schema.MaxCopyCount {
 			change := testutil.RequireValue(state.BuildChange(nil, nil, false))
 			envelope := dishonest.signPost(id, dishonest, hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}}))
 			seed, content := state.CommitChange(envelope)
 			hidden := group.Retransmission{Round: s.round, TrailerRound: s.round, Envelope: envelope}
 			hidden.Trailer = s.chain.BuildTrailer(dishonest.getPrivateKey(), s.round, seed, content)
-			dishonest.outbox.resendEnvelope(dishonest.newRepetition(conversation, group.DeriveForkKey(state.Key), hidden))
+			dishonest.outbox.RetransmitEnvelope(outbox.NewRetransmission(&dishonest.env, conversation, group.DeriveForkKey(state.Key), hidden))
 		}
 		return nil
 	}))

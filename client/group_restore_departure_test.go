@@ -28,7 +28,8 @@ func TestRestoreSendsALoggedDepartureWhilePostsAreQueued(t *testing.T) {
 		for _, post := range posts {
 			if state := restored.getState(post); state != MessageHeld {
 				expectEqual(t, "the state is final", state.IsFinal(), true)
-				expectEqual(t, fmt.Sprintf("a post in state %s is shown", state), slices.Contains(admin.listTexts(id), post.Text), state == MessageDelivered)
+				expectEqual(t, fmt.Sprintf("a post in state %s is shown", state), slices.Contains(admin.listTexts(id), post.Text),
+					state == MessageDelivered)
 			}
 		}
 	}
@@ -42,7 +43,7 @@ func TestRestoreSendsADepartureThatWaitedForAPost(t *testing.T) {
 	restored := s.restoreItems(leaver.takeBackup())
 	s.runOnly(admin, restored)
 	expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
-	expectEqual(t, "the keys are erased", restored.getGroup(id).state == nil, true)
+	expectEqual(t, "the keys are erased", restored.getGroup(id).State == nil, true)
 }
 
 func TestRestoredDepartureOfTheOnlyAdminFails(t *testing.T) {
@@ -87,8 +88,8 @@ func TestBackupFromAMembershipSendsItsLoggedDeparture(t *testing.T) {
 	admin.sendText(id, "before the departure")
 	s.runUntilIdle()
 	testutil.PanicOnError(leaver.LeaveGroup(id))
-	for _, entry := range leaver.outbox.entries { // Only the log's entry is stored before the profile is lost.
-		entry.Fragments[0].retryRound = s.round + 100
+	for _, entry := range leaver.outbox.Entries { // Only the log's entry is stored before the profile is lost.
+		entry.Fragments[0].RetryRound = s.round + 100
 	}
 	s.runRounds(10)
 	restored := s.restoreItems(backup)

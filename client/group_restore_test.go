@@ -30,7 +30,8 @@ func TestRequestBeforeTheLogIsReadFollowsARemoval(t *testing.T) {
 	s.runUntilIdle()
 	restored := s.restoreItems(backup)
 	s.joinGroup(id, admin, restored)
-	expectEqual(t, "the member is active", restored.findConversation(id).State == ConversationActive, admin.getGroup(id).hasMember(restored.profile.MemberKey))
+	expectEqual(t, "the member is active", restored.findConversation(id).State == ConversationActive,
+		admin.getGroup(id).HasMember(restored.env.Profile.MemberKey))
 }
 
 func TestRestoredOnlyAdminLeavesOnlyAnEmptyGroup(t *testing.T) {

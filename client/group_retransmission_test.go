@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -14,8 +15,8 @@ func TestPostAfterALostRestrictionDoesNotFailIfAMemberShowsIt(t *testing.T) {
 	s.restoreServers(backupRound)
 	s.runOnly(s.members...)
 	post := author.sendText(id, "post")
-	testutil.PanicOnError(author.updateConversation(id, func(conversation *conversationRecord) error {
-		author.outcomes.setPostDeadline(conversation, postDeadline{conversation.Group.state.Key, backupRound + 2})
+	testutil.PanicOnError(author.updateConversation(id, func(conversation *schema.Conversation) error {
+		author.groupintents.Outcomes.SetPostDeadline(conversation, schema.PostDeadline{Key: conversation.Group.State.Key, Round: backupRound + 2})
 		return nil
 	}))
 	s.runUntilIdle()

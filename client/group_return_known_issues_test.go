@@ -19,14 +19,14 @@ func TestReturningMemberReadsManyExpiredChangesWithoutDelay(t *testing.T) {
 	}
 	s.skipDaysWithExpiry(17)
 	s.skipDaysWithExpiry(17)
-	reader.clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
-	reader.isOffline, reader.connection.status.SyncRound, reader.slotCount = false, s.round, schedule.PeakSlots
+	reader.env.Clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
+	reader.isOffline, reader.env.Connection.Status.SyncRound, reader.slotCount = false, s.round, schedule.PeakSlots
 	s.runRounds(catchUpCredit / schedule.PeakSlots) // The simulation has no slot schedule.
 	reader.slotCount = schedule.ForegroundSlots
 	var err error
-	for reader.getGroup(id).state.Key != admin.getGroup(id).state.Key {
-		previousKey := reader.getGroup(id).state.Key
-		roundCount := s.runUntil(func() bool { return reader.getGroup(id).state.Key != previousKey })
+	for reader.getGroup(id).State.Key != admin.getGroup(id).State.Key {
+		previousKey := reader.getGroup(id).State.Key
+		roundCount := s.runUntil(func() bool { return reader.getGroup(id).State.Key != previousKey })
 		if duration := time.Duration(roundCount) * s.network.RoundInterval; duration > maxChangeDuration {
 			err = fmt.Errorf("a change takes %v to read, expected at most %v", duration, maxChangeDuration)
 		}

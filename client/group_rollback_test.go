@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -62,7 +64,7 @@ func (s *simulation) runOnly(members ...*member) {
 		m.isOffline = true
 	}
 	for _, m := range members {
-		m.isOffline, m.connection.status.SyncRound = false, s.round
+		m.isOffline, m.env.Connection.Status.SyncRound = false, s.round
 	}
 	for range 4 { // A version check is queued in the round after its cause.
 		s.runRound()
@@ -73,8 +75,8 @@ func (s *simulation) runOnly(members ...*member) {
 func (s *simulation) expectRoster(groupID, expected string, members ...*member) {
 	s.t.Helper()
 	for _, m := range members {
-		expectEqual(s.t, "roster of "+m.profile.Name, m.describeRoster(groupID), expected)
-		expectEqual(s.t, "warning of "+m.profile.Name, m.findConversation(groupID).MayBeStale || m.hasNoticeKind(NoticeGroupDiverged), false)
+		expectEqual(s.t, "roster of "+m.env.Profile.Name, m.describeRoster(groupID), expected)
+		expectEqual(s.t, "warning of "+m.env.Profile.Name, m.findConversation(groupID).MayBeStale || m.hasNoticeKind(NoticeGroupDiverged), false)
 	}
 }
 
@@ -189,7 +191,7 @@ func TestPostsOnBothSidesOfALostChangeAreShown(t *testing.T) {
 	s.runOnly(admin)
 	s.runOnly(s.members...)
 	for _, m := range s.members {
-		expectEqual(t, "text count of "+m.profile.Name, len(m.listTexts(id)), 2)
+		expectEqual(t, "text count of "+m.env.Profile.Name, len(m.listTexts(id)), 2)
 	}
 }
 
@@ -228,11 +230,11 @@ func TestRepetitionFromBeforeAnInterruptionIsIgnored(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Absent")
 	first, second, absent := s.members[0], s.members[1], s.members[2]
 	absent.isOffline = true
-	testutil.PanicOnError(second.updateConversation(id, func(conversation *conversationRecord) error {
-		state := conversation.Group.state
-		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{first.profile.MemberKey}, false))
-		envelope := second.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
-		second.outbox.resendEnvelope(second.newRepetition(conversation, group.DeriveForkKey(state.Key),
+	testutil.PanicOnError(second.updateConversation(id, func(conversation *schema.Conversation) error {
+		state := conversation.Group.State
+		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{first.env.Profile.MemberKey}, false))
+		envelope := second.composer.SealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
+		second.outbox.RetransmitEnvelope(outbox.NewRetransmission(&second.env, conversation, group.DeriveForkKey(state.Key),
 			group.Retransmission{Round: s.round, Envelope: envelope}))
 		return nil
 	}))

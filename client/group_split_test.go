@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/groupchanges"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -17,8 +18,8 @@ func (s *simulation) loseChange(groupID string, absent *member, change func() er
 	absent.isOffline = true
 	testutil.PanicOnError(change())
 	s.runUntilIdle()
-	for _, r := range absent.readers.broadcast.list {
-		delete(s.mailboxes, r.buildMailbox(channel.FindPeriod(s.network, s.round, true)).DeriveAddress())
+	for _, r := range absent.readers.Table.Broadcast.List {
+		delete(s.mailboxes, r.BuildMailbox(channel.FindPeriod(s.network, s.round, true)).DeriveAddress())
 	}
 	s.skipTime(24 * time.Hour)
 	absent.isOffline = false
@@ -27,7 +28,7 @@ func (s *simulation) loseChange(groupID string, absent *member, change func() er
 func TestSplitMemberIsResynchronized(t *testing.T) {
 	for name, act := range map[string]func(s *simulation, admin, absent *member, id string){
 		"by a post":  func(_ *simulation, _, absent *member, id string) { absent.sendText(id, "lost") },
-		"by silence": func(s *simulation, _, _ *member, _ string) { s.skipTime(quietCheckInterval) },
+		"by silence": func(s *simulation, _, _ *member, _ string) { s.skipTime(groupchanges.QuietCheckInterval) },
 		"by a link": func(s *simulation, admin, absent *member, id string) {
 			s.runRound()
 			testutil.RequireValue(absent.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
@@ -111,7 +112,7 @@ func TestAdminProposesALostChangeAgain(t *testing.T) {
 	s.skipTime(24 * time.Hour)
 	s.runUntilIdle()
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
-	s.runUntil(func() bool { return len(admin.outbox.entries) == 0 })
+	s.runUntil(func() bool { return len(admin.outbox.Entries) == 0 })
 	clear(s.mailboxes)
 	s.runUntilIdle()
 	expectEqual(t, "outcome", admin.describeOutcome(id, ChangeSetAnnouncementOnly), "applied")

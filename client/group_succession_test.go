@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// Each departure is complete before the other admin is online, so the result depends on no race. After the window, the other branch prevails.
+// Each departure is complete before the other admin is online, so the result depends on no race.
+// After the window, the other branch prevails.
 func TestFirstMemberSucceedsTheLastAdmins(t *testing.T) {
 	for _, isLate := range []bool{false, true} {
 		t.Run(fmt.Sprint("isLate=", isLate), func(t *testing.T) {
@@ -24,7 +26,7 @@ func TestFirstMemberSucceedsTheLastAdmins(t *testing.T) {
 				loseRecords(s, backupRound)
 				testutil.PanicOnError(second.LeaveGroup(id))
 				if s.runOnly(second); isLate {
-					s.skipTime(2 * retransmissionWindow)
+					s.skipTime(2 * schema.RetransmissionWindow)
 				}
 				s.runOnly(first)
 				s.runOnly(other)
@@ -49,9 +51,9 @@ func TestMemberCannotSucceedWithAReplayedDeparture(t *testing.T) {
 		s, id := newGroupWithAdmins(t, 1, "Founder", "Returner")
 		founder, returner, dishonest := s.members[0], s.members[1], s.addMember("Dishonest")
 		s.joinGroup(id, founder, dishonest)
-		statement := returner.outbox.newFinalStatement(
-			returner.conversations.byID[parseIdentifier(id)], group.DeriveForkKey(returner.getGroup(id).state.Key), s.round)
-		departure, _ := statement.parseRepetition()
+		statement := returner.outbox.NewFinalStatement(
+			returner.conversations.Table.ByID[schema.ParseID(id)], group.DeriveForkKey(returner.getGroup(id).State.Key), s.round)
+		departure, _ := statement.ParseRetransmission()
 		testutil.PanicOnError(returner.LeaveGroup(id))
 		s.runUntilIdle()
 		s.joinGroup(id, founder, returner)
@@ -64,19 +66,21 @@ func TestMemberCannotSucceedWithAReplayedDeparture(t *testing.T) {
 		for dayCount := 0; hasExpired && dayCount < 32; dayCount += 16 {
 			s.skipDaysWithExpiry(16)
 		}
-		state := dishonest.getGroup(id).state
-		heir := group.Member{MemberKey: dishonest.profile.MemberKey, AuthorKey: dishonest.getGroup(id).getAuthorKeyPair().Public, IsAdmin: true}
-		change := testutil.RequireValue(state.BuildChange([]group.Member{heir}, [][32]byte{returner.profile.MemberKey}, false))
+		state := dishonest.getGroup(id).State
+		heir := group.Member{
+			MemberKey: dishonest.env.Profile.MemberKey, AuthorKey: dishonest.getGroup(id).GetAuthorKeyPair().Public, IsAdmin: true,
+		}
+		change := testutil.RequireValue(state.BuildChange([]group.Member{heir}, [][32]byte{returner.env.Profile.MemberKey}, false))
 		change.Departures = [][]byte{departure}
-		testutil.PanicOnError(dishonest.updateConversation(id, func(conversation *conversationRecord) error {
+		testutil.PanicOnError(dishonest.updateConversation(id, func(conversation *schema.Conversation) error {
 			payload := &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}}
-			envelope := dishonest.composer.sealPayload(conversation, payload)
-			dishonest.outbox.enqueueEnvelope(conversation, route{Kind: routeChange, Key: state.Key}, envelope, payload)
+			envelope := dishonest.composer.SealPayload(conversation, payload)
+			dishonest.outbox.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteChange, Key: state.Key}, envelope, payload)
 			return nil
 		}))
 		s.runOnly(returner, dishonest, reader)
 		for _, m := range []*member{returner, reader} {
-			expectEqual(t, "version of "+m.profile.Name, m.getGroup(id).state.Version, state.Version)
+			expectEqual(t, "version of "+m.env.Profile.Name, m.getGroup(id).State.Version, state.Version)
 		}
 		expectEqual(t, "the reader is told that it cannot verify the change", reader.hasNoticeKind(NoticeGroupDiverged), true)
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -65,10 +67,11 @@ func TestGroupLifecycle(t *testing.T) {
 		expectEqual(t, "group name", m.findConversation(id).DisplayName, "Building 7")
 	}
 	s.expectTexts(carol, id, "hello")
-	expectEqual(t, "Carol's key opens earlier posts", s.canDecrypt(carol.getGroup(id).state.Key, "before Carol"), false)
-	expectEqual(t, "author of the group name", testutil.RequireValue(carol.PreviewReport(carol.findConversation(id).DisplayNameID)).Sender, alice.GetProfile().Member)
+	expectEqual(t, "Carol's key opens earlier posts", s.canDecrypt(carol.getGroup(id).State.Key, "before Carol"), false)
+	expectEqual(t, "author of the group name", testutil.RequireValue(carol.PreviewReport(carol.findConversation(id).DisplayNameID)).Sender,
+		alice.GetProfile().Member)
 
-	departedKey := alice.getGroup(id).state.Key
+	departedKey := alice.getGroup(id).State.Key
 	alice.sendText(id, "goodbye")
 	testutil.PanicOnError(alice.LeaveGroup(id))
 	s.runUntilIdle()
@@ -77,18 +80,19 @@ func TestGroupLifecycle(t *testing.T) {
 	expectEqual(t, "roster", carol.describeRoster(id), "Bob* Carol")
 	s.expectTexts(bob, id, "before Carol", "hello", "goodbye", "after Alice")
 	s.expectTexts(alice, id, "before Carol", "hello", "goodbye")
-	expectEqual(t, "the departed key opens", [2]bool{s.canDecrypt(departedKey, "hello"), s.canDecrypt(departedKey, "after Alice")}, [2]bool{true, false})
-	expectEqual(t, "Alice's readers and links", len(alice.readers.listAll())+len(alice.links.byID), 0)
+	expectEqual(t, "the departed key opens", [2]bool{s.canDecrypt(departedKey, "hello"), s.canDecrypt(departedKey, "after Alice")},
+		[2]bool{true, false})
+	expectEqual(t, "Alice's readers and links", len(alice.readers.Table.ListAll())+len(alice.links.ByID), 0)
 	testutil.PanicOnError(alice.DeleteConversation(id))
-	s.runRounds(int(s.network.CountRoundsCeil(maxGroupLag)))
-	expectEqual(t, "Carol's reader count", len(carol.readers.listAll()), 2)
+	s.runRounds(int(s.network.CountRoundsCeil(schema.MaxGroupLag)))
+	expectEqual(t, "Carol's reader count", len(carol.readers.Table.ListAll()), 2)
 }
 
 func TestRemovedMemberReadsNoLaterPost(t *testing.T) {
 	s := newSimulation(t)
 	admin, absent, removed := s.addMember("Admin"), s.addMember("Absent"), s.addMember("Removed")
 	id := s.createGroup(admin, absent, removed)
-	removedKey := removed.getGroup(id).state.Key
+	removedKey := removed.getGroup(id).State.Key
 	absent.isOffline, removed.isOffline = true, true
 	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
 	admin.sendText(id, "secret from the admin")
@@ -113,7 +117,7 @@ func TestQueuedPostFailsInAnnouncementOnlyGroup(t *testing.T) {
 	absent.isOffline = true
 	post := absent.sendText(id, "queued offline")
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
-	s.runRounds(2 * int(s.network.CountRoundsCeil(maxGroupLag)))
+	s.runRounds(2 * int(s.network.CountRoundsCeil(schema.MaxGroupLag)))
 	absent.isOffline = false
 	s.runUntilIdle()
 	expectEqual(t, "state", absent.getState(post), MessageFailed)
@@ -148,7 +152,8 @@ func TestConcurrentAdminsConverge(t *testing.T) {
 func TestLargeGroupAnnouncesNamesWithPosts(t *testing.T) {
 	s := newSimulation(t)
 	admin, author, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Joiner")
-	id := testutil.RequireValue(introduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
+	id := testutil.RequireValue(introduceGroup("Large", admin.Client,
+		append(s.addOfflineClients(groupannounce.MaxEagerGroupSize), author.Client)))
 	author.sendText(id, "early")
 	s.joinGroup(id, admin, joiner)
 	expectEqual(t, "name is known", strings.Contains(joiner.describeRoster(id), "Author"), false)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -18,10 +19,10 @@ func TestLateWelcomeCannotShortenTheWindowOfItsAuthorsPosts(t *testing.T) {
 		admin, victim := s.members[0], s.addMember("Victim")
 		s.requestToJoin(id, admin, victim)
 		testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
-		conversation := admin.conversations.byID[parseIdentifier(id)]
-		s.runUntil(func() bool { return admin.outbox.hasEntry(conversation, routeWelcome) })
-		welcome := admin.outbox.listEntries(conversation, routeWelcome)[0]
-		testutil.PanicOnError(admin.db.Run(func() error { admin.outbox.removeEntries(welcome); return nil }))
+		conversation := admin.conversations.Table.ByID[schema.ParseID(id)]
+		s.runUntil(func() bool { return admin.outbox.HasEntry(conversation, schema.RouteWelcome) })
+		welcome := admin.outbox.ListEntries(conversation, schema.RouteWelcome)[0]
+		testutil.PanicOnError(admin.env.DB.Run(func() error { admin.outbox.RemoveEntries(welcome); return nil }))
 		threat := admin.sendText(id, "threat")
 		s.runUntilIdle()
 		if !isHonest { // It does not write the post again.
@@ -29,8 +30,8 @@ func TestLateWelcomeCannotShortenTheWindowOfItsAuthorsPosts(t *testing.T) {
 		}
 		s.skipTime(almostMessageLifetime)
 		welcomeRound := s.round
-		welcome.isRemoved = false
-		testutil.PanicOnError(admin.db.Run(func() error { admin.outbox.appendEntry(welcome); return nil }))
+		welcome.IsRemoved = false
+		testutil.PanicOnError(admin.env.DB.Run(func() error { admin.outbox.AppendEntry(welcome); return nil }))
 		s.runOnly(admin, victim)
 		shown, err := victim.GetMessage(threat.ID)
 		expectEqual(t, "the post is shown", err == nil, isHonest)
@@ -97,12 +98,14 @@ func TestLostRenewalIsWrittenAgain(t *testing.T) {
 func TestLateMembersShareOneRenewal(t *testing.T) {
 	s, post := postBeforeLateWelcome(t, 4)
 	author, renewalCount, checkCount := s.members[1], 0, 0
-	sent := author.outbox.findSentEnvelope(&outboxEntry{ConversationID: parseIdentifier(post.ConversationID), ResentID: parseIdentifier(post.ID)})
+	sent := author.outbox.FindSentEnvelope(&schema.OutboxEntry{
+		ConversationID: schema.ParseID(post.ConversationID), OriginalID: schema.ParseID(post.ID),
+	})
 	s.alterSlot = func(m *member, slot *session.Slot) {
 		if bytes.Equal(slot.Content, sent.Content) {
 			renewalCount++
 		}
-		for _, check := range author.outbox.listEntries(author.conversations.byID[sent.ConversationID], routeCheck) {
+		for _, check := range author.outbox.ListEntries(author.conversations.Table.ByID[sent.ConversationID], schema.RouteCheck) {
 			if m == author && slot.Operation.Kind == onion.OperationWrite && slot.Operation.Address == check.Fragments[0].Mailbox.DeriveAddress() {
 				checkCount++
 			}
@@ -128,10 +131,10 @@ func TestExpiredReportIsRepeatedWithItsRenewal(t *testing.T) {
 	s.runUntil(func() bool { return testutil.RequireValue(joiner.GetReport(post.ID)).State == ReportExpired })
 	expectEqual(t, "state without a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportExpired)
 	// The report is absent while the renewal is read, so that only SubmitReport can repeat it.
-	expired := joiner.reports.findReport(parseIdentifier(post.ID))
-	testutil.PanicOnError(joiner.db.Run(func() error { joiner.db.DeleteRecord(expired); return nil }))
+	expired := joiner.reports.Table.FindReport(schema.ParseID(post.ID))
+	testutil.PanicOnError(joiner.env.DB.Run(func() error { joiner.env.DB.DeleteRecord(expired); return nil }))
 	s.runOnly(author, joiner)
-	testutil.PanicOnError(joiner.db.Run(func() error { joiner.db.SaveRecord(expired); return nil }))
+	testutil.PanicOnError(joiner.env.DB.Run(func() error { joiner.env.DB.SaveRecord(expired); return nil }))
 	expectEqual(t, "state with a renewal", testutil.RequireValue(joiner.SubmitReport(post.ID, CategoryThreat)).State, ReportQueued)
 	s.runUntilIdle()
 	submitted := testutil.RequireValue(franking.ParseReport(s.intake[len(s.intake)-1].Report))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/receive"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -23,8 +24,8 @@ func TestLaggingAdminDoesNotWelcomeAMemberToAnOlderVersion(t *testing.T) {
 	// In the background, the admin follows its link's hints, and not those of the group's channels.
 	testutil.PanicOnError(lagging.SetDataUsage(DataSaver))
 	lagging.isOffline = false
-	s.runFor(3 * backgroundProbeInterval)
+	s.runFor(3 * receive.BackgroundProbeInterval)
 	for _, m := range s.members[:3] {
-		expectEqual(t, fmt.Sprint("roster of ", m.profile.Name), m.describeRoster(id), "First* Lagging* Member")
+		expectEqual(t, fmt.Sprint("roster of ", m.env.Profile.Name), m.describeRoster(id), "First* Lagging* Member")
 	}
 }

@@ -6,14 +6,16 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
 // hideRemoval returns m's change that removes target, with a trailer of an interruption that starts now.
 func (s *simulation) hideRemoval(groupID string, m, target *member) group.Retransmission {
-	parent, lostRound := m.getGroup(groupID).state, s.interruptRounds()
+	parent, lostRound := m.getGroup(groupID).State, s.interruptRounds()
 	hidden := group.Retransmission{Round: lostRound, TrailerRound: lostRound, Envelope: m.signChange(groupID, parent, target)}
 	seed, content := parent.CommitChange(hidden.Envelope)
 	hidden.Trailer = s.chain.BuildTrailer(m.getPrivateKey(), lostRound, seed, content)
@@ -24,7 +26,7 @@ func (s *simulation) hideRemoval(groupID string, m, target *member) group.Retran
 func TestRemovedAdminCannotUseATrailerWithinTheWindow(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "Honest", "Dishonest", "Poster")
 	honest, dishonest, poster := s.members[0], s.members[1], s.members[2]
-	parent, hidden := dishonest.getGroup(id).state, s.hideRemoval(id, dishonest, honest)
+	parent, hidden := dishonest.getGroup(id).State, s.hideRemoval(id, dishonest, honest)
 	testutil.PanicOnError(removeAuthor(id, honest, dishonest))
 	s.runOnly(s.members...)
 	dishonest.enqueueRetransmission(id, parent, hidden)
@@ -36,10 +38,10 @@ func TestRemovedAdminCannotUseATrailerWithinTheWindow(t *testing.T) {
 func TestAdminCannotBackdateARemovalAfterTheWindow(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Dishonest", "Author", "Absent")
 	dishonest, author, absent := s.members[0], s.members[1], s.members[2]
-	parent, hidden := dishonest.getGroup(id).state, s.hideRemoval(id, dishonest, author)
+	parent, hidden := dishonest.getGroup(id).State, s.hideRemoval(id, dishonest, author)
 	post := author.sendText(id, "before the removal")
 	s.runOnly(dishonest, author)
-	s.skipTime(retransmissionWindow)
+	s.skipTime(schema.RetransmissionWindow)
 	dishonest.enqueueRetransmission(id, parent, hidden)
 	s.runOnly(dishonest)
 	s.runOnly(absent)
@@ -63,7 +65,7 @@ func TestLostRemovalHoldsAfterTheWindow(t *testing.T) {
 				testutil.PanicOnError(removeAuthor(id, removed, witness))
 			}
 			s.runOnly(removed, reader)
-			s.skipTime(3 * retransmissionWindow)
+			s.skipTime(3 * schema.RetransmissionWindow)
 			s.runOnly(s.members...)
 			if variant == "mutual removal" { // To the reader, this is TestRemovedAdminCannotUseATrailerOfALostRound.
 				s.expectOneGroup(id, "Reader Removed*", removed, reader)
@@ -82,29 +84,29 @@ func TestReturningMemberWaitsAtARivalOfARenewedChange(t *testing.T) {
 		t.Run(variant, func(t *testing.T) {
 			s, id := newGroupWithAdmins(t, 2, "Honest", "Dishonest", "Poster")
 			honest, dishonest, poster := s.members[0], s.members[1], s.members[2]
-			parent := dishonest.getGroup(id).state
+			parent := dishonest.getGroup(id).State
 			testutil.PanicOnError(removeAuthor(id, honest, dishonest))
 			s.runOnly(honest)
 			s.skipDaysWithExpiry(14)
 			rival := group.Retransmission{Round: s.round, Envelope: dishonest.signChange(id, parent, honest)}
-			dishonest.clock.IndexRound, dishonest.clock.BroadcastRound = s.round, s.round // Its client ignores the removal.
+			dishonest.env.Clock.IndexRound, dishonest.env.Clock.BroadcastRound = s.round, s.round // Its client ignores the removal.
 			dishonest.enqueueRetransmission(id, parent, rival)
-			testutil.PanicOnError(dishonest.updateConversation(id, func(conversation *conversationRecord) error {
-				dishonest.changes.addChange(conversation, parent, rival, group.Change{StoredRound: s.round, Round: s.round})
+			testutil.PanicOnError(dishonest.updateConversation(id, func(conversation *schema.Conversation) error {
+				dishonest.groupchanges.Changes.AddChange(conversation, parent, rival, group.Change{StoredRound: s.round, Round: s.round})
 				return nil
 			}))
 			s.runOnly(dishonest)
 			if variant == "flood" {
-				s.floodForkChannel(parent, 2*maxCatchUpBacklogCount)
+				s.floodForkChannel(parent, 2*readpolicy.MaxCatchUpBacklogCount)
 			}
 			s.runOnly(honest)
 			s.skipDaysWithExpiry(3)
 			s.skipDaysWithExpiry(17)
 			dishonest.sendText(id, "a confirmation")
 			s.runOnly(dishonest)
-			poster.clock.IndexRound, poster.slotCount = s.round, 32 // The indexes would show the skipped days as interruptions.
+			poster.env.Clock.IndexRound, poster.slotCount = s.round, 32 // The indexes would show the skipped days as interruptions.
 			post := poster.sendText(id, "after the removal")
-			dishonest.isOffline, poster.isOffline, poster.connection.status.SyncRound = false, false, s.round
+			dishonest.isOffline, poster.isOffline, poster.env.Connection.Status.SyncRound = false, false, s.round
 			s.runUntil(func() bool { return poster.hasNoticeKind(NoticeGroupUnconfirmed) })
 			s.restartMember(poster)
 			s.runRounds(40)
@@ -147,10 +149,10 @@ func TestAnyMemberRenewsARemoval(t *testing.T) {
 		s.runOnly(author)
 	}
 	s.skipTime(24 * time.Hour)
-	removed.clock.IndexRound, removed.clock.BroadcastRound = s.round, s.round // Its client ignores the absence.
+	removed.env.Clock.IndexRound, removed.env.Clock.BroadcastRound = s.round, s.round // Its client ignores the absence.
 	removed.sendText(id, "after the removal")
 	s.runOnly(removed)
-	reader.clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
+	reader.env.Clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
 	s.runOnly(reader)
 	s.expectTexts(reader, id, expected...)
 	expectEqual(t, "roster", reader.describeRoster(id), "Admin* Author Reader")
@@ -170,7 +172,7 @@ func TestDepartedAuthorLearnsOfALostRemoval(t *testing.T) {
 		}
 		testutil.PanicOnError(author.LeaveGroup(id))
 		s.runOnly(author)
-		hasVersions := func() bool { return len(author.db.ListKeys(tableGroupHistory.buildKey())) > 0 }
+		hasVersions := func() bool { return len(author.env.DB.ListKeys(schema.TableGroupHistory.BuildKey())) > 0 }
 		if expectEqual(t, "the versions are kept", hasVersions(), hasPost); !hasPost {
 			continue
 		}

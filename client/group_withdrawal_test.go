@@ -6,13 +6,14 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 // erasePendingGroup is DeleteConversation of the earlier releases, which erases the author key of open requests.
 func (m *member) erasePendingGroup(groupID string) {
-	testutil.PanicOnError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
-		m.contacts.eraseConversation(conversation)
+	testutil.PanicOnError(m.updateConversation(groupID, func(conversation *schema.Conversation) error {
+		m.contacts.Sync.EraseConversation(conversation)
 		return nil
 	}))
 }
@@ -44,7 +45,7 @@ func TestMemberWhoDeletedAPendingGroupLeavesIt(t *testing.T) {
 			s.runOnly(admin, requester)
 			expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
 			expectEqual(t, "conversation count", len(testutil.RequireValue(requester.ListConversations())), 0)
-			expectEqual(t, "the requester has the group's keys", len(requester.db.ListKeys(tableGroupHistory.buildKey())) > 0, false)
+			expectEqual(t, "the requester has the group's keys", len(requester.env.DB.ListKeys(schema.TableGroupHistory.BuildKey())) > 0, false)
 		})
 	}
 }
@@ -74,7 +75,7 @@ func TestDeletedPendingGroupWithoutAnOpenRequestIsErased(t *testing.T) {
 		s.runOnly(admin, requester)
 		expectEqual(t, "notice", requester.hasNoticeKind(NoticeRequestReturned), false)
 		s.skipDaysWithExpiry(2)
-		expectEqual(t, "stored conversation count", len(requester.conversations.byID), 0)
+		expectEqual(t, "stored conversation count", len(requester.conversations.Table.ByID), 0)
 	}
 }
 
@@ -118,7 +119,7 @@ func TestAdminSeesAWithdrawal(t *testing.T) {
 			s.runOnly(admin)
 			expectEqual(t, "request count", admin.countRequests(), 0)
 			s.expectDismissed(admin, "threat")
-			expectEqual(t, "version", admin.getGroup(id).state.Version, 0)
+			expectEqual(t, "version", admin.getGroup(id).State.Version, 0)
 			if variant == "accepted offline" {
 				s.expectHistory(admin, id, "Requester request_withdrawn", "change_failed Requester")
 				expectEqual(t, "outcome", admin.describeOutcome(id, ChangeAdd), "failed withdrawn")
@@ -181,9 +182,9 @@ func TestRosterListsNoMemberWithoutAKey(t *testing.T) {
 		}
 		s.runOnly(s.members...)
 		conversation, _ := requester.FindConversation(id)
-		isListed := admins[0].getGroup(id).hasMember(requester.profile.MemberKey)
+		isListed := admins[0].getGroup(id).HasMember(requester.env.Profile.MemberKey)
 		if isActive := conversation.State == ConversationActive; isListed != isActive ||
-			isActive && requester.getGroup(id).state.Key != admins[0].getGroup(id).state.Key {
+			isActive && requester.getGroup(id).State.Key != admins[0].getGroup(id).State.Key {
 			t.Errorf("after %v of seed %d, isListed is %t and the state is %q", schedule, seed, isListed, conversation.State)
 		}
 	}
@@ -194,13 +195,17 @@ func TestDepartureCannotBeReplayedAfterAReturn(t *testing.T) {
 	admin, replayer, leaver := s.members[0], s.members[1], s.members[2]
 	seed := leaver.getGroup(id).AuthorSeed
 	testutil.PanicOnError(leaver.LeaveGroup(id))
-	departure := newSentEnvelope(leaver.outbox.listEntries(leaver.conversations.byID[parseIdentifier(id)], routeChange)[0]).joinFragments()
+	departure := schema.NewSentEnvelope(
+		leaver.outbox.ListEntries(leaver.conversations.Table.ByID[schema.ParseID(id)], schema.RouteChange)[0]).JoinFragments()
 	s.runUntilIdle()
 	s.joinGroup(id, admin, leaver)
 	expectEqual(t, "the author seed is the same", leaver.getGroup(id).AuthorSeed == seed, true)
-	testutil.PanicOnError(admin.db.Run(func() error { admin.db.DeletePrefix(tableReceived.buildKey()); return nil })) // As after 32 days.
-	testutil.PanicOnError(replayer.updateConversation(id, func(conversation *conversationRecord) error {
-		replayer.outbox.enqueueEnvelope(conversation, route{Kind: routeAnnouncement, Key: conversation.Group.state.Key}, departure, nil)
+	// As after 32 days.
+	testutil.PanicOnError(admin.env.DB.Run(func() error { admin.env.DB.DeletePrefix(schema.TableReceived.BuildKey()); return nil }))
+	testutil.PanicOnError(replayer.updateConversation(id, func(conversation *schema.Conversation) error {
+		replayer.outbox.EnqueueEnvelope(conversation, schema.Route{
+			Kind: schema.RouteAnnouncement, Key: conversation.Group.State.Key,
+		}, departure, nil)
 		return nil
 	}))
 	s.runUntilIdle()
@@ -219,7 +224,7 @@ func TestAuthorSeedIsErased60DaysAfterItsLastUse(t *testing.T) {
 		}
 		s.runUntilIdle()
 		hasSeed := func() bool {
-			conversation := m.conversations.byID[parseIdentifier(id)]
+			conversation := m.conversations.Table.ByID[schema.ParseID(id)]
 			return conversation != nil && conversation.Group.AuthorSeed != [32]byte{}
 		}
 		for range 3 {
@@ -237,8 +242,9 @@ func TestRestoreSendsALoggedWithdrawal(t *testing.T) {
 	backup := requester.takeBackup()
 	s.requestToJoin(id, admin, requester)
 	testutil.PanicOnError(requester.WithdrawGroupRequest(id))
-	testutil.PanicOnError(requester.db.Run(func() error {
-		requester.outbox.removeEntries(requester.outbox.listEntries(requester.conversations.byID[parseIdentifier(id)], routeWelcome)...)
+	testutil.PanicOnError(requester.env.DB.Run(func() error {
+		requester.outbox.RemoveEntries(requester.outbox.ListEntries(requester.conversations.Table.ByID[schema.ParseID(id)],
+			schema.RouteWelcome)...)
 		return nil
 	}))
 	s.runUntilIdle()

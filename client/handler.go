@@ -11,41 +11,41 @@ import (
 type sessionHandler struct{ *Client }
 
 func (h sessionHandler) FillSlots(offer session.Offer) (session.Slots, error) {
-	return database.Evaluate(&h.db, func() (session.Slots, error) {
+	return database.Evaluate(&h.env.DB, func() (session.Slots, error) {
 		round := offer.Round
 		if h.trace.Fill != nil {
 			h.trace.Fill(round)
 		}
-		if round > h.clock.FilledRound+1 {
-			h.contacts.reportExpiredTexts(round)
+		if round > h.env.Clock.FilledRound+1 {
+			h.contacts.Sync.ReportExpiredTexts(round)
 		}
-		if h.clock.CatchUpCredit > 0 {
-			h.clock.saveCatchUpCredit(h.session.GetCatchUpCredit())
+		if h.env.Clock.CatchUpCredit > 0 {
+			h.env.Clock.SaveCatchUpCredit(h.session.GetCatchUpCredit())
 		}
-		return h.scheduler.fillSlots(offer), nil
+		return h.slots.Scheduler.FillSlots(offer), nil
 	})
 }
 
 func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
-	return h.db.Run(func() error {
+	return h.env.DB.Run(func() error {
 		if h.trace.Receipt != nil {
 			h.trace.Receipt(receipt.Round, receipt.SlotCount, receipt.Latency)
 		}
-		h.clock.recordReceipt(receipt.Round)
-		h.scheduler.rounds.ApplyReceipt(receipt.Round)
+		h.env.Clock.RecordReceipt(receipt.Round)
+		h.slots.Scheduler.Rounds.ApplyReceipt(receipt.Round)
 		return nil
 	})
 }
 
 func (h sessionHandler) HandleOverdue(round uint64) error {
-	return h.db.Run(func() error {
-		h.scheduler.rounds.MarkOverdue(round)
+	return h.env.DB.Run(func() error {
+		h.slots.Scheduler.Rounds.MarkOverdue(round)
 		return nil
 	})
 }
 
 func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
-	return h.db.Run(func() error {
+	return h.env.DB.Run(func() error {
 		isWrite, traceOutcome := outcome.Class == onion.ClassWrite, h.trace.Pages
 		if isWrite {
 			traceOutcome = h.trace.Outcome
@@ -54,9 +54,9 @@ func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
 			traceOutcome(outcome.Round, outcome.Kind.String())
 		}
 		if isWrite && (outcome.Kind == session.OutcomeAborted || outcome.Kind == session.OutcomeRefused) {
-			h.outbox.discardAttempts(outcome.Round)
+			h.outbox.DiscardAttempts(outcome.Round)
 		}
-		h.scheduler.finishRound(outcome)
+		h.slots.Scheduler.FinishRound(outcome)
 		return nil
 	})
 }
@@ -65,14 +65,14 @@ func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
 // proves that all earlier attempts are final.
 func (h sessionHandler) HandleDecision(decision *hushpb.Decision) error {
 	if h.trace.Decision != nil {
-		h.db.View(func() { h.trace.Decision(decision.Round, decision.PreviousRound, decision.Committed) })
+		h.env.DB.View(func() { h.trace.Decision(decision.Round, decision.PreviousRound, decision.Committed) })
 	}
 	return nil
 }
 
 func (h sessionHandler) HandleIndex(index session.Index) error {
-	return h.db.Run(func() error {
-		for _, next := range h.index.takeBatch(index) {
+	return h.env.DB.Run(func() error {
+		for _, next := range h.receive.Index.TakeBatch(index) {
 			h.applyIndex(next)
 		}
 		return nil
@@ -84,32 +84,32 @@ func (h sessionHandler) applyIndex(index session.Index) {
 		h.trace.Index(index.LastRound)
 	}
 	if index.IsBroadcast {
-		h.index.applyBroadcastIndex(index)
+		h.receive.Index.ApplyBroadcastIndex(index)
 		return
 	}
-	if h.connection.status.State == session.StateOnline {
-		h.outbox.discardAbortedAttempts(index, max(h.connection.firstOnlineRound, h.clock.IndexRound+1))
+	if h.env.Connection.Status.State == session.StateOnline {
+		h.outbox.DiscardAbortedAttempts(index, max(h.env.Connection.FirstOnlineRound, h.env.Clock.IndexRound+1))
 	}
-	h.outbox.markUncommittedAttempts(index)
-	h.index.applyBucketIndex(index)
+	h.outbox.MarkUncommittedAttempts(index)
+	h.receive.Index.ApplyBucketIndex(index)
 }
 
 func (h sessionHandler) HandleMembership(membership session.Membership) error {
-	return h.db.Run(func() error {
+	return h.env.DB.Run(func() error {
 		h.saveMembership(membership)
 		return nil
 	})
 }
 
 func (h sessionHandler) HandleStatus(status session.Status) error {
-	return h.db.Run(func() error {
-		wasSuspended := h.profile.IsSuspended
-		if previous := h.connection.status; status.State != previous.State || status.SyncRound != previous.SyncRound {
-			h.connection.firstOnlineRound = h.clock.FilledRound + 1
+	return h.env.DB.Run(func() error {
+		wasSuspended := h.env.Profile.IsSuspended
+		if previous := h.env.Connection.Status; status.State != previous.State || status.SyncRound != previous.SyncRound {
+			h.env.Connection.FirstOnlineRound = h.env.Clock.FilledRound + 1
 		}
-		h.control.applyStatus(status)
-		if wasSuspended && !h.profile.IsSuspended {
-			h.sender.releaseName()
+		h.slots.Control.ApplyStatus(status)
+		if wasSuspended && !h.env.Profile.IsSuspended {
+			h.sender.ReleaseName()
 		}
 		return nil
 	})

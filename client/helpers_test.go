@@ -29,7 +29,7 @@ func (s *simulation) runUntil(condition func() bool) (roundCount int) {
 
 func (s *simulation) isIdle() bool {
 	return !slices.ContainsFunc(s.members, func(m *member) bool {
-		return !m.isOffline && (!m.status.isFlushed() || !m.readPolicy.hasReadThrough(s.round))
+		return !m.isOffline && (!m.status.isFlushed() || !m.readpolicy.Policy.HasReadThrough(s.round))
 	})
 }
 
@@ -43,7 +43,8 @@ func (s *simulation) skipTime(duration time.Duration) { s.round += s.network.Cou
 
 // connectContacts runs the handshake, and returns the conversation's ID.
 func (s *simulation) connectContacts(owner, requester *member) string {
-	conversation := testutil.RequireValue(requester.AddContact(testutil.RequireValue(owner.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", ""))
+	conversation := testutil.RequireValue(requester.AddContact(testutil.RequireValue(owner.CreateLink(LinkOptions{IsSingleUse: true})).Code,
+		"", ""))
 	s.acceptRequests(owner)
 	return conversation.ID
 }
@@ -93,19 +94,22 @@ func (m *member) listTexts(conversationID string) (texts []string) {
 func (s *simulation) expectTexts(m *member, conversationID string, expected ...string) {
 	s.t.Helper()
 	if texts := m.listTexts(conversationID); !slices.Equal(texts, expected) {
-		s.t.Fatalf("%s has the history %.60q, expected %.60q", m.profile.Name, texts, expected)
+		s.t.Fatalf("%s has the history %.60q, expected %.60q", m.env.Profile.Name, texts, expected)
 	}
 	s.expectReportable(m, conversationID)
 }
 
 func (s *simulation) expectReportable(m *member, conversationID string) {
 	s.t.Helper()
-	for _, message := range append(testutil.RequireValue(m.ListMessages(conversationID, Page{})), testutil.RequireValue(m.ListNames(conversationID))...) {
+	for _, message := range append(testutil.RequireValue(m.ListMessages(conversationID, Page{})),
+		testutil.RequireValue(m.ListNames(conversationID))...) {
 		if message.Direction == Outgoing {
 			continue
 		}
-		outcome := s.chain.NewVerifier().VerifyReport(testutil.RequireValue(franking.ParseReport(testutil.RequireValue(m.ExportReport(message.ID)))), s.chain.EnvelopeKey)
-		if outcome.Verdict != franking.VerdictVerified || franking.FormatFingerprint(outcome.Sender) != message.Sender || outcome.Content.Text != message.Text {
+		outcome := s.chain.NewVerifier().VerifyReport(
+			testutil.RequireValue(franking.ParseReport(testutil.RequireValue(m.ExportReport(message.ID)))), s.chain.EnvelopeKey)
+		if outcome.Verdict != franking.VerdictVerified || franking.FormatFingerprint(outcome.Sender) != message.Sender ||
+			outcome.Content.Text != message.Text {
 			s.t.Fatalf("the report of %+v has the outcome %+v", message, outcome)
 		}
 	}

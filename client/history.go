@@ -7,9 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/history"
 	"hushmarket.example/hush/client/internal/projection"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/textfold"
@@ -17,35 +21,37 @@ import (
 
 // historyReader reads and searches histories, and marks them as read.
 type historyReader struct {
-	*environment
-	conversations *conversationTable
-	messages      *messageTable
+	*environment.Environment
+	conversations *conversations.Table
+	messages      *messages.Table
 	presenter     *presenter
 }
 
 func (h *historyReader) listPage(conversationID string, page Page) ([]Message, error) {
-	conversation, err := h.conversations.getConversation(conversationID)
+	conversation, err := h.conversations.GetConversation(conversationID)
 	if err != nil {
 		return nil, err
 	}
-	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
-	if span.IsDescending = page.AfterID == ""; !span.IsDescending {
-		boundary, err := h.messages.getHistoryMessage(conversation.ID, page.AfterID)
+	span := store.SelectPrefix(schema.TableHistory.BuildKey(conversation.ID[:]))
+	span.IsDescending = page.AfterID == ""
+	if !span.IsDescending {
+		boundary, err := h.messages.GetHistoryMessage(conversation.ID, page.AfterID)
 		if err != nil {
 			return nil, err
 		}
-		span.Start = append(boundary.buildKey(), 0)
+		span.Start = append(boundary.BuildKey(), 0)
 	}
 	if page.BeforeID != "" {
-		boundary, err := h.messages.getHistoryMessage(conversation.ID, page.BeforeID)
+		boundary, err := h.messages.GetHistoryMessage(conversation.ID, page.BeforeID)
 		if err != nil {
 			return nil, err
 		}
-		span.End = boundary.buildKey()
+		span.End = boundary.BuildKey()
 	}
 	messages, cache := []Message{}, history.Cache{}
-	for stored := range database.ScanValues[messageRecord](&h.db, span) {
-		if messages = append(messages, h.presenter.presentListedMessage(stored, cache)); len(messages) == page.Limit {
+	for stored := range database.ScanValues[schema.Message](&h.DB, span) {
+		messages = append(messages, h.presenter.presentListedMessage(stored, cache))
+		if len(messages) == page.Limit {
 			break
 		}
 	}
@@ -57,7 +63,7 @@ func (h *historyReader) listPage(conversationID string, page Page) ([]Message, e
 
 // listNames omits a name that its author has repeated next, because the repetition is reportable for longer.
 func (h *historyReader) listNames(conversationID string) ([]Message, error) {
-	conversation, err := h.conversations.getConversation(conversationID)
+	conversation, err := h.conversations.GetConversation(conversationID)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +72,7 @@ func (h *historyReader) listNames(conversationID string) ([]Message, error) {
 		isGroupName bool
 	}
 	names, successors := []Message{}, map[seriesKey]franking.Content{}
-	for _, name := range slices.Backward(database.ListValues[messageRecord](&h.db, tableNames.buildKey(conversation.ID[:]))) {
+	for _, name := range slices.Backward(database.ListValues[schema.Message](&h.DB, schema.TableNames.BuildKey(conversation.ID[:]))) {
 		if name.IsCollapsed {
 			continue
 		}
@@ -81,7 +87,7 @@ func (h *historyReader) listNames(conversationID string) ([]Message, error) {
 }
 
 func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {
-	stored, err := h.messages.getHistoryMessage(parseIdentifier(reply.ConversationID), reply.ReplyTo)
+	stored, err := h.messages.GetHistoryMessage(schema.ParseID(reply.ConversationID), reply.ReplyTo)
 	if err != nil {
 		return Message{}, err
 	}
@@ -93,29 +99,33 @@ func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {
 
 // searchMessages is Client.SearchMessages. It takes the profile lock itself.
 func (h *historyReader) searchMessages(conversationID, query string, limit int) ([]Message, error) {
-	if query = textfold.FoldPhrase(query); query == "" {
+	query = textfold.FoldPhrase(query)
+	if query == "" {
 		return nil, fmt.Errorf("%w: the search query is empty", ErrInvalidArgument)
 	}
-	prefix := tableHistory.buildKey()
+	prefix := schema.TableHistory.BuildKey()
 	if conversationID != "" {
-		conversation, err := database.Evaluate(&h.db, func() (*conversationRecord, error) { return h.conversations.getConversation(conversationID) })
+		conversation, err := database.Evaluate(&h.DB, func() (*schema.Conversation, error) {
+			return h.conversations.GetConversation(conversationID)
+		})
 		if err != nil {
 			return nil, err
 		}
-		prefix = tableHistory.buildKey(conversation.ID[:])
+		prefix = schema.TableHistory.BuildKey(conversation.ID[:])
 	}
 	// Each batch is a transaction of its own, so that a long search does not delay a round.
 	const batchSize = 2000
 	matches, span := []Message{}, store.SelectPrefix(prefix)
 	for scannedCount := batchSize; scannedCount == batchSize; {
 		scannedCount = 0
-		if err := h.db.Run(func() error {
-			for stored := range database.ScanValues[messageRecord](&h.db, span) {
+		if err := h.DB.Run(func() error {
+			for stored := range database.ScanValues[schema.Message](&h.DB, span) {
 				if strings.Contains(textfold.FoldPhrase(stored.Content.Text), query) {
 					matches = append(matches, h.presenter.presentMessage(stored))
 				}
-				if scannedCount++; scannedCount == batchSize {
-					span.Start = append(stored.buildKey(), 0)
+				scannedCount++
+				if scannedCount == batchSize {
+					span.Start = append(stored.BuildKey(), 0)
 					break
 				}
 			}
@@ -130,7 +140,7 @@ func (h *historyReader) searchMessages(conversationID, query string, limit int) 
 }
 
 func (h *historyReader) findFirstUnread(conversationID string) (Message, error) {
-	if unread := h.messages.listReferencedMessages(selectUnread(parseIdentifier(conversationID)), 1); len(unread) > 0 {
+	if unread := h.messages.ListReferencedMessages(messages.SelectUnread(schema.ParseID(conversationID)), 1); len(unread) > 0 {
 		return h.presenter.presentMessage(unread[0]), nil
 	}
 	return Message{}, fmt.Errorf("unread message %w in conversation %.40q", ErrNotFound, conversationID)
@@ -140,32 +150,33 @@ func (h *historyReader) findFirstUnread(conversationID string) (Message, error) 
 func (h *historyReader) markRead(conversationID, firstMessageID, lastMessageID string) error {
 	var span store.Span
 	var firstTimedKey []byte
-	err := h.db.Run(func() error {
-		conversation, err := h.conversations.getConversation(conversationID)
+	err := h.DB.Run(func() error {
+		conversation, err := h.conversations.GetConversation(conversationID)
 		if err != nil {
 			return err
 		}
 		if firstMessageID != "" {
-			first, err := h.messages.getHistoryMessage(conversation.ID, firstMessageID)
+			first, err := h.messages.GetHistoryMessage(conversation.ID, firstMessageID)
 			if err != nil {
 				return err
 			}
-			firstTimedKey = first.buildKey()
+			firstTimedKey = first.BuildKey()
 		}
-		if span = selectUnread(conversation.ID); lastMessageID == "" {
+		span = messages.SelectUnread(conversation.ID)
+		if lastMessageID == "" {
 			return nil
 		}
-		last, err := h.messages.getHistoryMessage(conversation.ID, lastMessageID)
+		last, err := h.messages.GetHistoryMessage(conversation.ID, lastMessageID)
 		if err == nil {
-			span.End = tableUnread.buildKey(last.buildKey(), []byte{0})
+			span.End = schema.TableUnread.BuildKey(last.BuildKey(), []byte{0})
 		}
 		return err
 	})
 	// Each batch is a transaction of its own: a missed round would show the entry that much was unread.
 	const batchSize = 500
 	for markedCount := batchSize; err == nil && markedCount == batchSize; {
-		err = h.db.Run(func() error {
-			markedCount = h.messages.markSpanRead(&span, firstTimedKey, batchSize)
+		err = h.DB.Run(func() error {
+			markedCount = h.messages.MarkSpanRead(&span, firstTimedKey, batchSize)
 			return nil
 		})
 	}
@@ -173,25 +184,26 @@ func (h *historyReader) markRead(conversationID, firstMessageID, lastMessageID s
 }
 
 func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]HistoryEvent, error) {
-	conversation, err := h.conversations.getConversation(conversationID)
+	conversation, err := h.conversations.GetConversation(conversationID)
 	if err != nil {
 		return nil, err
 	}
-	span := store.SelectPrefix(tableHistoryEvents.buildKey(conversation.ID[:]))
+	span := store.SelectPrefix(schema.TableHistoryEvents.BuildKey(conversation.ID[:]))
 	span.IsDescending = true
 	for bound, messageID := range map[*[]byte]string{&span.Start: page.AfterID, &span.End: page.BeforeID} {
 		if messageID == "" {
 			continue
 		}
-		boundary, err := h.messages.getHistoryMessage(conversation.ID, messageID)
+		boundary, err := h.messages.GetHistoryMessage(conversation.ID, messageID)
 		if err != nil {
 			return nil, err
 		}
-		*bound = append(buildEventKey(conversation.ID, projection.GetLastPosition(boundary.Position, boundary.getPosition().Sequence)), 0)
+		*bound = append(schema.BuildEventKey(conversation.ID, projection.GetLastPosition(boundary.Position, boundary.GetPosition().Sequence)), 0)
 	}
-	var records []*historyEventRecord
-	for stored := range database.ScanValues[historyEventRecord](&h.db, span) {
-		if records = append(records, stored); len(records) == page.Limit {
+	var records []*schema.HistoryEvent
+	for stored := range database.ScanValues[schema.HistoryEvent](&h.DB, span) {
+		records = append(records, stored)
+		if len(records) == page.Limit {
 			break
 		}
 	}
@@ -199,7 +211,8 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 	for _, stored := range slices.Backward(records) {
 		events = append(events, HistoryEvent{
 			Kind: stored.Kind, BeforeID: h.findNextText(conversation, stored).String(), Time: time.UnixMilli(stored.TimeMs),
-			Actor: h.presenter.presentParticipant(conversation, stored.Actor), Subject: h.presenter.presentParticipant(conversation, stored.Subject), Text: stored.Text, Change: (*GroupChange)(stored.Change),
+			Actor:   h.presenter.presentParticipant(conversation, stored.Actor),
+			Subject: h.presenter.presentParticipant(conversation, stored.Subject), Text: stored.Text, Change: (*GroupChange)(stored.Change),
 			MessageID: stored.MessageID.String(), TimerSeconds: stored.TimerSeconds,
 		})
 	}
@@ -207,17 +220,17 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 }
 
 // findNextText returns the ID of the first text after event, or the zero identifier.
-func (h *historyReader) findNextText(conversation *conversationRecord, event *historyEventRecord) identifier {
-	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
-	span.Start = tableHistory.buildKey(conversation.ID[:], encodeUint64(event.Position), encodeUint64(event.Sequence))
-	for message := range database.ScanValues[messageRecord](&h.db, span) {
+func (h *historyReader) findNextText(conversation *schema.Conversation, event *schema.HistoryEvent) schema.ID {
+	span := store.SelectPrefix(schema.TableHistory.BuildKey(conversation.ID[:]))
+	span.Start = schema.TableHistory.BuildKey(conversation.ID[:], schema.EncodeUint64(event.Position), schema.EncodeUint64(event.Sequence))
+	for message := range database.ScanValues[schema.Message](&h.DB, span) {
 		return message.ID
 	}
-	return identifier{}
+	return schema.ID{}
 }
 
 // isQuoteTimely reports whether reply may show the text of quoted. Otherwise a reply would present
 // another member's text anew, with little or none of its reporting window left.
-func (h *historyReader) isQuoteTimely(reply Message, quoted *messageRecord) bool {
-	return reply.Direction == Outgoing || quoted.Author == h.profile.MemberKey || quoted.Round >= h.clock.getFirstTimelyRound(reply.Round)
+func (h *historyReader) isQuoteTimely(reply Message, quoted *schema.Message) bool {
+	return reply.Direction == Outgoing || quoted.Author == h.Profile.MemberKey || quoted.Round >= h.Clock.GetFirstTimelyRound(reply.Round)
 }

@@ -21,7 +21,8 @@ func (m *member) describeHistory(conversationID string) (lines []string) {
 				return participant.Name
 			}
 			event := events[0]
-			lines = append(lines, strings.Join(strings.Fields(getName(event.Actor)+" "+string(event.Kind)+" "+getName(event.Subject)+" "+event.Text), " "))
+			lines = append(lines,
+				strings.Join(strings.Fields(getName(event.Actor)+" "+string(event.Kind)+" "+getName(event.Subject)+" "+event.Text), " "))
 		}
 		if message.ID != "" {
 			lines = append(lines, message.SenderName+": "+message.Text)
@@ -34,7 +35,7 @@ func (m *member) describeHistory(conversationID string) (lines []string) {
 func (s *simulation) expectHistory(m *member, conversationID string, expected ...string) {
 	s.t.Helper()
 	if lines := m.describeHistory(conversationID); !slices.Equal(lines[max(len(lines)-len(expected), 0):], expected) {
-		s.t.Fatalf("%s has the history %q, expected it to end with %q", m.profile.Name, lines, expected)
+		s.t.Fatalf("%s has the history %q, expected it to end with %q", m.env.Profile.Name, lines, expected)
 	}
 }
 

@@ -1,13 +1,16 @@
 package client
 
-import "hushmarket.example/hush/client/internal/history/migration"
+import (
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/history/migration"
+)
 
 // migrateHistory precedes loadProfile. Each call of run is one batch.
-func (e *environment) migrateHistory(run func(batch func() error) error) (err error) {
+func migrateHistory(e *environment.Environment, run func(batch func() error) error) (err error) {
 	for isDone := false; !isDone && err == nil; {
 		err = run(func() error {
-			isDone = migration.RunBatch(&e.db)
-			return e.db.Err()
+			isDone = migration.RunBatch(&e.DB)
+			return e.DB.Err()
 		})
 	}
 	return err

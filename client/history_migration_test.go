@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/history/migration"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -20,40 +21,40 @@ import (
 // storeLegacyHistory replaces m's history with textCount texts as profile version 1 has them, and returns the lines of
 // describeHistory. Their rounds and sequence numbers agree only roughly with their order, and every tenth is unread.
 func (s *simulation) storeLegacyHistory(m, contact *member, conversationID string, textCount int) (lines []string) {
-	random, id := rand.New(rand.NewPCG(1, 2)), parseIdentifier(conversationID)
+	random, id := rand.New(rand.NewPCG(1, 2)), schema.ParseID(conversationID)
 	s.round += uint64(textCount)
-	testutil.PanicOnError(m.updateConversation(conversationID, func(conversation *conversationRecord) error {
-		m.eraser.deleteContent(conversation)
+	testutil.PanicOnError(m.updateConversation(conversationID, func(conversation *schema.Conversation) error {
+		m.eraser.DeleteContent(conversation)
 		for index := range uint64(textCount) {
 			round := s.round - uint64(textCount) + index/2 - random.Uint64N(5)
 			timeMs := s.network.CloseTime(round).UnixMilli()
 			if index%100 == 50 {
-				m.db.PutValue(tableLegacyEvents.buildKey(id[:], encodeUint64(2*index)),
-					historyEventRecord{Kind: HistoryTimerEnded, Position: 2 * index, TimeMs: timeMs})
+				m.env.DB.PutValue(schema.TableLegacyEvents.BuildKey(id[:], schema.EncodeUint64(2*index)),
+					schema.HistoryEvent{Kind: HistoryTimerEnded, Position: 2 * index, TimeMs: timeMs})
 				lines = append(lines, "timer_ended")
 			}
-			row := &messageRecord{
-				ID: generateIdentifier(), ConversationID: id, Position: 2*index + 1, Author: contact.profile.MemberKey, AuthorName: "Former",
+			row := &schema.Message{
+				ID: schema.GenerateID(), ConversationID: id, Position: 2*index + 1, Author: contact.env.Profile.MemberKey, AuthorName: "Former",
 				Content: franking.Content{Kind: franking.KindText, Text: fmt.Sprint(strings.Repeat("word ", 20), index)},
 				State:   MessageDelivered, TimeMs: timeMs, Round: round, Tag: make([]byte, 32), IsUnread: index%10 == 0,
 				Sequence: index * directory.MaxSlotsPerRound / 4,
 			}
 			if index%10 > 6 {
-				row.Author, row.AuthorName, row.Sequence = m.profile.MemberKey, m.profile.Name, row.Sequence/2
+				row.Author, row.AuthorName, row.Sequence = m.env.Profile.MemberKey, m.env.Profile.Name, row.Sequence/2
 			} else {
-				m.db.Put(tableEvidence.buildKey(row.ID[:]), make([]byte, 1200))
+				m.env.DB.Put(schema.TableEvidence.BuildKey(row.ID[:]), make([]byte, 1200))
 			}
-			key := tableLegacyHistory.buildKey(row.buildKey()[1:])
-			m.db.PutValue(key, row)
-			if m.db.Put(tableMessageKeys.buildKey(row.ID[:]), key); row.IsUnread {
+			key := schema.TableLegacyHistory.BuildKey(row.BuildKey()[1:])
+			m.env.DB.PutValue(key, row)
+			if m.env.DB.Put(schema.TableMessageKeys.BuildKey(row.ID[:]), key); row.IsUnread {
 				conversation.UnreadCount++
-				m.db.Put(tableUnread.buildKey(key), row.ID[:])
+				m.env.DB.Put(schema.TableUnread.BuildKey(key), row.ID[:])
 			}
 			lines = append(lines, row.AuthorName+": "+row.Content.Text)
 		}
-		m.profile.Version = 1
-		m.db.SaveRecord(&m.profile)
-		m.db.SaveRecord(conversation)
+		m.env.Profile.Version = 1
+		m.env.DB.SaveRecord(&m.env.Profile)
+		m.env.DB.SaveRecord(conversation)
 		return nil
 	}))
 	return lines
@@ -89,7 +90,7 @@ func TestInterruptedMigrationResumesAndKeepsTheHistory(t *testing.T) {
 	backup := m.copyItems()
 	for previousCount := textCount; previousCount > 0; {
 		expectError(t, getError(newClient(s.buildOptions(m), &interruptedStore{Store: m.backend}, loadClient)), errInterrupted)
-		count := countItems(m.backend.Scan(store.SelectPrefix(tableLegacyHistory.buildKey())))
+		count := countItems(m.backend.Scan(store.SelectPrefix(schema.TableLegacyHistory.BuildKey())))
 		if count >= previousCount || previousCount-count > migration.BatchSize {
 			t.Fatalf("one commit leaves %d of %d texts, expected it to move one batch", count, previousCount)
 		}
@@ -103,7 +104,7 @@ func TestInterruptedMigrationResumesAndKeepsTheHistory(t *testing.T) {
 		expectEqual(t, "unread count", migrated.findConversation(id).UnreadCount, textCount/10-1)
 		testutil.PanicOnError(migrated.MarkRead(id, ""))
 		expectEqual(t, "unread count after reading", migrated.findConversation(id).UnreadCount, 0)
-		expectEqual(t, "count of unread keys", len(migrated.db.ListKeys(tableUnread.buildKey())), 0)
+		expectEqual(t, "count of unread keys", len(migrated.env.DB.ListKeys(schema.TableUnread.BuildKey())), 0)
 	}
 	s.members = s.members[:2]
 	s.exchangeTexts(id, "new ", 2, m, contact)
@@ -114,12 +115,12 @@ func TestInterruptedMigrationResumesAndKeepsTheHistory(t *testing.T) {
 func TestMigrationRestoresAnAuthorsOrder(t *testing.T) {
 	s, m, contact, id := newContactPair(t)
 	expected := s.storeLegacyHistory(m, contact, id, 5)
-	testutil.PanicOnError(m.db.Run(func() error {
-		first := database.ListValues[messageRecord](&m.db, tableLegacyHistory.buildKey())[0]
-		m.db.Delete(tableLegacyHistory.buildKey(first.buildKey()[1:]))
-		m.db.Delete(tableUnread.buildKey(tableLegacyHistory.buildKey(first.buildKey()[1:])))
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		first := database.ListValues[schema.Message](&m.env.DB, schema.TableLegacyHistory.BuildKey())[0]
+		m.env.DB.Delete(schema.TableLegacyHistory.BuildKey(first.BuildKey()[1:]))
+		m.env.DB.Delete(schema.TableUnread.BuildKey(schema.TableLegacyHistory.BuildKey(first.BuildKey()[1:])))
 		first.Position, first.Round, first.TimeMs = 100, s.round, s.network.CloseTime(s.round).UnixMilli()
-		m.db.PutValue(tableLegacyHistory.buildKey(first.buildKey()[1:]), first)
+		m.env.DB.PutValue(schema.TableLegacyHistory.BuildKey(first.BuildKey()[1:]), first)
 		return nil
 	}))
 	s.restartMember(m)
@@ -153,10 +154,10 @@ func TestMigrationKeepsTheOrderOnANetworkWithFewRounds(t *testing.T) {
 	firstRound := s.round
 	expected := s.storeLegacyHistory(m, contact, id, 3000)
 	s.round = firstRound
-	testutil.PanicOnError(m.db.Run(func() error {
-		for _, row := range database.ListValues[messageRecord](&m.db, tableLegacyHistory.buildKey()) {
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		for _, row := range database.ListValues[schema.Message](&m.env.DB, schema.TableLegacyHistory.BuildKey()) {
 			row.Round, row.TimeMs = 20, s.network.CloseTime(20).UnixMilli()
-			m.db.PutValue(tableLegacyHistory.buildKey(row.buildKey()[1:]), row)
+			m.env.DB.PutValue(schema.TableLegacyHistory.BuildKey(row.BuildKey()[1:]), row)
 		}
 		return nil
 	}))

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
 )
 
@@ -14,7 +15,7 @@ type rowMoveCounter struct {
 }
 
 func (c *rowMoveCounter) Delete(key []byte) {
-	if table(key[0]) == tableHistory {
+	if schema.Table(key[0]) == schema.TableHistory {
 		c.moveCount++
 	}
 	c.Store.Delete(key)

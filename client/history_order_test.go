@@ -30,9 +30,9 @@ func TestAdminsHistoryShowsAPostAfterTheAdditionOfItsReaders(t *testing.T) {
 		s.runUntilIdle()
 		lines := admin.describeHistory(id)
 		for _, joiner := range joiners {
-			followsAddition := slices.Index(lines, "Admin: post") > slices.Index(lines, "Admin added "+joiner.profile.Name)
+			followsAddition := slices.Index(lines, "Admin: post") > slices.Index(lines, "Admin added "+joiner.env.Profile.Name)
 			if canRead := len(joiner.listTexts(id)) == 1; canRead != followsAddition {
-				t.Errorf("delayRounds=%d: %s can read the post: %t, but the history is %q", delayRounds, joiner.profile.Name, canRead, lines)
+				t.Errorf("delayRounds=%d: %s can read the post: %t, but the history is %q", delayRounds, joiner.env.Profile.Name, canRead, lines)
 			}
 		}
 	}
@@ -68,7 +68,7 @@ func TestCancelledPostStaysWhereItEnded(t *testing.T) {
 }
 
 func TestPostAfterALostRemovalIsLabelled(t *testing.T) {
-	s, post := postBeforeRepetition(t, (*simulation).restoreServers, removeAuthor)
+	s, post := postBeforeRetransmission(t, (*simulation).restoreServers, removeAuthor)
 	admin, reader := s.members[0], s.members[2]
 	s.runOnly(reader)
 	expectEqual(t, "IsAfterRemoval while the removal is lost", testutil.RequireValue(reader.GetMessage(post.ID)).IsAfterRemoval, false)
@@ -98,7 +98,7 @@ func TestUndatedTextAroundABlockIsCollapsedUntilItIsExpanded(t *testing.T) {
 		bob.isOffline = true
 		alice.setMemberBlocked(bob, true)
 		s.runRounds(10)
-		bob.clock.Estimator.HasOffset = false // As before the first connection of a restored profile.
+		bob.env.Clock.Estimator.HasOffset = false // As before the first connection of a restored profile.
 		text := bob.sendText(id, "during the block")
 		s.runRounds(10)
 		alice.setMemberBlocked(bob, false)

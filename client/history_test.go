@@ -34,7 +34,8 @@ func TestPagesUnreadRepliesAndSearch(t *testing.T) {
 
 	reply := testutil.RequireValue(bob.SendReply(id, "yes", sent[2].ID))
 	s.runUntilIdle()
-	expectEqual(t, "quoted text", testutil.RequireValue(alice.GetQuotedMessage(testutil.RequireValue(alice.GetMessage(reply.ID)))).Text, "Reunión 2")
+	expectEqual(t, "quoted text", testutil.RequireValue(alice.GetQuotedMessage(testutil.RequireValue(alice.GetMessage(reply.ID)))).Text,
+		"Reunión 2")
 	otherID := testutil.RequireValue(alice.CreateGroup("Other")).ID
 	expectError(t, getError(alice.GetQuotedMessage(Message{ConversationID: otherID, ReplyTo: sent[2].ID})), ErrNotFound)
 	expectEqual(t, "matches in another conversation", len(testutil.RequireValue(alice.SearchMessages(otherID, "yes", 0))), 0)

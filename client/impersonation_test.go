@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/authentication"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/crypto/symmetric"
@@ -13,8 +16,8 @@ import (
 
 // claimMemberKey makes impostor claim the member key of victim. Hop 3 changes the sender binding of each of its trailers to match.
 func (s *simulation) claimMemberKey(impostor, victim *member) {
-	accountKey := impostor.profile.MemberKey
-	impostor.profile.MemberKey = victim.profile.MemberKey
+	accountKey := impostor.env.Profile.MemberKey
+	impostor.env.Profile.MemberKey = victim.env.Profile.MemberKey
 	impostor.buildTrailer = func(slot session.Slot) []byte {
 		masks := slot.Seed.DeriveMaskSeeds(s.round)
 		tag := s.chain.SignTag(impostor.getPrivateKey(), s.round, slot.Seed.ComputeTag(s.round, slot.Content))
@@ -23,7 +26,7 @@ func (s *simulation) claimMemberKey(impostor, victim *member) {
 				return
 			}
 			binding := trailer[len(trailer)-franking.SenderBindingSize:]
-			for _, memberKey := range [][32]byte{accountKey, victim.profile.MemberKey} {
+			for _, memberKey := range [][32]byte{accountKey, victim.env.Profile.MemberKey} {
 				mac := symmetric.ComputeMAC(masks[0][:], []byte("hush/v1/sender-binding\x00"), memberKey[:])
 				subtle.XORBytes(binding, binding, mac[:len(binding)])
 			}
@@ -39,7 +42,7 @@ func TestHopAndAccountCannotForgeARequest(t *testing.T) {
 		s := newSimulation(t)
 		admin, victim, impostor := s.addMember("Admin"), s.addMember("Victim"), s.addMember("Victim")
 		groupID := s.createGroup(admin, victim)
-		admin.profile.FirstProofRound = firstProofRound
+		admin.env.Profile.FirstProofRound = firstProofRound
 		s.claimMemberKey(impostor, victim)
 		testutil.RequireValue(impostor.AddContact(testutil.RequireValue(admin.CreateLink(LinkOptions{})).Code, "", "threat"))
 		testutil.RequireValue(impostor.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: groupID})).Code, "", "new laptop"))
@@ -52,7 +55,7 @@ func TestHopAndAccountCannotAnswerFromAForgedLink(t *testing.T) {
 	s := newSimulation(t)
 	reader, victim, impostor := s.addMember("Reader"), s.addMember("Victim"), s.addMember("Victim")
 	s.claimMemberKey(impostor, victim)
-	impostor.profile.FirstProofRound = 1000 // The impostor cannot verify the requests, and accepts them anyway.
+	impostor.env.Profile.FirstProofRound = 1000 // The impostor cannot verify the requests, and accepts them anyway.
 	groupID := testutil.RequireValue(impostor.CreateGroup("threat")).ID
 	contact := testutil.RequireValue(reader.AddContact(testutil.RequireValue(impostor.CreateLink(LinkOptions{})).Code, "", ""))
 	testutil.RequireValue(reader.JoinGroup(testutil.RequireValue(impostor.CreateLink(LinkOptions{GroupID: groupID})).Code, "", ""))
@@ -75,22 +78,23 @@ func TestContactsStopSendingMACsOnceAuthenticated(t *testing.T) {
 	bob.sendText(id, "answer")
 	s.runUntilIdle()
 	for _, m := range []*member{alice, bob} {
-		contact := m.conversations.byID[parseIdentifier(id)].Contact
-		expectEqual(t, "AwaitsProof or OwesProof", contact.AwaitsProof || contact.OwesProof, false)
+		contact := m.conversations.Table.ByID[schema.ParseID(id)].Contact
+		expectEqual(t, "AwaitsProof or OwesProof", contact.IsPeerProofPending || contact.IsOwnProofPending, false)
 	}
 }
 
 func TestOpeningAnEarlierProfileRequiresProofsFromThenOn(t *testing.T) {
 	s := newSimulation(t)
 	m := s.addMember("Member")
-	testutil.PanicOnError(m.db.Run(func() error { m.profile.FirstProofRound = 0; m.db.SaveRecord(&m.profile); return nil }))
+	testutil.PanicOnError(m.env.DB.Run(func() error { m.env.Profile.FirstProofRound = 0; m.env.DB.SaveRecord(&m.env.Profile); return nil }))
 	s.restartMember(m)
 	upgradeRound := s.round
 	s.runRounds(10)
 	s.restartMember(m)
-	expectEqual(t, "FirstProofRound", m.profile.FirstProofRound, upgradeRound+1)
-	backdated := &receivedEnvelope{head: headRecord{Round: s.round}, completionRound: upgradeRound}
-	expectEqual(t, "an envelope with a backdated last fragment needs no proof", m.profile.precedesProofs(backdated), false)
+	expectEqual(t, "FirstProofRound", m.env.Profile.FirstProofRound, upgradeRound+1)
+	backdated := &schema.ReceivedEnvelope{Head: schema.Head{Round: s.round}, CompletionRound: upgradeRound}
+	expectEqual(t, "an envelope with a backdated last fragment needs no proof",
+		authentication.PrecedesProofs(&m.env.Profile, backdated), false)
 }
 
 func (m *member) findGroupMember(groupID string, other *member) GroupMember {
@@ -111,11 +115,13 @@ func TestHopAndAdminCannotPostAsAnotherMember(t *testing.T) {
 			}
 			// The admin accepts an unauthenticated request, and hands over the group's state.
 			s.claimMemberKey(impostor, victim)
-			admin.profile.FirstProofRound, impostor.profile.FirstProofRound = 1000, 1000
+			admin.env.Profile.FirstProofRound, impostor.env.Profile.FirstProofRound = 1000, 1000
 			testutil.RequireValue(impostor.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
 			s.runUntilIdle()
-			testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
-				admin.authors.updateAuthor(conversation, victim.profile.MemberKey, func(author *authorRecord) { author.addProvenKey(impostor.getGroup(id).getAuthorKeyPair().Public) })
+			testutil.PanicOnError(admin.updateConversation(id, func(conversation *schema.Conversation) error {
+				admin.conversations.Authors.UpdateAuthor(conversation, victim.env.Profile.MemberKey, func(author *schema.Author) {
+					author.AddProvenKey(impostor.getGroup(id).GetAuthorKeyPair().Public)
+				})
 				return nil
 			}))
 			s.acceptRequests(admin)
@@ -126,7 +132,8 @@ func TestHopAndAdminCannotPostAsAnotherMember(t *testing.T) {
 			expectEqual(t, "sender without proofs", testutil.RequireValue(admin.GetMessage(post.ID)).Sender, victim.GetProfile().Member)
 			s.expectTexts(reader, id)
 			s.expectHistory(reader, id, expectedEvent, "? withheld")
-			expectEqual(t, "roster entry", reader.findGroupMember(id, victim), GroupMember{Member: victim.GetProfile().Member, IsUnauthenticated: true})
+			expectEqual(t, "roster entry", reader.findGroupMember(id, victim),
+				GroupMember{Member: victim.GetProfile().Member, IsUnauthenticated: true})
 		})
 	}
 }
@@ -135,7 +142,8 @@ func TestNewMemberAuthenticatesEveryAuthorOfALargeGroup(t *testing.T) {
 	for delay := range 8 {
 		s := newSimulation(t)
 		admin, author, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Joiner")
-		id := testutil.RequireValue(introduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
+		id := testutil.RequireValue(introduceGroup("Large", admin.Client,
+			append(s.addOfflineClients(groupannounce.MaxEagerGroupSize), author.Client)))
 		s.joinGroup(id, admin, joiner)
 		expectEqual(t, "IsUnauthenticated before a post", joiner.findGroupMember(id, author).IsUnauthenticated, true)
 		// The announcement is stored before, with or after a change.
@@ -159,10 +167,10 @@ func TestNewMemberAuthenticatesEveryAuthorOfALargeGroup(t *testing.T) {
 
 // trustRequesters lets an impostor accept the group requests that it cannot verify.
 func (m *member) trustRequesters() {
-	testutil.PanicOnError(m.db.Run(func() error {
-		for _, conversation := range m.conversations.byID {
-			for _, requester := range m.welcomer.listRequesters(conversation) {
-				m.authors.markAuthenticated(conversation, requester)
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		for _, conversation := range m.conversations.Table.ByID {
+			for _, requester := range m.groupannounce.Welcomer.ListRequesters(conversation) {
+				m.conversations.Authors.MarkAuthenticated(conversation, requester)
 			}
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/client/session"
@@ -26,38 +27,39 @@ func init() {
 // key agreement and one ratchet round trip without the network, for load generators and tests. It
 // exchanges no display names, because those must be franked.
 func introduce(first, second *Client) (conversationID string, err error) {
-	if first == second || first.network.ID != second.network.ID {
+	if first == second || first.env.Network.ID != second.env.Network.ID {
 		return "", fmt.Errorf("%w: expected two members of one network", ErrInvalidArgument)
 	}
 	directions := [][2]*Client{{first, second}, {second, first}}
 	for _, direction := range directions {
-		c, peer := direction[0], &direction[1].profile // These fields of a profile never change.
-		if err := c.db.Run(func() error {
-			conversation, err := c.conversations.newContactConversation(peer.MemberKey, peer.Identity.Public, peer.BucketValue)
+		c, peer := direction[0], &direction[1].env.Profile // These fields of a profile never change.
+		if err := c.env.DB.Run(func() error {
+			conversation, err := c.conversations.Table.NewContactConversation(peer.MemberKey, peer.Identity.Public, peer.BucketValue)
 			if err != nil {
 				return err
 			}
-			if conversationID = conversation.ID.String(); c.conversations.byID[conversation.ID] != nil {
+			conversationID = conversation.ID.String()
+			if c.conversations.Table.ByID[conversation.ID] != nil {
 				return fmt.Errorf("a conversation with this member %w", ErrExists)
 			}
 			conversation.State = ConversationActive
-			c.readers.addConversation(conversation)
-			c.conversations.recordContact(conversation)
+			c.readers.Table.AddConversation(conversation)
+			c.conversations.Table.RecordContact(conversation)
 			return nil
 		}); err != nil {
 			return "", err
 		}
 	}
 	for _, direction := range directions {
-		sender, recipient, envelope := direction[0], direction[1], new(receivedEnvelope)
-		if err := sender.updateContact(conversationID, func(conversation *conversationRecord) error {
-			envelope.data = sender.composer.sealPayload(conversation, &hushpb.Payload{})
+		sender, recipient, envelope := direction[0], direction[1], new(schema.ReceivedEnvelope)
+		if err := sender.updateContact(conversationID, func(conversation *schema.Conversation) error {
+			envelope.Data = sender.composer.SealPayload(conversation, &hushpb.Payload{})
 			return nil
 		}); err != nil {
 			return "", err
 		}
-		if err := recipient.updateContact(conversationID, func(conversation *conversationRecord) error {
-			if !recipient.direct.receiveFromContact(conversation, envelope) {
+		if err := recipient.updateContact(conversationID, func(conversation *schema.Conversation) error {
+			if !recipient.receive.Direct.ReceiveFromContact(conversation, envelope) {
 				return ratchet.ErrUndecryptable
 			}
 			return nil
@@ -71,21 +73,21 @@ func introduce(first, second *Client) (conversationID string, err error) {
 // introduceGroup creates a group of distinct clients of this process without the network, for load
 // generators and tests. It returns the conversation's ID.
 func introduceGroup(name string, admin *Client, others []*Client) (conversationID string, err error) {
-	if name, err = normalizeName(name); err != nil {
+	if name, err = schema.NormalizeName(name); err != nil {
 		return "", err
 	}
 	clients := append([]*Client{admin}, others...)
 	roster, authorSeeds := make([]group.Member, len(clients)), map[*Client][32]byte{}
 	for i, c := range clients {
-		roster[i] = group.Member{MemberKey: c.profile.MemberKey, IsAdmin: c == admin}
+		roster[i] = group.Member{MemberKey: c.env.Profile.MemberKey, IsAdmin: c == admin}
 		authorSeeds[c], roster[i].AuthorKey = franking.GenerateKey()
 	}
 	if len(clients) > MaxGroupSize || len(authorSeeds) != len(clients) {
 		return "", fmt.Errorf("%w: expected at most %d distinct members", ErrInvalidArgument, MaxGroupSize)
 	}
-	id, state := generateIdentifier(), group.NewState(roster...)
+	id, state := schema.GenerateID(), group.NewState(roster...)
 	for _, c := range clients {
-		if err := c.db.Run(func() error { c.versions.addGroup(id, name, authorSeeds[c], state); return nil }); err != nil {
+		if err := c.env.DB.Run(func() error { c.groupintents.Versions.AddGroup(id, name, authorSeeds[c], state); return nil }); err != nil {
 			return "", err
 		}
 	}

@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 func (m *member) compareTexts(conversationID string, expected ...string) error {
 	if texts := m.listTexts(conversationID); !slices.Equal(texts, expected) {
-		return fmt.Errorf("%s has the history %q, expected %q", m.profile.Name, texts, expected)
+		return fmt.Errorf("%s has the history %q, expected %q", m.env.Profile.Name, texts, expected)
 	}
 	return nil
 }
@@ -27,13 +28,14 @@ func TestRestoreDoesNotReturnATextThatWasReadOffline(t *testing.T) {
 	bob.isOffline = true
 	testutil.PanicOnError(bob.MarkRead(id, ""))
 	s.skipTime(time.Hour)
-	testutil.ExpectFailure(t, "a restore returns a disappearing text that was read after the last time online", s.replaceProfile(bob, backup).compareTexts(id))
+	testutil.ExpectFailure(t, "a restore returns a disappearing text that was read after the last time online",
+		s.replaceProfile(bob, backup).compareTexts(id))
 }
 
 func TestTextOfAWrongClockFromABlockIsNotShown(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	s.skipTime(2 * time.Hour)
-	bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
+	bob.env.Clock.GetLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
 	alice.setMemberBlocked(bob, true)
 	s.runRounds(10)
 	bob.isOffline = true
@@ -51,7 +53,8 @@ func TestTextOfAnOwnerOnRelease1IsShown(t *testing.T) {
 	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
 	s.runUntilIdle()
 	requester.isOffline = true
-	owner.conversations.byID[parseIdentifier(id)].Contact.OwesProof = false // Release 1 sends no proof, and answers no resend request.
+	// Release 1 sends no proof, and answers no resend request.
+	owner.conversations.Table.ByID[schema.ParseID(id)].Contact.IsOwnProofPending = false
 	s.acceptRequests(owner)
 	texts := s.exchangeTexts(id, "text ", 1, owner)
 	owner.isOffline, requester.isOffline = true, false
@@ -77,7 +80,7 @@ func TestCopyOfAPostOfRelease2KeepsItsSendersName(t *testing.T) {
 	author, reader, backupRound := s.members[0], s.members[1], s.round
 	reader.isOffline = true
 	testutil.PanicOnError(author.SetDisplayName("Renamed"))
-	author.getGroup(id).OwesPairedName = false // Release 2 has the name only in its announcement.
+	author.getGroup(id).IsPairedNamePending = false // Release 2 has the name only in its announcement.
 	post := author.sendText(id, "text")
 	s.runUntilIdle()
 	s.restoreServers(backupRound)

@@ -19,14 +19,17 @@ import (
 // joinContacts returns two unconnected contacts, and their conversation. The second has its profile on disk.
 func joinContacts(t *testing.T, inviteCode string) (sender, recipient *client.Client, conversationID string) {
 	sender = testutil.RequireValue(client.Join(t.Context(), client.Options{}, inviteCode, "Sender"))
-	recipient = testutil.RequireValue(client.Join(t.Context(), client.Options{Directory: t.TempDir(), Passphrase: "a"}, inviteCode, "Recipient"))
+	recipient = testutil.RequireValue(client.Join(t.Context(), client.Options{Directory: t.TempDir(), Passphrase: "a"},
+		inviteCode, "Recipient"))
 	t.Cleanup(func() { testutil.PanicOnError(sender.Close()); testutil.PanicOnError(recipient.Close()) })
 	return sender, recipient, testutil.RequireValue(harness.Introduce(sender, recipient))
 }
 
 func TestCatchUpOnRealServers(t *testing.T) {
 	const messageCount = 500
-	cluster, _, inviteCode := startNetwork(t, nodetest.Options{Parameters: directory.NewDefaultParameters(), IsExclusive: true, IsUnreplicated: testutil.IsRaceEnabled()})
+	cluster, _, inviteCode := startNetwork(t, nodetest.Options{
+		Parameters: directory.NewDefaultParameters(), IsExclusive: true, IsUnreplicated: testutil.IsRaceEnabled(),
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	sender, recipient, id := joinContacts(t, inviteCode)
@@ -76,7 +79,8 @@ func TestFullDiskRefusesMessagesOnly(t *testing.T) {
 	})
 	go func() { _ = recipient.Run(ctx) }()
 	testutil.PanicOnError(recipient.Sync(ctx))
-	if report := testutil.RequireValue(recipient.WaitVerdict(ctx, testutil.RequireValue(recipient.SubmitReport(first.ID, "")).ID)); report.State != client.ReportVerified {
+	if report := testutil.RequireValue(recipient.WaitVerdict(ctx,
+		testutil.RequireValue(recipient.SubmitReport(first.ID, "")).ID)); report.State != client.ReportVerified {
 		t.Errorf("the report is %s, expected %s", report.State, client.ReportVerified)
 	}
 	time.Sleep(5 * time.Second) // Retries and their live rows must reach nobody either.
@@ -88,7 +92,8 @@ func TestFullDiskRefusesMessagesOnly(t *testing.T) {
 		}
 	}
 	expectMessageCount(deliveredCount)
-	if state, status := testutil.RequireValue(sender.GetMessage(refused.ID)).State, sender.GetStatus(); state != client.MessageRetrying || !status.IsStorageFull || status.IsStalled {
+	if state, status := testutil.RequireValue(sender.GetMessage(refused.ID)).State, sender.GetStatus(); state != client.MessageRetrying ||
+		!status.IsStorageFull || status.IsStalled {
 		t.Errorf("the refused message is %s with status %+v, expected retrying with IsStorageFull only", state, status)
 	}
 	var checkErr error
@@ -98,7 +103,8 @@ func TestFullDiskRefusesMessagesOnly(t *testing.T) {
 	testutil.ExpectFailure(t, "a full mailbox shard refuses its part of a committed round", checkErr)
 
 	setReserve(0)
-	if state := testutil.RequireValue(sender.WaitMessage(ctx, refused.ID)).State; state != client.MessageDelivered || sender.GetStatus().IsStorageFull {
+	if state := testutil.RequireValue(sender.WaitMessage(ctx, refused.ID)).State; state != client.MessageDelivered ||
+		sender.GetStatus().IsStorageFull {
 		t.Errorf("with free space the message is %s, expected delivered without IsStorageFull", state)
 	}
 	expectMessageCount(deliveredCount + 1)

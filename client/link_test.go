@@ -29,7 +29,7 @@ func TestRevokingAFloodedLinkLosesNoRequest(t *testing.T) {
 	s.restartMember(owner)
 	runFlood(50)
 	expectEqual(t, "requester", s.getOnlyRequest(owner).Name, "Early")
-	expectEqual(t, "count of links whose keys remain", len(owner.links.byID), 0)
+	expectEqual(t, "count of links whose keys remain", len(owner.links.ByID), 0)
 }
 
 func TestRevocationBeforeAReplayKeepsEarlierRequests(t *testing.T) {

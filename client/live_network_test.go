@@ -31,7 +31,8 @@ func TestLiveReadsSurviveEachEntryReplica(t *testing.T) {
 	defer sender.Close()
 	defer reader.Close()
 	conversationIDs := []string{
-		testutil.RequireValue(harness.Introduce(sender, reader)), testutil.RequireValue(harness.IntroduceGroup("Tenants", sender, []*client.Client{reader})),
+		testutil.RequireValue(harness.Introduce(sender, reader)),
+		testutil.RequireValue(harness.IntroduceGroup("Tenants", sender, []*client.Client{reader})),
 	}
 	go func() { _ = sender.Run(ctx) }()
 	go func() { _ = reader.Run(ctx) }()

@@ -51,7 +51,9 @@ const (
 )
 
 func (s *simulation) enableLiveReads() {
-	s.front = &simulatedFront{addedRows: map[uint32][]live.Row{}, windows: map[uint32][]simulatedSegment{}, connections: map[*member]*simulatedConnection{}}
+	s.front = &simulatedFront{
+		addedRows: map[uint32][]live.Row{}, windows: map[uint32][]simulatedSegment{}, connections: map[*member]*simulatedConnection{},
+	}
 }
 
 // addLiveRow takes a write that has just been stored.
@@ -61,7 +63,8 @@ func (s *simulation) addLiveRow(write onion.Operation) {
 	}
 	records := s.mailboxes[write.Address]
 	ordinal := len(records) - 1 - slices.IndexFunc(records, func(record onion.Record) bool { return record.Round == s.round })
-	s.front.addedRows[write.Bucket] = append(s.front.addedRows[write.Bucket], live.Row{Address: write.Address, Ordinal: ordinal, Record: records[len(records)-1]})
+	s.front.addedRows[write.Bucket] = append(s.front.addedRows[write.Bucket],
+		live.Row{Address: write.Address, Ordinal: ordinal, Record: records[len(records)-1]})
 }
 
 func (s *simulation) deriveRoundKey(round uint64) live.RoundKey {
@@ -86,7 +89,9 @@ func (s *simulation) publishSegments() {
 			segment.hints = append(segment.hints, computeHint(row)...)
 			segment.rows = append(segment.rows, round.SealRows(s.identityKeys[directory.Mailbox], []live.Row{row}))
 		}
-		s.front.windows[bucket] = live.TrimWindow(append(s.front.windows[bucket], segment), limits, func(segment simulatedSegment) int { return len(segment.rows) })
+		s.front.windows[bucket] = live.TrimWindow(append(s.front.windows[bucket], segment), limits, func(segment simulatedSegment) int {
+			return len(segment.rows)
+		})
 	}
 	clear(s.front.addedRows)
 }
@@ -100,7 +105,7 @@ func (s *simulation) serveLiveReads(m *member) {
 	if s.front.chooseFault != nil {
 		injected = s.front.chooseFault(m)
 	}
-	if m.live.isEnabled = !m.connection.isBackground; m.connection.isBackground || injected == liveFaultDisconnected {
+	if m.readers.Live.IsEnabled = !m.env.Connection.IsBackground; m.env.Connection.IsBackground || injected == liveFaultDisconnected {
 		return
 	}
 	connection := s.front.connections[m]
@@ -111,7 +116,7 @@ func (s *simulation) serveLiveReads(m *member) {
 	offer, outcomes, tableRows := s.buildOffer(connection.lastRound, injected)
 	connection.lastRound = s.round
 	testutil.PanicOnError(connection.table.AddOffer(offer, time.Time{}))
-	tracker := m.live.tracker
+	tracker := m.readers.Live.Tracker
 	selection := tracker.MatchOffer(&connection.table, true)
 
 	answer, query := &hushpb.LiveAnswer{Round: s.round}, live.Query{}
@@ -129,12 +134,14 @@ func (s *simulation) serveLiveReads(m *member) {
 	}
 	needsOpening := injected != liveFaultAnswerLost && tracker.AddAnswer(&selection, query, answer, time.Time{})
 	if injected != liveFaultKeysWithheld && tracker.AddOutcomes(outcomes) || needsOpening {
-		tracker.OpenRows(m.liveReceiver.handleLiveRecords)
+		tracker.OpenRows(m.receive.LiveReceiver.HandleLiveRecords)
 	}
 }
 
 // buildOffer offers the segments after lastRound. tableRows holds the whole table.
-func (s *simulation) buildOffer(lastRound uint64, injected liveFault) (offer *hushpb.LiveOffer, outcomes []*hushpb.LiveOutcome, tableRows [][]byte) {
+func (s *simulation) buildOffer(
+	lastRound uint64, injected liveFault,
+) (offer *hushpb.LiveOffer, outcomes []*hushpb.LiveOutcome, tableRows [][]byte) {
 	listHints := func(bucket uint32) (offered []*hushpb.LiveHints) {
 		for _, segment := range s.front.windows[bucket] {
 			tableRows = append(append(tableRows, segment.rows...), make([][]byte, live.CountTableRows(len(segment.rows))-len(segment.rows))...)
@@ -150,6 +157,8 @@ func (s *simulation) buildOffer(lastRound uint64, injected liveFault) (offer *hu
 		}
 		return offered
 	}
-	offer = &hushpb.LiveOffer{Round: s.round, DirectorySerial: s.keys.Serial, BucketSegments: listHints(0), BroadcastSegments: listHints(onion.BucketBroadcast)}
+	offer = &hushpb.LiveOffer{
+		Round: s.round, DirectorySerial: s.keys.Serial, BucketSegments: listHints(0), BroadcastSegments: listHints(onion.BucketBroadcast),
+	}
 	return offer, outcomes, tableRows
 }

@@ -49,7 +49,7 @@ func TestLiveReadsNeedNoMixRead(t *testing.T) {
 		expected = append(expected, fmt.Sprint(index, strings.Repeat(" ", index%3*300)))
 		for _, id := range []string{contactID, groupID} {
 			alice.sendText(id, expected[index])
-			s.runUntil(func() bool { return len(alice.outbox.entries) == 0 })
+			s.runUntil(func() bool { return len(alice.outbox.Entries) == 0 })
 			s.runRound()
 			s.expectTexts(bob, id, expected...)
 		}
@@ -72,7 +72,8 @@ func TestEachLiveFaultLosesNoMessage(t *testing.T) {
 			t.Errorf("fault %d: 10 texts took %d rounds, expected at most 20", injected, roundCount)
 		}
 		s.expectTexts(bob, id, expected...)
-		isWorking := injected != liveFaultDisconnected && injected != liveFaultAnswerLost && injected != liveFaultAnswerEmpty && injected != liveFaultKeysWithheld
+		isWorking := injected != liveFaultDisconnected && injected != liveFaultAnswerLost && injected != liveFaultAnswerEmpty &&
+			injected != liveFaultKeysWithheld
 		expectEqual(t, fmt.Sprint("IsLive with fault ", injected), bob.GetStatus().IsLive, isWorking)
 	}
 }
@@ -209,9 +210,9 @@ func TestBackgroundMemberNeedsNoLiveReads(t *testing.T) {
 	s := newSimulation(t)
 	m := s.addMember("Alice")
 	testutil.PanicOnError(sessionHandler{m.Client}.HandleStatus(session.Status{State: session.StateOnline}))
-	expectEqual(t, "isEnabled in the foreground", m.live.isEnabled, true)
+	expectEqual(t, "isEnabled in the foreground", m.readers.Live.IsEnabled, true)
 	m.SetBackground(true)
-	expectEqual(t, "isEnabled in the background", m.live.isEnabled, false)
+	expectEqual(t, "isEnabled in the background", m.readers.Live.IsEnabled, false)
 }
 
 func TestRandomLiveFaultsKeepOrder(t *testing.T) {

@@ -15,7 +15,9 @@ func (s *simulation) announceLosses(lossCount int) {
 	s.round++
 	losses := slices.Repeat([]*hushpb.AcceptedLoss{{FirstRound: 1, LastRound: s.round - 1, AnnouncedRound: s.round}}, lossCount)
 	for _, m := range s.members {
-		testutil.PanicOnError(sessionHandler{m.Client}.HandleIndex(session.Index{FirstRound: m.clock.IndexRound + 1, LastRound: s.round, Losses: losses}))
+		testutil.PanicOnError(sessionHandler{m.Client}.HandleIndex(session.Index{
+			FirstRound: m.env.Clock.IndexRound + 1, LastRound: s.round, Losses: losses,
+		}))
 	}
 }
 
@@ -39,7 +41,7 @@ func TestOverlappingLossesQueueOneResend(t *testing.T) {
 		sender.sendText(id, "text")
 		s.runUntilIdle()
 		s.announceLosses(lossCount)
-		return len(sender.outbox.entries)
+		return len(sender.outbox.Entries)
 	}
 	expectEqual(t, "resend count", countResends(2), countResends(1))
 }

@@ -37,7 +37,9 @@ func TestTextOutlastsTheLossOfItsSecondHint(t *testing.T) {
 				s.hints[0][index].Hints = []byte("none")
 			}
 		}
-		s.losses, lostRound = append(s.losses, &hushpb.AcceptedLoss{FirstRound: lostRound, LastRound: s.round, AnnouncedRound: s.round + 1}), s.round+1
+		s.losses, lostRound = append(s.losses, &hushpb.AcceptedLoss{
+			FirstRound: lostRound, LastRound: s.round, AnnouncedRound: s.round + 1,
+		}), s.round+1
 		s.runRound()
 	}
 	reader.isOffline = false
@@ -84,7 +86,7 @@ func TestShownTextIsNotCancelledBeforeTheIndexOfItsLoss(t *testing.T) {
 		s.losses = []*hushpb.AcceptedLoss{{FirstRound: firstRound, LastRound: s.round, AnnouncedRound: s.round + 1}}
 		alice.isOffline, alice.isIndexRefused = false, true
 		if !isCancelledFirst {
-			s.runUntil(alice.outbox.entries[0].Fragments[0].isAbsent)
+			s.runUntil(alice.outbox.Entries[0].Fragments[0].IsAbsent)
 		}
 		testutil.RequireValue(alice.CancelMessage(message.ID))
 		s.runRounds(10)
@@ -117,11 +119,11 @@ func TestSkippedIndexesCauseNoReminders(t *testing.T) {
 	s := newSimulation(t)
 	owner, requester := s.addMember("Owner"), s.addMember("Requester")
 	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
-	testutil.PanicOnError(requester.db.Run(func() error {
-		requester.writes.sendReminders(requester.outbox.entries[0], 1<<24+1)
+	testutil.PanicOnError(requester.env.DB.Run(func() error {
+		requester.slots.Writes.SendReminders(requester.outbox.Entries[0], 1<<24+1)
 		return nil
 	}))
-	expectEqual(t, "entry count", len(requester.outbox.entries), 1)
+	expectEqual(t, "entry count", len(requester.outbox.Entries), 1)
 }
 
 func TestReportThatSpansARollbackIsWrittenWhole(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/crypto/ratelimit"
@@ -27,7 +28,7 @@ func TestAcceptedLossSendsNoPostToALaterMember(t *testing.T) {
 	clear(s.mailboxes)
 	absent.isOffline = false
 	for _, m := range s.members {
-		round := m.clock.IndexRound + 1
+		round := m.env.Clock.IndexRound + 1
 		losses := []*hushpb.AcceptedLoss{{FirstRound: 1, LastRound: s.round, AnnouncedRound: s.round}}
 		testutil.PanicOnError(sessionHandler{m.Client}.HandleIndex(session.Index{FirstRound: round, LastRound: s.round, Losses: losses}))
 	}
@@ -41,8 +42,10 @@ func TestUnresolvedReportRenewsItsToken(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	issuer := ratelimit.NewIssuer([]byte("issuer"))
 	s.keys.PriorityKey = issuer.EncodeKey()
-	testutil.PanicOnError(bob.db.Run(func() error {
-		bob.tokens.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.profile.MemberSeed[:]).EncodeKey())})
+	testutil.PanicOnError(bob.env.DB.Run(func() error {
+		bob.reports.Tokens.StorePriority(reports.PriorityRecord{
+			Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.env.Profile.MemberSeed[:]).EncodeKey()),
+		})
 		return nil
 	}))
 	message := alice.sendText(id, "threat")

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -14,10 +15,10 @@ func TestLateTextPrecedesAnyNumberOfLaterOnes(t *testing.T) {
 		// The second pass uses the index that the first has built, after a restart and a deletion.
 		for range 2 {
 			alice.sendText(id, "late")
-			late := alice.outbox.entries[0].Fragments[0]
-			late.retryRound = s.round + 1000
+			late := alice.outbox.Entries[0].Fragments[0]
+			late.RetryRound = s.round + 1000
 			deleted := alice.sendText(id, "deleted")
-			for range maxReorderDistance + 10 {
+			for range messages.MaxReorderDistance + 10 {
 				alice.sendText(id, "overtaking")
 			}
 			s.runUntil(func() bool {
@@ -25,7 +26,7 @@ func TestLateTextPrecedesAnyNumberOfLaterOnes(t *testing.T) {
 			})
 			testutil.PanicOnError(alice.DeleteMessage(deleted.ID))
 			testutil.PanicOnError(bob.DeleteMessage(deleted.ID))
-			late.retryRound = 0
+			late.RetryRound = 0
 			s.runUntilIdle()
 			expectEqual(t, "the histories are equal", slices.Equal(bob.listTexts(id), alice.listTexts(id)), true)
 			s.restartMember(bob)
@@ -37,13 +38,13 @@ func TestLatePostPrecedesItsAuthorsPostBehindOtherAuthors(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Reader")
 	admin, author, reader := s.members[0], s.members[1], s.members[2]
 	author.sendText(id, "first")
-	late := author.outbox.entries[0].Fragments[0]
-	late.retryRound = s.round + 1000
+	late := author.outbox.Entries[0].Fragments[0]
+	late.RetryRound = s.round + 1000
 	author.sendText(id, "second")
 	s.runRounds(5)
-	backlog := s.sendBacklog(admin, id, maxReorderDistance+10)
+	backlog := s.sendBacklog(admin, id, messages.MaxReorderDistance+10)
 	s.runUntil(func() bool { return len(reader.listTexts(id)) == len(backlog)+1 })
-	late.retryRound = 0
+	late.RetryRound = 0
 	s.runUntilIdle()
 	expectEqual(t, "the history is in order", slices.Equal(reader.listTexts(id), append([]string{"first", "second"}, backlog...)), true)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/requests"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -25,8 +27,8 @@ func TestShownTextWithRenewedHeadIsNotCancelled(t *testing.T) {
 	s.runRounds(8)
 	s.skipTime(25 * time.Hour)
 	alice.slotCount, bob.slotCount = 1, 16
-	s.runUntil(func() bool { return alice.outbox.entries[0].HasStaleCopies })
-	s.markHeadAttempted(alice, alice.outbox.entries[0]) // An earlier release renews the head first.
+	s.runUntil(func() bool { return alice.outbox.Entries[0].HasStaleTransmissions })
+	s.markHeadAttempted(alice, alice.outbox.Entries[0]) // An earlier release renews the head first.
 	s.runUntil(func() bool { return len(bob.listTexts(id)) == 1 })
 	expectEqual(t, "state", testutil.RequireValue(alice.CancelMessage(message.ID)).State, MessageHeld)
 	testutil.RequireValue(alice.RetryMessage(message.ID))
@@ -89,8 +91,8 @@ func TestShownTextStaysDeliveredWhenTheContactAddsAgain(t *testing.T) {
 	s.runUntilIdle()
 	s.skipTime(31 * 24 * time.Hour)
 	s.runRound()
-	testutil.PanicOnError(owner.updateContact(id, func(conversation *conversationRecord) error {
-		owner.eraser.deleteConversation(conversation)
+	testutil.PanicOnError(owner.updateContact(id, func(conversation *schema.Conversation) error {
+		owner.eraser.DeleteConversation(conversation)
 		return nil
 	}))
 	s.connectContacts(requester, owner)
@@ -111,7 +113,7 @@ func TestTextFailsIfItExpiresBeforeAnOfflineAcceptance(t *testing.T) {
 
 func TestSlowClockDoesNotShortenABlock(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
-	alice.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Minute) }
+	alice.env.Clock.GetLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Minute) }
 	alice.isOffline = true
 	s.skipTime(time.Hour)
 	for _, text := range []string{"before", "during", "after"} {
@@ -142,17 +144,18 @@ func TestDeletingARequestsNewestTextKeepsTheEarlierOnes(t *testing.T) {
 	testutil.PanicOnError(alice.DeleteMessage(second.ID))
 	expectEqual(t, "request", s.getOnlyRequest(alice).ID, first.ID)
 	testutil.PanicOnError(alice.DeleteMessage(first.ID))
-	expectEqual(t, "request count", alice.requests.count, 0)
+	expectEqual(t, "request count", alice.requests.Count, 0)
 }
 
 func TestOffersCountAgainstTheRequestQuota(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Recipient", "Sender")
 	recipient, sender := s.members[0], s.members[1]
-	for range maxRequestsPerMember + 2 {
+	for range requests.MaxRequestsPerMember + 2 {
 		testutil.RequireValue(sender.RequestGroupContact(id, recipient.GetProfile().Member, "note"))
 	}
 	s.runUntilIdle()
-	expectEqual(t, "stored request count", len(testutil.RequireValue(recipient.ListNames(s.getOnlyRequest(recipient).ConversationID))), maxRequestsPerMember)
+	expectEqual(t, "stored request count", len(testutil.RequireValue(recipient.ListNames(s.getOnlyRequest(recipient).ConversationID))),
+		requests.MaxRequestsPerMember)
 }
 
 func TestDeletedPostLeavesNoFragment(t *testing.T) {
@@ -161,7 +164,7 @@ func TestDeletedPostLeavesNoFragment(t *testing.T) {
 	s.runUntilIdle()
 	for _, m := range s.members {
 		testutil.PanicOnError(m.DeleteMessage(post.ID))
-		m.db.View(func() { expectEqual(t, "fragment count", len(m.db.ListKeys(tableFragments.buildKey())), 0) })
+		m.env.DB.View(func() { expectEqual(t, "fragment count", len(m.env.DB.ListKeys(schema.TableFragments.BuildKey())), 0) })
 	}
 }
 
@@ -234,7 +237,7 @@ func TestSendersSlowClockHidesNoTextAfterABlock(t *testing.T) {
 		alice.setMemberBlocked(bob, true)
 		s.skipTime(2 * time.Hour)
 		s.runRounds(4)
-		bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
+		bob.env.Clock.GetLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
 		if isLagKnown {
 			s.runRounds(4)
 			bob.isOffline = true
@@ -251,7 +254,7 @@ func TestSendersSlowClockHidesNoTextAfterABlock(t *testing.T) {
 func TestFastClockDoesNotOutrankARestoredProfile(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	backup := bob.takeBackup()
-	bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(time.Hour) }
+	bob.env.Clock.GetLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(time.Hour) }
 	s.runRounds(4)
 	testutil.PanicOnError(bob.SetTimer(id, time.Minute))
 	bob = s.replaceProfile(bob, backup)
@@ -268,7 +271,7 @@ func TestSlowClockDoesNotReorderARestoredProfilesPosts(t *testing.T) {
 	texts := s.exchangeTexts(id, "before the restore ", 1, bob)
 	bob.isOffline = true
 	bob = s.restoreItems(backup)
-	bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
+	bob.env.Clock.GetLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
 	s.runUntilIdle()
 	s.expectTexts(alice, id, append(texts, s.exchangeTexts(id, "correction ", 1, bob)...)...)
 }

@@ -7,6 +7,9 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/update"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/testutil"
@@ -29,14 +32,15 @@ func TestDeletionAndExpiryEraseTheUpdate(t *testing.T) {
 	post := alice.sendText(groupID, "secret post")
 	alice.sendText(contactID, "secret text")
 	s.runUntilIdle()
-	expectEqual(t, "the updates hold both texts", bytes.Count(bob.listTablesWith("secret"), tableUpdates.buildKey()), 2)
+	expectEqual(t, "the updates hold both texts", bytes.Count(bob.listTablesWith("secret"), schema.TableUpdates.BuildKey()), 2)
 	testutil.PanicOnError(bob.DeleteMessage(post.ID))
 	testutil.PanicOnError(bob.MarkRead(contactID, ""))
 	s.skipTime(time.Hour)
 	s.runRounds(2)
 	expectEqual(t, "tables with a text", string(bob.listTablesWith("secret")), "")
 	for _, id := range []string{groupID, contactID} {
-		expectEqual(t, "count of text updates", len(bob.openLog(parseIdentifier(id)).List(update.KindText, alice.profile.MemberKey)), 0)
+		expectEqual(t, "count of text updates",
+			len(environment.OpenLog(&bob.env, schema.ParseID(id)).List(update.KindText, alice.env.Profile.MemberKey)), 0)
 	}
 }
 
@@ -47,17 +51,17 @@ func TestContentOfAnUnknownKindIsStoredAndNotShown(t *testing.T) {
 		for _, isBlocked := range []bool{true, false} {
 			bob.setMemberBlocked(alice, isBlocked)
 			s.runRounds(4)
-			payload := newContentPayload(franking.Content{Kind: franking.KindText, Text: "reaction"})
+			payload := payloads.NewContentPayload(franking.Content{Kind: franking.KindText, Text: "reaction"})
 			payload.Content[1] = 200
 			payload.ProtoReflect().SetUnknown(extension)
-			testutil.PanicOnError(alice.updateConversation(id, func(conversation *conversationRecord) error {
-				alice.composer.sendPayload(conversation, payload)
+			testutil.PanicOnError(alice.updateConversation(id, func(conversation *schema.Conversation) error {
+				alice.composer.SendPayload(conversation, payload)
 				return nil
 			}))
 			s.runUntilIdle()
 		}
 		s.expectTexts(bob, id, s.exchangeTexts(id, "text ", 1, alice)...)
-		stored := bob.openLog(parseIdentifier(id)).List(update.KindUnknown, alice.profile.MemberKey)
+		stored := environment.OpenLog(&bob.env, schema.ParseID(id)).List(update.KindUnknown, alice.env.Profile.MemberKey)
 		expectEqual(t, "count of unknown updates", len(stored), 1)
 		expectEqual(t, "Extension", string(stored[0].Extension), string(extension))
 	}

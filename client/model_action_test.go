@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
@@ -114,7 +116,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "oneShot":
 		w.runOneShot(actor)
 	case "toggleOffline":
-		actor.isOffline, actor.connection.status.SyncRound = !actor.isOffline, w.round
+		actor.isOffline, actor.env.Connection.Status.SyncRound = !actor.isOffline, w.round
 		w.recordCall(nil, "%v is offline: %t", getModelName(actor), actor.isOffline)
 	case "crash":
 		w.recordCall(nil, "%v crashes", getModelName(actor))
@@ -134,9 +136,9 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.sendMessage(actor, chatID, action.parameter)
 	case "post":
 		w.sendMessage(actor, o.groupID, action.parameter)
-	case "backlog": // It exceeds maxReorderDistance, and the backlog that a change waits for.
-		if len(o.messages) < maxReorderDistance {
-			for range maxReorderDistance + 1 {
+	case "backlog": // It exceeds messages.MaxReorderDistance, and the backlog that a change waits for.
+		if len(o.messages) < messages.MaxReorderDistance {
+			for range messages.MaxReorderDistance + 1 {
 				w.sendMessage(actor, []string{chatID, o.groupID}[action.parameter%2], 0)
 			}
 		}
@@ -191,7 +193,8 @@ func (w *modelWorld) applyAction(action modelAction) {
 		}
 	case "toggleAdmin":
 		isAdmin := !findModelConversation(target, o.groupID).IsAdmin
-		w.recordCall(actor.SetGroupAdmin(o.groupID, fingerprint, isAdmin), "%v makes %v an admin: %t", getModelName(actor), getModelName(target), isAdmin)
+		w.recordCall(actor.SetGroupAdmin(o.groupID, fingerprint, isAdmin), "%v makes %v an admin: %t", getModelName(actor),
+			getModelName(target), isAdmin)
 	case "toggleAnnouncement":
 		isOn := !findModelConversation(actor, o.groupID).IsAnnouncementOnly
 		if w.recordCall(actor.SetAnnouncementOnly(o.groupID, isOn), "%v sets announcements only: %t", getModelName(actor), isOn) {
@@ -201,7 +204,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "flood": // The backlog lets a change overtake the posts.
 		if findModelConversation(actor, o.groupID).State == ConversationActive {
 			w.recordCall(nil, "%v floods the group", getModelName(actor))
-			w.startGarbageFlood(2*maxBacklogCount, w.buildPostGarbage(actor.findPostReader(o.groupID)))
+			w.startGarbageFlood(2*readpolicy.MaxBacklogCount, w.buildPostGarbage(actor.findPostReader(o.groupID)))
 			w.advanceRounds(1)
 			w.listForeignWrites = nil
 		}
@@ -211,7 +214,8 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "restoreBackup", "restoreFiles":
 		w.recordCall(nil, "%v: %s", getModelName(actor), action.kind)
 		w.restoreProfile(actor, action.kind == "restoreBackup")
-		o.recordRestore(actor, map[bool]int{false: w.profileCopies[actor].runNumber + 1}[action.kind == "restoreBackup"], w.profileCopies[actor].ownMessages)
+		o.recordRestore(actor, map[bool]int{false: w.profileCopies[actor].runNumber + 1}[action.kind == "restoreBackup"],
+			w.profileCopies[actor].ownMessages)
 	case "confirmRestore":
 		w.confirmRestore(actor)
 	case "copyServers":
@@ -256,7 +260,7 @@ func (w *modelWorld) runOneShot(m *member) {
 	w.recordCall(nil, "%v runs one command", getModelName(m))
 	w.restartMember(m)
 	w.oracle.runNumbers[m]++
-	m.isOffline, m.connection.status.SyncRound = false, w.round
+	m.isOffline, m.env.Connection.Status.SyncRound = false, w.round
 	for roundCount := 0; roundCount == 0 || roundCount < maxRoundCount && m.GetStatus().OutboxSize > 0; roundCount++ {
 		w.advanceRounds(1)
 	}
@@ -339,7 +343,8 @@ func (w *modelWorld) sendMessage(author *member, conversationID string, paramete
 	label := fmt.Sprintf("m%d", len(w.oracle.messages))
 	text := label + strings.Repeat(" ", []int{0, 0, 0, 500, 3300}[parameter%5])
 	sent, err := author.Send(conversationID, text)
-	if w.recordCall(err, "%v sends %s (%d bytes) to %s", getModelName(author), label, len(text), w.oracle.describeConversation(author, conversationID)) {
+	if w.recordCall(err, "%v sends %s (%d bytes) to %s", getModelName(author), label, len(text),
+		w.oracle.describeConversation(author, conversationID)) {
 		w.oracle.recordSend(author, sent)
 	}
 }
@@ -359,7 +364,8 @@ func (w *modelWorld) addContact(requester, owner *member, isSingleUse, isNewLink
 func (w *modelWorld) requestMembership(joiner, admin *member, isSingleUse bool, pasteCount int) {
 	link, err := admin.CreateLink(LinkOptions{GroupID: w.oracle.groupID, IsSingleUse: isSingleUse})
 	for ; err == nil && pasteCount > 0; pasteCount-- {
-		if w.recordCall(getError(joiner.JoinGroup(link.Code, "", "")), "%v asks %v to join (single use: %t)", getModelName(joiner), getModelName(admin), isSingleUse) {
+		if w.recordCall(getError(joiner.JoinGroup(link.Code, "", "")), "%v asks %v to join (single use: %t)",
+			getModelName(joiner), getModelName(admin), isSingleUse) {
 			w.oracle.recordMembershipChange(joiner)
 		}
 	}
@@ -368,7 +374,8 @@ func (w *modelWorld) requestMembership(joiner, admin *member, isSingleUse bool, 
 func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 	for _, request := range testutil.RequireValue(m.ListRequests()) {
 		if isAccepted {
-			if !w.recordCall(getError(m.AcceptRequest(request.ID, "")), "%v accepts %s (group: %t)", getModelName(m), request.Name, request.IsGroup) {
+			if !w.recordCall(getError(m.AcceptRequest(request.ID, "")), "%v accepts %s (group: %t)", getModelName(m),
+				request.Name, request.IsGroup) {
 				continue
 			}
 			for _, requester := range w.members {
@@ -376,7 +383,8 @@ func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 					delete(w.oracle.removals, pair) // The admin's later choice replaces its removal.
 				}
 			}
-		} else if w.recordCall(m.DeclineRequest(request.ID), "%v declines %s (group: %t)", getModelName(m), request.Name, request.IsGroup) && !request.IsGroup {
+		} else if w.recordCall(m.DeclineRequest(request.ID), "%v declines %s (group: %t)", getModelName(m), request.Name, request.IsGroup) &&
+			!request.IsGroup {
 			w.oracle.recordDeletion(m, request.ConversationID)
 		}
 	}
@@ -396,7 +404,7 @@ func (w *modelWorld) restoreProfile(m *member, isBackup bool) {
 	m.backend, m.delayedOutcome = store.NewMemory(), nil
 	m.Client = testutil.RequireValue(newClient(w.buildOptions(m), m.backend, func(c *Client, shared *session.Shared) error {
 		if isBackup {
-			return c.db.Run(func() error { return c.importBackup(w.profileCopies[m].items, shared) })
+			return c.env.DB.Run(func() error { return c.importBackup(w.profileCopies[m].items, shared) })
 		}
 		for _, item := range w.profileCopies[m].items {
 			m.backend.Put(item.Key, item.Value)

@@ -13,7 +13,8 @@ func TestLostPostOfALeavingAuthorIsShownOrMarked(t *testing.T) {
 	runSix := modelAction{kind: "run", parameter: 4}
 	schedule := []modelAction{
 		{kind: "skip", parameter: 1}, {kind: "settleAll"}, {"join", b, a, 1}, {"join", d, a, 1}, runSix, {"toggleAnnouncement", a, b, 0},
-		{"post", a, b, 0}, {"post", d, a, 0}, {"post", c, a, 0}, {"leave", c, a, 0}, {"join", d, a, 1}, {"leave", d, a, 0}, runSix, {"post", b, a, 0}, runSix,
+		{"post", a, b, 0}, {"post", d, a, 0}, {"post", c, a, 0}, {"leave", c, a, 0}, {"join", d, a, 1},
+		{"leave", d, a, 0}, runSix, {"post", b, a, 0}, runSix,
 		{"toggleOffline", a, b, 0}, {kind: "run"}, {kind: "rollBackServers"}, {kind: "settle"}, {kind: "run", parameter: 3}, {"leave", b, a, 0},
 	}
 	var checkErr error

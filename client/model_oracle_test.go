@@ -17,7 +17,9 @@ import (
 const modelDeadlineRounds = 3
 
 // modelLossNotices need a loss of data that explains them. A resynchronized group has lost no post, so that notice excuses none.
-var modelLossNotices = []NoticeKind{"missed_messages", "undecryptable", "restored", "outdated", "rollback", "resynchronized", "group_diverged"}
+var modelLossNotices = []NoticeKind{
+	"missed_messages", "undecryptable", "restored", "outdated", "rollback", "resynchronized", "group_diverged",
+}
 
 const modelCauseBlocked = "it was sent and delivered during a block"
 
@@ -105,7 +107,8 @@ type modelOracle struct {
 	// mayBeAhead holds the members whose clock has been stepped forward.
 	// mayLackLead holds those of them who have since returned to copied files, and have not settled.
 	mayBeAhead, mayLackLead map[*member]bool
-	// hasRolledBack follows any loss by the servers, hasRestricted a change of the announcement-only flag, and hasSkippedDay an absence of all members.
+	// hasRolledBack follows any loss by the servers, hasRestricted a change of the announcement-only flag, and hasSkippedDay
+	// an absence of all members.
 	hasRolledBack, hasRestricted, hasSkippedDay bool
 }
 
@@ -147,7 +150,9 @@ func listModelRoster(m *member, groupID string) (roster []string) {
 }
 
 func (o *modelOracle) isInRoster(viewer, m *member) bool {
-	return slices.ContainsFunc(listModelRoster(viewer, o.groupID), func(entry string) bool { return strings.HasPrefix(entry, m.GetProfile().Member) })
+	return slices.ContainsFunc(listModelRoster(viewer, o.groupID), func(entry string) bool {
+		return strings.HasPrefix(entry, m.GetProfile().Member)
+	})
 }
 
 func (o *modelOracle) describeConversation(m *member, conversationID string) string {
@@ -165,7 +170,10 @@ func (o *modelOracle) recordChat(first, second *member, conversationID string) {
 
 func (o *modelOracle) recordSend(author *member, sent Message) {
 	conversationID, text := sent.ConversationID, sent.Text
-	message := &modelMessage{id: sent.ID, label: strings.TrimSpace(text), text: text, conversationID: conversationID, author: author, deliveries: map[*member]*modelDelivery{}}
+	message := &modelMessage{
+		id: sent.ID, label: strings.TrimSpace(text), text: text, conversationID: conversationID, author: author,
+		deliveries: map[*member]*modelDelivery{},
+	}
 	message.wasPending = findModelConversation(author, conversationID).State == ConversationPending
 	message.runNumber, message.isAtAuthor, message.mayPrecedeLead = o.runNumbers[author], true, o.mayLackLead[author]
 	o.messages = append(o.messages, message)
@@ -210,7 +218,8 @@ func (o *modelOracle) recordChatDeletion(m *member, conversationID string) {
 // recordWithdrawal follows the deletion of a pending chat that the recipient lacks. The author knew that its
 // texts were not accepted, and no longer has them. The recipient may accept only a later request.
 func (o *modelOracle) recordWithdrawal(author, recipient *member) {
-	if slices.ContainsFunc(testutil.RequireValue(recipient.ListRequests()), func(request Request) bool { return request.ConversationID == o.chatIDs[modelPair{author, recipient}] }) {
+	if slices.ContainsFunc(testutil.RequireValue(recipient.ListRequests()),
+		func(request Request) bool { return request.ConversationID == o.chatIDs[modelPair{author, recipient}] }) {
 		return
 	}
 	for _, message := range o.messages {
@@ -292,7 +301,8 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMes
 			for _, other := range message.deliveries {
 				other.restores = append(other.restores, restore)
 			}
-			message.isMissingAtAuthor = message.runNumber >= firstDetectableRun && (!message.isUnlogged || firstDetectableRun == 0) && !isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
+			message.isMissingAtAuthor = message.runNumber >= firstDetectableRun && (!message.isUnlogged || firstDetectableRun == 0) &&
+				!isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
 			if message.isAbandoned = true; message.isUnlogged && !isInHistory {
 				message.clearDeliveries()
 			}
@@ -390,7 +400,8 @@ func (o *modelOracle) observeNotice(m *member, notice Notice) {
 		return
 	}
 	if !o.isNoticeJustified(m, notice) {
-		reportModelViolation("false_warning", "%s has the notice %s about %s, without a loss of data that explains it", getModelName(m), notice.Kind, o.describeConversation(m, notice.ConversationID))
+		reportModelViolation("false_warning", "%s has the notice %s about %s, without a loss of data that explains it",
+			getModelName(m), notice.Kind, o.describeConversation(m, notice.ConversationID))
 	}
 	for _, message := range o.messages {
 		mayBeLost := notice.Kind == "group_diverged" || notice.Kind != "resynchronized" && message.isExposed
@@ -457,7 +468,8 @@ func (o *modelOracle) observeBlocks(m *member) {
 // checkDeadlines runs once after each round.
 func (o *modelOracle) checkDeadlines() {
 	for _, message := range o.messages {
-		if isStored := len(message.storedRounds) > 0 && !slices.Contains(message.storedRounds, 0); isStored || message.state != MessageSaved || message.isAbandoned {
+		if isStored := len(message.storedRounds) > 0 && !slices.Contains(message.storedRounds, 0); isStored ||
+			message.state != MessageSaved || message.isAbandoned {
 			message.savedRoundCount = 0
 		} else if !message.author.isOffline {
 			if message.savedRoundCount++; message.savedRoundCount > modelDeadlineRounds+1 { // The first is the receipt's round.
@@ -490,8 +502,10 @@ func (o *modelOracle) checkSettledMembers() {
 		if block.isUncertain && !pair.first.isOffline {
 			block.isBlocked, block.isUncertain = isModelBlocking(pair.first, pair.second), false
 		}
-		if block.isSettled = block.isSettled || !pair.first.isOffline; !pair.first.isOffline && isModelBlocking(pair.first, pair.second) != block.isBlocked {
-			reportModelViolation("undone_block", "%s chose %t for its block of %s", getModelName(pair.first), block.isBlocked, getModelName(pair.second))
+		if block.isSettled = block.isSettled || !pair.first.isOffline; !pair.first.isOffline &&
+			isModelBlocking(pair.first, pair.second) != block.isBlocked {
+			reportModelViolation("undone_block", "%s chose %t for its block of %s", getModelName(pair.first),
+				block.isBlocked, getModelName(pair.second))
 		}
 	}
 	if o.isEveryoneOnline() {
@@ -508,8 +522,10 @@ func (o *modelOracle) isEveryoneOnline() bool {
 func (o *modelOracle) checkMessage(message *modelMessage) {
 	isPost := message.conversationID == o.groupID
 	switch {
-	case message.isMissingAtAuthor && !o.hasGap(message.author, message) && o.isEveryoneOnline() && !o.isLossUndetectable(message, message.authorRestore):
-		reportModelViolation("silent_restore", "the restored profile of %s lacks its own %s, and does not say so", getModelName(message.author), message.label)
+	case message.isMissingAtAuthor && !o.hasGap(message.author, message) && o.isEveryoneOnline() &&
+		!o.isLossUndetectable(message, message.authorRestore):
+		reportModelViolation("silent_restore", "the restored profile of %s lacks its own %s, and does not say so",
+			getModelName(message.author), message.label)
 	case message.isAbandoned:
 	case !message.state.IsFinal():
 		reportModelViolation("unfinished_message", "%s is %s", message.label, message.state)
@@ -517,10 +533,12 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 		reportModelViolation("needless_failure", "%s failed, although its author may send it", message.label)
 	}
 	for m, delivery := range message.deliveries {
-		if (message.state == MessageFailed || message.state == MessageCancelled) && delivery.wasShown && (!message.isAbandoned || !o.hasLostData(o.network.members...)) {
+		if (message.state == MessageFailed || message.state == MessageCancelled) && delivery.wasShown &&
+			(!message.isAbandoned || !o.hasLostData(o.network.members...)) {
 			reportModelViolation("false_failure", "%s failed, but %s saw it", message.label, getModelName(m))
 		}
-		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline || !isPost && o.isAwaitingAcceptance(message, m) {
+		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline ||
+			!isPost && o.isAwaitingAcceptance(message, m) {
 			continue
 		}
 		if isPost && delivery.isResendAnnounced && o.isResendPrevented(m) { // The change may have preceded the resend.
@@ -557,9 +575,12 @@ func (o *modelOracle) hasGap(m *member, message *modelMessage) bool {
 
 // isAwaitingAcceptance reports whether the recipient sees an unanswered request, or the author sees that it is not accepted.
 func (o *modelOracle) isAwaitingAcceptance(message *modelMessage, recipient *member) bool {
-	isListed := slices.ContainsFunc(testutil.RequireValue(recipient.ListRequests()), func(request Request) bool { return request.ConversationID == message.conversationID })
+	isListed := slices.ContainsFunc(testutil.RequireValue(recipient.ListRequests()), func(request Request) bool {
+		return request.ConversationID == message.conversationID
+	})
 	authorState := findModelConversation(message.author, message.conversationID).State
-	return isListed || authorState != ConversationActive && findModelConversation(recipient, message.conversationID).State != ConversationActive
+	return isListed ||
+		authorState != ConversationActive && findModelConversation(recipient, message.conversationID).State != ConversationActive
 }
 
 // checkHistories requires that each history holds what was shown, once, in each author's order, with the author's tag.
@@ -587,7 +608,8 @@ func (o *modelOracle) checkHistories(m *member) {
 		case slices.ContainsFunc(history[index+1:], isMatch):
 			reportModelViolation("duplicate_read", "%s has %s twice", getModelName(m), message.label)
 		case index < lastIndexes[key] && !message.mayPrecedeLead:
-			reportModelViolation("wrong_order", "%s has %s before its author's earlier %.4s", getModelName(m), message.label, history[lastIndexes[key]].Text)
+			reportModelViolation("wrong_order", "%s has %s before its author's earlier %.4s", getModelName(m),
+				message.label, history[lastIndexes[key]].Text)
 		case message.state == MessageDelivered && !o.mayHaveCopy(m, message) && !bytes.Equal(history[index].Tag, message.tag):
 			reportModelViolation("second_tag", "%s has %s with another tag than its author", getModelName(m), message.label)
 		default:
@@ -598,7 +620,8 @@ func (o *modelOracle) checkHistories(m *member) {
 
 // mayHaveCopy reports whether m may show a copy of message, which follows a loss or is for a new member.
 func (o *modelOracle) mayHaveCopy(m *member, message *modelMessage) bool {
-	return o.hasLostData(m, message.author) || message.conversationID == o.groupID && o.hasChanged[m] && !message.deliveries[m].wasSettledMember
+	return o.hasLostData(m, message.author) ||
+		message.conversationID == o.groupID && o.hasChanged[m] && !message.deliveries[m].wasSettledMember
 }
 
 // checkGroup requires that those who see themselves in the group agree on who is in it, and have an admin.
@@ -615,7 +638,8 @@ func (o *modelOracle) checkGroup() {
 			isListed, ownRoster := o.isInRoster(viewer, m), listModelRoster(m, o.groupID)
 			switch {
 			case isListed && len(ownRoster) == 0:
-				reportModelViolation("false_member", "%s lists %s, whose state is %s", getModelName(viewer), getModelName(m), findModelConversation(m, o.groupID).State)
+				reportModelViolation("false_member", "%s lists %s, whose state is %s", getModelName(viewer), getModelName(m),
+					findModelConversation(m, o.groupID).State)
 			case len(ownRoster) > 0 && !slices.Equal(roster, ownRoster):
 				reportModelViolation("split_group", "%s sees %.12q, and %s sees %.12q", getModelName(viewer), roster, getModelName(m), ownRoster)
 			case isListed && o.removals[modelPair{viewer, m}]:
@@ -631,14 +655,16 @@ func (o *modelOracle) hasFalseTimer(m, contact *member) bool {
 	id := o.chatIDs[modelPair{m, contact}]
 	own, peer := findModelConversation(m, id), findModelConversation(contact, id)
 	isPromised := own.CanSend && own.OwnTimerSeconds != 0 && own.OwnTimerSeconds == own.PeerTimerSeconds
-	return isPromised && peer.State == ConversationActive && !peer.IsBlocked && (peer.OwnTimerSeconds != own.OwnTimerSeconds || peer.PeerTimerSeconds != own.OwnTimerSeconds)
+	return isPromised && peer.State == ConversationActive && !peer.IsBlocked &&
+		(peer.OwnTimerSeconds != own.OwnTimerSeconds || peer.PeerTimerSeconds != own.OwnTimerSeconds)
 }
 
 // checkTimers requires that a member who is promised disappearing messages has a contact who applies that timer.
 func (o *modelOracle) checkTimers() {
 	for pair, id := range o.chatIDs {
 		if peer := findModelConversation(pair.second, id); o.hasFalseTimer(pair.first, pair.second) {
-			reportModelViolation("false_timer", "%s sees an agreed timer, but %s has %d and %d s", getModelName(pair.first), getModelName(pair.second), peer.OwnTimerSeconds, peer.PeerTimerSeconds)
+			reportModelViolation("false_timer", "%s sees an agreed timer, but %s has %d and %d s", getModelName(pair.first),
+				getModelName(pair.second), peer.OwnTimerSeconds, peer.PeerTimerSeconds)
 		}
 	}
 }

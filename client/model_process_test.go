@@ -68,7 +68,8 @@ func TestModelProcess(t *testing.T) {
 	if *modelMinimize {
 		w, violation = minimizeModelSchedule(t, setup, schedule, w, violation)
 	}
-	t.Fatalf("%s: %s\nthe members start as contacts: %t\n%s", violation.kind, violation.description, setup.areContacts, strings.Join(w.transcript, "\n"))
+	t.Fatalf("%s: %s\nthe members start as contacts: %t\n%s", violation.kind, violation.description,
+		setup.areContacts, strings.Join(w.transcript, "\n"))
 }
 
 func (s *simulation) hashMailboxes() []byte {

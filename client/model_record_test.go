@@ -85,7 +85,8 @@ func (o *modelOracle) isLossUndetectable(message *modelMessage, restores ...*mod
 	isDetectable := func(restore *modelRestore) bool {
 		return restore.isBackup || slices.ContainsFunc(restore.laterWrites, o.isWriteStored)
 	}
-	return !message.isAtAuthor && len(restores) > 0 && !slices.ContainsFunc(restores, isDetectable) && !slices.ContainsFunc(o.listHeadWrites(message), o.isWriteStored)
+	return !message.isAtAuthor && len(restores) > 0 && !slices.ContainsFunc(restores, isDetectable) &&
+		!slices.ContainsFunc(o.listHeadWrites(message), o.isWriteStored)
 }
 
 // isGapAtCopy reports whether gap marks a copy of a direct text that the author no longer has, and whose original the
@@ -108,7 +109,9 @@ func TestModelRequiresANoticeWhileTheLogSurvives(t *testing.T) {
 	t.Parallel()
 	const a, b = 0, 1
 	settle, rollBack := modelAction{kind: "settle"}, modelAction{kind: "rollBackServers"}
-	start := []modelAction{{"copyProfile", a, b, 1}, {"copyProfile", b, a, 1}, settle, {kind: "copyServers"}, {"post", a, b, 0}, settle, rollBack}
+	start := []modelAction{
+		{"copyProfile", a, b, 1}, {"copyProfile", b, a, 1}, settle, {kind: "copyServers"}, {"post", a, b, 0}, settle, rollBack,
+	}
 	for name, end := range map[string][]modelAction{
 		"reader": {{"restoreBackup", a, b, 0}, {"restoreFiles", b, a, 0}},
 		"author": {settle, {"restoreFiles", a, b, 0}, rollBack},

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -45,7 +49,7 @@ func TestUnreadableTextWithRenewedHeadIsShown(t *testing.T) {
 	restored := s.openFileCopy(items)
 	text := restored.sendText(id, strings.Repeat("x", 3300))
 	s.runUntil(func() bool {
-		return restored.outbox.listEntries(restored.conversations.byID[parseIdentifier(id)])[0].Fragments[0].IsStored
+		return restored.outbox.ListEntries(restored.conversations.Table.ByID[schema.ParseID(id)])[0].Fragments[0].IsStored
 	})
 	s.skipTime(25 * time.Hour)
 	s.runUntilIdle()
@@ -112,11 +116,11 @@ func TestCopiedFragmentDoesNotSuppressAPost(t *testing.T) {
 				admin, author, lagging := s.members[0], s.members[1], s.members[2]
 				// The backlog lets the change, and then the copy, overtake the post.
 				lagging.isOffline = true
-				s.startGarbageFlood(8*maxBacklogCount, s.buildPostGarbage(admin.findPostReader(id)))
+				s.startGarbageFlood(8*readpolicy.MaxBacklogCount, s.buildPostGarbage(admin.findPostReader(id)))
 				s.runRound()
 				s.listForeignWrites = nil
 				post := author.sendText(id, strings.Repeat("x", 1000))
-				fragments := author.outbox.listEntries(author.conversations.byID[parseIdentifier(id)], routePost)[0].Fragments
+				fragments := author.outbox.ListEntries(author.conversations.Table.ByID[schema.ParseID(id)], schema.RoutePost)[0].Fragments
 				expectEqual(t, "fragment count", len(fragments), fragmentCount)
 				s.runUntil(func() bool { return author.getState(post) == MessageDelivered })
 				if isRemoved {
@@ -135,7 +139,7 @@ func TestCopiedFragmentDoesNotSuppressAPost(t *testing.T) {
 }
 
 // copyFragment writes fragment to the channel of posts in the next round, as a modified client could.
-func (s *simulation) copyFragment(posts *reader, fragment channel.Fragment) {
+func (s *simulation) copyFragment(posts *readers.Reader, fragment channel.Fragment) {
 	s.listForeignWrites = func() []onion.Operation {
 		write := s.buildPostGarbage(posts)()
 		write.Kind = onion.OperationWrite
@@ -164,13 +168,13 @@ func TestPostIsJudgedByItsNewestChannelAfterThatIsFullyRead(t *testing.T) {
 	admin, author, lagging := s.members[0], s.members[1], s.members[2]
 	// The backlog lets both changes, and the whole second channel, overtake the head.
 	lagging.isOffline = true
-	s.startGarbageFlood(2*maxCatchUpBacklogCount, s.buildPostGarbage(admin.findPostReader(id)))
+	s.startGarbageFlood(2*readpolicy.MaxCatchUpBacklogCount, s.buildPostGarbage(admin.findPostReader(id)))
 	s.runRound()
 	s.listForeignWrites = nil
 	s.runUntilIdle()
 	author.slotCount = 1
 	author.sendText(id, strings.Repeat("x", 500))
-	fragments := author.outbox.listEntries(author.conversations.byID[parseIdentifier(id)], routePost)[0].Fragments
+	fragments := author.outbox.ListEntries(author.conversations.Table.ByID[schema.ParseID(id)], schema.RoutePost)[0].Fragments
 	expectEqual(t, "fragment count", len(fragments), 2)
 	s.runUntil(func() bool { return fragments[0].IsStored })
 	author.isOffline = true
@@ -180,11 +184,11 @@ func TestPostIsJudgedByItsNewestChannelAfterThatIsFullyRead(t *testing.T) {
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
 	s.runUntilIdle()
 	s.copyFragment(secondChannel, fragments[1].Fragment)
-	s.skipTime(2 * maxGroupLag)
+	s.skipTime(2 * schema.MaxGroupLag)
 	lagging.isOffline = false
 	s.runUntilIdle()
 	for _, m := range []*member{admin, lagging} {
-		expectEqual(t, "text count of "+m.profile.Name, len(m.listTexts(id)), 0)
+		expectEqual(t, "text count of "+m.env.Profile.Name, len(m.listTexts(id)), 0)
 	}
 }
 
@@ -220,17 +224,21 @@ func TestModelSchedules(t *testing.T) {
 	const a, b, c, d = 0, 1, 2, 3
 	for name, schedule := range map[string][]modelAction{
 		"a member asks to join before it learns of a lost removal": {
-			{"post", b, a, 4}, {"remove", a, b, 0}, {kind: "run", parameter: 3}, {kind: "rollBackServers"}, {kind: "run", parameter: 4}, {"join", b, a, 2},
+			{"post", b, a, 4}, {"remove", a, b, 0}, {kind: "run", parameter: 3}, {kind: "rollBackServers"},
+			{kind: "run", parameter: 4}, {"join", b, a, 2},
 		},
 		"copied files ask to join before they read the log": {
-			{"leave", a, b, 0}, {kind: "run", parameter: 4}, {"copyProfile", a, b, 0}, {"join", a, b, 1}, {kind: "settleAll"}, {"restoreFiles", a, b, 0}, {"join", a, b, 0},
+			{"leave", a, b, 0}, {kind: "run", parameter: 4}, {"copyProfile", a, b, 0}, {"join", a, b, 1}, {kind: "settleAll"},
+			{"restoreFiles", a, b, 0}, {"join", a, b, 0},
 		},
 		"an author leaves on a lost branch": {
-			{"crash", a, b, 0}, {kind: "settle"}, {"post", b, a, 0}, {"leave", b, a, 0}, {kind: "run"}, {"toggleOffline", d, a, 0}, {"leave", c, a, 0},
+			{"crash", a, b, 0}, {kind: "settle"}, {"post", b, a, 0}, {"leave", b, a, 0}, {kind: "run"},
+			{"toggleOffline", d, a, 0}, {"leave", c, a, 0},
 			{kind: "rollBackServers"}, {kind: "run", parameter: 4}, {kind: "run", parameter: 2}, {kind: "rollBackServers"},
 		},
 		"copied files post after their departure, with live reads": {
-			{"post", b, a, 3}, {"post", d, a, 0}, {"toggleOffline", b, a, 0}, {"leave", b, a, 0}, {"toggleOffline", a, b, 0}, {"toggleOffline", b, a, 0},
+			{"post", b, a, 3}, {"post", d, a, 0}, {"toggleOffline", b, a, 0}, {"leave", b, a, 0}, {"toggleOffline", a, b, 0},
+			{"toggleOffline", b, a, 0},
 			{kind: "outage", parameter: 1}, {kind: "settle"}, {"restoreFiles", b, a, 0}, {"post", b, a, 0},
 		},
 	} {
@@ -302,7 +310,7 @@ func TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking(t *testing.T) {
 	s.runUntilIdle()
 	text := restored.sendText(id, "sent after the unblocking")
 	expectEqual(t, "timer after the unblocking", text.TimerSeconds, 0)
-	s.runRounds(int(s.network.CountRounds(firstResendTimeout)))
+	s.runRounds(int(s.network.CountRounds(resends.FirstResendTimeout)))
 	s.runUntilIdle()
 	for _, m := range []*member{restored, bob} {
 		expectEqual(t, "timer of the text", testutil.RequireValue(m.GetMessage(text.ID)).TimerSeconds, 0)
@@ -311,17 +319,19 @@ func TestUnreadableTimerChangeAppliesSoonAfterAnUnblocking(t *testing.T) {
 
 func TestGroupLinkCannotNameTheProfileLog(t *testing.T) {
 	_, alice, bob, _ := newContactPair(t)
-	link := *alice.links.byID[parseIdentifier(testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: testutil.RequireValue(alice.CreateGroup("Group")).ID})).ID)]
-	link.GroupID = logOwnerID
-	expectError(t, getError(bob.JoinGroup(alice.links.formatCode(&link), "", "")), ErrMalformedLink)
+	link := *alice.links.ByID[schema.ParseID(
+		testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: testutil.RequireValue(alice.CreateGroup("Group")).ID})).ID)]
+	link.GroupID = readers.LogOwnerID
+	expectError(t, getError(bob.JoinGroup(alice.links.FormatCode(&link), "", "")), ErrMalformedLink)
 }
 
 func TestRefusalOfANonAdminEndsNoMembership(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Owner", "Member")
 	owner, m := s.members[1], s.members[2]
-	joining := &joiningRecord{AdminKey: owner.profile.MemberKey, ApprovalKey: channel.Key{1}}
-	testutil.PanicOnError(m.db.Run(func() error {
-		m.joins.applyCheckRefusal(m.conversations.byID[parseIdentifier(id)], joining, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED, s.round)
+	joining := &schema.Joining{AdminKey: owner.env.Profile.MemberKey, ApprovalKey: channel.Key{1}}
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		m.groupjoins.Joins.ApplyCheckRefusal(m.conversations.Table.ByID[schema.ParseID(id)], joining,
+			hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED, s.round)
 		return nil
 	}))
 	expectEqual(t, "state", m.findConversation(id).State, ConversationActive)
@@ -334,8 +344,8 @@ func (s *simulation) restoreAfterLoggedDeparture(id string) *member {
 	s.joinGroup(id, admin, leaver)
 	s.runUntilIdle()
 	testutil.PanicOnError(leaver.LeaveGroup(id))
-	for _, entry := range leaver.outbox.entries { // Only the log's entry is stored before the profile is lost.
-		entry.Fragments[0].retryRound = s.round + 100
+	for _, entry := range leaver.outbox.Entries { // Only the log's entry is stored before the profile is lost.
+		entry.Fragments[0].RetryRound = s.round + 100
 	}
 	s.runRounds(10)
 	leaver.isOffline = true

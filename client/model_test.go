@@ -94,7 +94,9 @@ func drawModelSchedule(seed uint64, weights map[string]int) (schedule []modelAct
 	actorCount := []int{2, modelMemberCount}[seed%2]
 	for range modelActionCount {
 		actor := random.IntN(actorCount)
-		schedule = append(schedule, modelAction{kinds[random.IntN(len(kinds))], actor, (actor + 1 + random.IntN(actorCount-1)) % actorCount, random.IntN(60)})
+		schedule = append(schedule, modelAction{
+			kinds[random.IntN(len(kinds))], actor, (actor + 1 + random.IntN(actorCount-1)) % actorCount, random.IntN(60),
+		})
 	}
 	return schedule
 }
@@ -157,7 +159,9 @@ func runModelSchedule(t *testing.T, setup modelSetup, schedule []modelAction) (w
 }
 
 // minimizeModelSchedule removes ever shorter spans while a violation of the given kind remains.
-func minimizeModelSchedule(t *testing.T, setup modelSetup, schedule []modelAction, w *modelWorld, violation *modelViolation) (*modelWorld, *modelViolation) {
+func minimizeModelSchedule(
+	t *testing.T, setup modelSetup, schedule []modelAction, w *modelWorld, violation *modelViolation,
+) (*modelWorld, *modelViolation) {
 	for _, length := range []int{16, 8, 4, 2, 1, 1} {
 		for end := len(schedule); end > 0; end -= length {
 			shorter := slices.Concat(schedule[:max(end-length, 0)], schedule[end:])

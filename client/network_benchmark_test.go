@@ -74,7 +74,8 @@ func BenchmarkNetworkGroup(b *testing.B) {
 	_, _, inviteCode := startNetwork(b, nodetest.Options{Parameters: directory.NewDefaultParameters()})
 	clients, arrivals := joinClients(b, inviteCode, client.MaxGroupSize)
 	admin := clients[0]
-	fullID, halfID := testutil.RequireValue(harness.IntroduceGroup("Full", admin, clients[1:])), testutil.RequireValue(harness.IntroduceGroup("Half", admin, clients[1:500]))
+	fullID, halfID := testutil.RequireValue(harness.IntroduceGroup("Full", admin, clients[1:])),
+		testutil.RequireValue(harness.IntroduceGroup("Half", admin, clients[1:500]))
 	// Simultaneous catch-up bursts would overload a machine that also runs every server.
 	for batch := range slices.Chunk(clients, 25) {
 		runClients(b, batch...)

@@ -32,9 +32,11 @@ func startNetwork(t testing.TB, options nodetest.Options) (cluster *nodetest.Clu
 	options.BuildRoles = server.BuildRoles
 	cluster = nodetest.Start(t, options)
 	cluster.WaitReady()
-	moderator = testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
+	moderator = testutil.RequireValue(
+		modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	t.Cleanup(func() { moderator.Close() })
-	return cluster, moderator, testutil.RequireValue(moderator.CreateInvite(context.Background(), &hushpb.CreateInviteRequest{UseLimit: 2000})).Code
+	return cluster, moderator,
+		testutil.RequireValue(moderator.CreateInvite(context.Background(), &hushpb.CreateInviteRequest{UseLimit: 2000})).Code
 }
 
 // exampleTester has the methods of testing.TB that nodetest calls. An example has no testing.T.
@@ -97,7 +99,8 @@ func TestOneShotCommands(t *testing.T) {
 	var sent client.Message
 	runCommand(alice, func(c *client.Client) { link = testutil.RequireValue(c.CreateLink(client.LinkOptions{})) })
 	runCommand(bob, func(c *client.Client) {
-		sent = testutil.RequireValue(c.Send(testutil.RequireValue(c.AddContact(link.Code, "alice", "")).ID, strings.Repeat("\xfe\r\n ", client.MaxTextSize/4)))
+		sent = testutil.RequireValue(c.Send(testutil.RequireValue(c.AddContact(link.Code, "alice", "")).ID,
+			strings.Repeat("\xfe\r\n ", client.MaxTextSize/4)))
 		sent = testutil.RequireValue(c.WaitMessage(ctx, sent.ID))
 		testutil.PanicOnError(c.Flush(ctx))
 	})
@@ -111,14 +114,18 @@ func TestOneShotCommands(t *testing.T) {
 		if received := testutil.RequireValue(c.GetMessage(sent.ID)); received.Text != sent.Text || received.Round != sent.Round {
 			t.Fatalf("received %d bytes in round %d, expected %d in round %d", len(received.Text), received.Round, len(sent.Text), sent.Round)
 		}
-		if report := testutil.RequireValue(c.WaitVerdict(ctx, testutil.RequireValue(c.SubmitReport(sent.ID, "")).ID)); report.State != client.ReportVerified {
+		if report := testutil.RequireValue(c.WaitVerdict(ctx,
+			testutil.RequireValue(c.SubmitReport(sent.ID, "")).ID)); report.State != client.ReportVerified {
 			t.Fatalf("the report is %s", report.State)
 		}
-		if report := testutil.RequireValue(c.WaitVerdict(ctx, testutil.RequireValue(c.SubmitEncodedReport([]byte("forged"), "")).ID)); report.State != client.ReportRejected {
+		if report := testutil.RequireValue(c.WaitVerdict(ctx,
+			testutil.RequireValue(c.SubmitEncodedReport([]byte("forged"), "")).ID)); report.State != client.ReportRejected {
 			t.Fatalf("the forged report is %s", report.State)
 		}
 		reported := testutil.RequireValue(moderator.ListCases(ctx, &hushpb.ListCasesRequest{})).Cases[0]
-		testutil.RequireValue(moderator.TakeAction(ctx, &hushpb.TakeActionRequest{CaseIds: []string{reported.Id}, Action: hushpb.Action_ACTION_WARN}))
+		testutil.RequireValue(moderator.TakeAction(ctx, &hushpb.TakeActionRequest{
+			CaseIds: []string{reported.Id}, Action: hushpb.Action_ACTION_WARN,
+		}))
 		nodetest.WaitUntil(t, "the report is resolved", func() bool {
 			testutil.PanicOnError(c.RefreshReports(ctx))
 			return testutil.RequireValue(c.GetReport(sent.ID)).Resolution == "warned"

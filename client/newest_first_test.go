@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -69,8 +71,8 @@ func TestGroupAddressInABucketDigestCausesNoRead(t *testing.T) {
 	s.skipTime(24 * time.Hour)
 	s.runUntilIdle()
 	bob.isOffline = true
-	posts := bob.readers.findReader(parseIdentifier(groupID), bob.getGroup(groupID).state.Key)
-	address := posts.buildMailbox(channel.FindPeriod(s.network, s.round, true)).DeriveAddress()
+	posts := bob.readers.Table.FindReader(schema.ParseID(groupID), bob.getGroup(groupID).State.Key)
+	address := posts.BuildMailbox(channel.FindPeriod(s.network, s.round, true)).DeriveAddress()
 	s.listForeignWrites = func() []onion.Operation {
 		return []onion.Operation{{Kind: onion.OperationWrite, Address: address, Body: make([]byte, s.network.OnionLayout.RecordBodySize)}}
 	}
@@ -116,7 +118,7 @@ func TestSuspensionAfterEveryPageRepeatsNoRead(t *testing.T) {
 	s.returnOnLowData(bob, time.Hour, 1)
 	s.runUntil(func() bool {
 		s.restartMember(bob)
-		return len(bob.readers.pending) == 0
+		return len(bob.readers.Table.Pending) == 0
 	})
 	for id, backlog := range backlogs {
 		s.expectTexts(bob, id, backlog...)
@@ -126,7 +128,7 @@ func TestSuspensionAfterEveryPageRepeatsNoRead(t *testing.T) {
 	if readCount := bob.operationCount[onion.OperationRead]; readCount > 23 {
 		t.Errorf("the member sent %d reads, expected 11 for each backlog and 1 for the group's changes", readCount)
 	}
-	expectEqual(t, "the number of buffered records", len(bob.db.ListKeys(tableBufferedRecords.buildKey())), 0)
+	expectEqual(t, "the number of buffered records", len(bob.env.DB.ListKeys(schema.TableBufferedRecords.BuildKey())), 0)
 }
 
 func TestBacklogBeyondTheSkippedKeysLosesNoText(t *testing.T) {
@@ -186,5 +188,7 @@ func TestRestoreReadsOnlyTheLinksThatHaveRequests(t *testing.T) {
 	if readCount := restored.operationCount[onion.OperationRead]; readCount > 40 {
 		t.Errorf("the restored profile sent %d reads, expected fewer than its 50 links", readCount)
 	}
-	expectEqual(t, "some link is pending", slices.ContainsFunc(restored.readers.pending, func(r *reader) bool { return r.kind == channelLink }), false)
+	expectEqual(t, "some link is pending", slices.ContainsFunc(restored.readers.Table.Pending, func(r *readers.Reader) bool {
+		return r.Kind == schema.ChannelLink
+	}), false)
 }

@@ -15,9 +15,9 @@ func TestJoinKeepsTheMemberKeyIfTheDiskFailsAfterTheRedemption(t *testing.T) {
 	var memberKeys [2][32]byte
 	for index := range memberKeys {
 		_, err := openClient(options, store.Create, func(c *Client, shared *session.Shared) error {
-			testutil.PanicOnError(c.db.Run(func() error { return c.createProfile("Member") }))
-			memberKeys[index] = c.profile.MemberKey
-			c.db.Stop(syscall.ENOSPC)
+			testutil.PanicOnError(c.env.DB.Run(func() error { return c.createProfile("Member") }))
+			memberKeys[index] = c.env.Profile.MemberKey
+			c.env.DB.Stop(syscall.ENOSPC)
 			return c.storeMembership(session.Membership{}, shared)
 		})
 		expectError(t, err, syscall.ENOSPC)

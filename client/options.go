@@ -1,6 +1,7 @@
 package client
 
 import (
+	"hushmarket.example/hush/client/internal/clock"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -15,5 +16,5 @@ type Options struct {
 	// shared, if set, is used in common with other clients of the same network in this process.
 	shared *session.Shared
 	// timeSources replaces the clocks in tests.
-	timeSources timeSources
+	timeSources clock.Sources
 }

@@ -6,6 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/authentication"
+	"hushmarket.example/hush/client/internal/clock"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/component/slots"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -69,7 +75,7 @@ func TestAbsentReaderShowsABacklogOfCopiesInOrder(t *testing.T) {
 		s.runUntilIdle()
 		s.expectTexts(reader, id, expected...)
 		if !test.isGroup {
-			expectEqual(t, "NextResetRound", reader.conversations.byID[parseIdentifier(id)].Contact.NextResetRound, 0)
+			expectEqual(t, "NextResetRound", reader.conversations.Table.ByID[schema.ParseID(id)].Contact.NextResetRound, 0)
 		}
 	}
 }
@@ -77,7 +83,7 @@ func TestAbsentReaderShowsABacklogOfCopiesInOrder(t *testing.T) {
 func TestRestoredContactIsAnsweredDuringABacklogOfCopies(t *testing.T) {
 	s, author, reader, id := newContactPair(t)
 	backupRound := s.round
-	s.sendBacklog(author, id, maxAnswerBacklog+2*maxBacklogDelayRounds)
+	s.sendBacklog(author, id, authentication.MaxAnswerBacklog+2*maxBacklogDelayRounds)
 	s.runUntilIdle()
 	backup := reader.takeBackup()
 	reader.sendText(id, "after the backup")
@@ -95,15 +101,15 @@ func TestRemindersAreQueuedDuringABacklogOfCopies(t *testing.T) {
 	s := newSimulation(t)
 	owner, requester := s.addMember("Owner"), s.addMember("Requester")
 	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
-	request := requester.outbox.entries[0]
-	testutil.PanicOnError(requester.db.Run(func() error {
+	request := requester.outbox.Entries[0]
+	testutil.PanicOnError(requester.env.DB.Run(func() error {
 		for range MaxOutboxSize {
-			requester.outbox.resendEnvelope(*newSentEnvelope(request))
+			requester.outbox.RetransmitEnvelope(*schema.NewSentEnvelope(request))
 		}
-		requester.writes.sendReminders(request, crowdedRecordCount+1)
+		requester.slots.Writes.SendReminders(request, readers.CrowdedRecordCount+1)
 		return nil
 	}))
-	expectEqual(t, "reminder count", len(requester.outbox.entries)-MaxOutboxSize-1, reminderCount)
+	expectEqual(t, "reminder count", len(requester.outbox.Entries)-MaxOutboxSize-1, slots.ReminderCount)
 }
 
 func (s *simulation) checkNewTextIsTimely(author, reader *member, conversationID string) error {
@@ -118,10 +124,10 @@ func TestNewTextOvertakesAnyNumberOfCopies(t *testing.T) {
 	s, author, reader, id := newContactPair(t)
 	author.sendText(id, "old")
 	s.runUntilIdle()
-	testutil.PanicOnError(author.db.Run(func() error {
-		for _, sent := range author.outbox.listSentEnvelopes(author.conversations.byID[parseIdentifier(id)]) {
-			for range maxOvertakenCount {
-				author.outbox.resendEnvelope(sent.Value)
+	testutil.PanicOnError(author.env.DB.Run(func() error {
+		for _, sent := range author.outbox.ListSentEnvelopes(author.conversations.Table.ByID[schema.ParseID(id)]) {
+			for range readpolicy.MaxOvertakenCount {
+				author.outbox.RetransmitEnvelope(sent.Value)
 			}
 		}
 		return nil
@@ -151,7 +157,7 @@ func TestNewTextOvertakesTheCopiesOfALongChain(t *testing.T) {
 	s.runUntilIdle()
 	received := slices.DeleteFunc(reader.listTexts(id), func(text string) bool { return text == "reply" })
 	expectEqual(t, "the reader has every text in order", slices.Equal(received, append(expected, "new")), true)
-	expectEqual(t, "NextResetRound", reader.conversations.byID[parseIdentifier(id)].Contact.NextResetRound, 0)
+	expectEqual(t, "NextResetRound", reader.conversations.Table.ByID[schema.ParseID(id)].Contact.NextResetRound, 0)
 }
 
 // queueSnapshotCopies has the servers lose the joiner's unread snapshot, and gives the admin 100 copies of its snapshots to write.
@@ -165,11 +171,11 @@ func queueSnapshotCopies(t *testing.T) (s *simulation, admin, reader, joiner *me
 	s.runOnly(admin, reader)
 	s.acceptLoss(backupRound, 0)
 	admin.slotCount = 1
-	testutil.PanicOnError(admin.updateConversation(groupID, func(conversation *conversationRecord) error {
-		for _, sent := range admin.outbox.listSentEnvelopes(conversation) {
-			if sent.Value.Route.Kind == routeSnapshot && sent.Round < backupRound {
+	testutil.PanicOnError(admin.updateConversation(groupID, func(conversation *schema.Conversation) error {
+		for _, sent := range admin.outbox.ListSentEnvelopes(conversation) {
+			if sent.Value.Route.Kind == schema.RouteSnapshot && sent.Round < backupRound {
 				for range 100 {
-					admin.outbox.resendEnvelope(sent.Value)
+					admin.outbox.RetransmitEnvelope(sent.Value)
 				}
 			}
 		}
@@ -180,7 +186,7 @@ func queueSnapshotCopies(t *testing.T) (s *simulation, admin, reader, joiner *me
 }
 
 func TestAdminsPostOvertakesCopiesOfItsSnapshots(t *testing.T) {
-	for _, absence := range []time.Duration{0, 2 * maxAnnouncementDelay} {
+	for _, absence := range []time.Duration{0, 2 * clock.MaxAnnouncementDelay} {
 		s, admin, reader, joiner, id := queueSnapshotCopies(t)
 		testutil.RequireNoError(t, s.checkNewTextIsTimely(admin, reader, id))
 		s.skipTime(absence)

@@ -19,7 +19,7 @@ func (s *simulation) expectUnknownName(m *member, name string) {
 		shown += fmt.Sprint(testutil.RequireValue(m.ListHistoryEvents(conversation.ID, Page{})))
 	}
 	if strings.Contains(shown, name) {
-		s.t.Fatalf("%s sees the name %q", m.profile.Name, name)
+		s.t.Fatalf("%s sees the name %q", m.env.Profile.Name, name)
 	}
 }
 

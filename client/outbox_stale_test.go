@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/clock"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -19,10 +21,10 @@ func (s *simulation) expectSameDelivery(message Message, author, recipient *memb
 	s.expectReportable(recipient, message.ConversationID)
 }
 
-// markHeadAttempted gives the head of entry a failed attempt in the current mailbox, so that deferHead does not apply.
-func (s *simulation) markHeadAttempted(m *member, entry *outboxEntry) {
+// markHeadAttempted gives the head of entry a failed attempt in the current mailbox, so that DeferHead does not apply.
+func (s *simulation) markHeadAttempted(m *member, entry *schema.OutboxEntry) {
 	entry.Fragments[0].AttemptRound = s.round
-	entry.Fragments[0].Mailbox = m.writes.findMailbox(m.conversations.byID[entry.ConversationID], entry, s.round)
+	entry.Fragments[0].Mailbox = m.slots.Writes.FindMailbox(m.conversations.Table.ByID[entry.ConversationID], entry, s.round)
 }
 
 func TestRepeatedlyInterruptedTextHasOneTag(t *testing.T) {
@@ -46,12 +48,12 @@ func TestRepeatedlyInterruptedTextHasOneTag(t *testing.T) {
 func TestTimelyHeadIsNotWrittenAgain(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	message := alice.sendText(id, strings.Repeat("long ", 200))
-	fragments := alice.outbox.entries[0].Fragments
-	s.markHeadAttempted(alice, alice.outbox.entries[0])
-	fragments[0].retryRound = s.round + 20
-	fragments[2].retryRound = s.round + 10 + s.network.CountRounds(maxAnnouncementDelay)
+	fragments := alice.outbox.Entries[0].Fragments
+	s.markHeadAttempted(alice, alice.outbox.Entries[0])
+	fragments[0].RetryRound = s.round + 20
+	fragments[2].RetryRound = s.round + 10 + s.network.CountRounds(clock.MaxAnnouncementDelay)
 	s.runRounds(25)
-	s.round = fragments[2].retryRound
+	s.round = fragments[2].RetryRound
 	s.runRound()
 	s.skipTime(time.Hour)
 	s.expectSameDelivery(message, alice, bob)
@@ -60,11 +62,11 @@ func TestTimelyHeadIsNotWrittenAgain(t *testing.T) {
 func TestTextWithAnUnacknowledgedLastHeadIsNotCancelled(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	message := alice.sendText(id, strings.Repeat("long ", 400))
-	entry := alice.outbox.entries[0]
+	entry := alice.outbox.Entries[0]
 	s.runRound()
 	s.skipTime(25 * time.Hour)
 	s.chooseFault = func(m *member) fault {
-		if m == alice && entry.Fragments[0].isInFlight {
+		if m == alice && entry.Fragments[0].IsInFlight {
 			return faultRepliesLost
 		}
 		return faultNone

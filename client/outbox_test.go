@@ -67,7 +67,8 @@ func TestFirstRetryCostsOneRound(t *testing.T) {
 func TestRequestSurvivesCorruptTrailers(t *testing.T) {
 	s := newSimulation(t)
 	alice, bob := s.addMember("Alice"), s.addMember("Bob")
-	testutil.RequireValue(bob.AddContact(testutil.RequireValue(alice.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", strings.Repeat("note", 300)))
+	testutil.RequireValue(bob.AddContact(testutil.RequireValue(alice.CreateLink(LinkOptions{IsSingleUse: true})).Code,
+		"", strings.Repeat("note", 300)))
 	s.injectFault(bob, faultTrailersCorrupted)
 	s.runRounds(30)
 	expectEqual(t, "request count", len(testutil.RequireValue(alice.ListRequests())), 0)
@@ -79,7 +80,7 @@ func TestRequestSurvivesCorruptTrailers(t *testing.T) {
 func TestLateMessageDoesNotBlockAndIsOrdered(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	alice.sendText(id, "late")
-	lateSeed := alice.outbox.entries[0].Seed
+	lateSeed := alice.outbox.Entries[0].Seed
 	alice.sendText(id, "second")
 	alice.sendText(id, "third")
 	s.alterSlot = func(_ *member, slot *session.Slot) {
@@ -125,7 +126,8 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 		s := newSimulation(t)
 		s.round = s.network.CountRounds(24*time.Hour) - rapid.Uint64Range(1, 20).Draw(t, "roundsBeforeMidnight")
 		alice, bob := s.addMember("Alice"), s.addMember("Bob")
-		ids := []string{testutil.RequireValue(introduce(alice.Client, bob.Client)), testutil.RequireValue(introduceGroup("Group", alice.Client, []*Client{bob.Client}))}
+		ids := []string{testutil.RequireValue(introduce(alice.Client, bob.Client)), testutil.RequireValue(introduceGroup("Group",
+			alice.Client, []*Client{bob.Client}))}
 		s.chooseFault = func(*member) fault { return fault(rapid.IntRange(0, int(faultTrailersCorrupted)).Draw(t, "fault")) }
 		storedCounts := map[string]int{}
 		for _, m := range s.members {
@@ -138,7 +140,8 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 		for step := range 24 {
 			switch m := s.members[rapid.IntRange(0, 1).Draw(t, "member")]; rapid.IntRange(0, 6).Draw(t, "action") {
 			case 1, 2:
-				m.sendText(rapid.SampledFrom(ids).Draw(t, "conversation"), fmt.Sprint(step, strings.Repeat(" ", rapid.IntRange(0, 3).Draw(t, "size")*400)))
+				m.sendText(rapid.SampledFrom(ids).Draw(t, "conversation"),
+					fmt.Sprint(step, strings.Repeat(" ", rapid.IntRange(0, 3).Draw(t, "size")*400)))
 			case 3:
 				s.restartMember(m)
 			case 4:
@@ -154,7 +157,8 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 		for _, id := range ids {
 			listDelivered := func(m *member, direction Direction) (delivered []string) {
 				for _, message := range testutil.RequireValue(m.ListMessages(id, Page{})) {
-					if expectEqual(t, "state is final", message.State.IsFinal(), true); message.Direction == direction && message.State == MessageDelivered {
+					if expectEqual(t, "state is final", message.State.IsFinal(), true); message.Direction == direction &&
+						message.State == MessageDelivered {
 						delivered = append(delivered, fmt.Sprintf("%s %d %x %q", message.ID, message.Round, message.Tag, message.Text))
 					}
 				}
@@ -219,12 +223,13 @@ func runCrashScenario(t *testing.T, commitNumber int, isDurable bool) (hasCrashe
 	alice := s.addMemberWithStore("Alice", &crashingStore{Store: store.NewMemory(), remainingCommits: &remainingCommits, isDurable: isDurable})
 	bob := s.addMemberWithStore("Bob", &crashingStore{Store: store.NewMemory(), remainingCommits: &remainingCommits, isDurable: isDurable})
 	groupID := testutil.RequireValue(alice.CreateGroup("Tenants")).ID
-	contactLink, groupLink := testutil.RequireValue(alice.CreateLink(LinkOptions{IsSingleUse: true})), testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: groupID}))
+	contactLink, groupLink := testutil.RequireValue(alice.CreateLink(LinkOptions{IsSingleUse: true})),
+		testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: groupID}))
 	remainingCommits = commitNumber
 	restartCrashed := func() {
 		for _, m := range s.members {
-			if m.db.Err() != nil {
-				expectError(t, m.db.Err(), errInjectedCrash)
+			if m.env.DB.Err() != nil {
+				expectError(t, m.env.DB.Err(), errInjectedCrash)
 				s.restartMember(m)
 				hasCrashed = true
 			}
@@ -257,8 +262,9 @@ func runCrashScenario(t *testing.T, commitNumber int, isDurable bool) (hasCrashe
 	s.runUntil(isIdle)
 
 	for _, m := range s.members {
-		description := fmt.Sprintf("%s's state after a crash at commit %d", m.profile.Name, commitNumber)
-		expectEqual(t, description, fmt.Sprint(m.listTexts(id), m.listTexts(groupID), m.findConversation(id).UnreadCount, len(testutil.RequireValue(m.ListNotices()))),
+		description := fmt.Sprintf("%s's state after a crash at commit %d", m.env.Profile.Name, commitNumber)
+		expectEqual(t, description,
+			fmt.Sprint(m.listTexts(id), m.listTexts(groupID), m.findConversation(id).UnreadCount, len(testutil.RequireValue(m.ListNotices()))),
 			fmt.Sprint([]string{longText, "answer"}, []string{"post"}, 1, 0))
 		for _, message := range testutil.RequireValue(m.ListMessages(id, Page{})) {
 			expectEqual(t, description, message.State, MessageDelivered)

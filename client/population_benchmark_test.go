@@ -21,7 +21,7 @@ func BenchmarkPopulationRound(b *testing.B) {
 	index := session.Index{FirstRound: round, LastRound: round, Rounds: []session.RoundHints{{Round: round, Hints: generateHints(125)}}}
 	for b.Loop() {
 		for _, c := range clients {
-			c.clock.IndexRound = s.round
+			c.env.Clock.IndexRound = s.round
 			testutil.RequireValue(sessionHandler{c}.FillSlots(session.Offer{Round: round, Keys: s.keys, SlotCounts: [onion.ClassCount]int{1, 1}}))
 		}
 		for _, c := range clients {

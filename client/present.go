@@ -5,39 +5,44 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/links"
+	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/history"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 )
 
 // presenter converts records to the types of the API. No component below it knows those.
 type presenter struct {
-	*environment
-	conversations *conversationTable
-	authors       *authorTable
-	messages      *messageTable
-	links         *linkTable
+	*environment.Environment
+	conversations *conversations.Table
+	authors       *conversations.Authors
+	messages      *messages.Table
+	links         *links.Table
 }
 
-func (p *presenter) presentMessage(stored *messageRecord) Message {
+func (p *presenter) presentMessage(stored *schema.Message) Message {
 	return p.presentListedMessage(stored, nil)
 }
 
 // presentListedMessage takes the cache of a listing, or nil.
-func (p *presenter) presentListedMessage(stored *messageRecord, cache history.Cache) Message {
+func (p *presenter) presentListedMessage(stored *schema.Message, cache history.Cache) Message {
 	message := Message{
 		ID: stored.ID.String(), ConversationID: stored.ConversationID.String(), Kind: stored.Content.Kind.String(),
-		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: p.profile.Name,
+		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: p.Profile.Name,
 		Text: stored.Content.Text, ReplyTo: stored.ReplyTo.String(), Time: time.UnixMilli(stored.TimeMs),
 		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds, IsCancelling: stored.IsCancelling,
 	}
-	if stored.Author != p.profile.MemberKey {
-		log := p.openLog(stored.ConversationID)
+	if stored.Author != p.Profile.MemberKey {
+		log := environment.OpenLog(p.Environment, stored.ConversationID)
 		log.Cache = cache
 		message.Direction, message.SenderName = Incoming, p.findSenderName(stored, log)
-		message.ReportableUntil, message.IsLate = p.messages.findReportDeadline(stored), stored.IsLate
-		message.IsAfterRemoval = stored.isInHistory() && p.conversations.byID[stored.ConversationID].Group != nil &&
+		message.ReportableUntil, message.IsLate = p.messages.FindReportDeadline(stored), stored.IsLate
+		message.IsAfterRemoval = stored.IsInHistory() && p.conversations.ByID[stored.ConversationID].Group != nil &&
 			log.WasRemoved(stored.Author, stored.Round)
 	}
 	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
@@ -47,11 +52,11 @@ func (p *presenter) presentListedMessage(stored *messageRecord, cache history.Ca
 	return message
 }
 
-func (p *presenter) findSenderName(message *messageRecord, log history.Log) string {
+func (p *presenter) findSenderName(message *schema.Message, log history.Log) string {
 	if message.Content.Kind == franking.KindContactRequest {
 		return message.Content.Name
 	}
-	if conversation := p.conversations.byID[message.ConversationID]; conversation.Contact != nil && conversation.Name != "" {
+	if conversation := p.conversations.ByID[message.ConversationID]; conversation.Contact != nil && conversation.Name != "" {
 		return conversation.Name
 	}
 	switch {
@@ -60,28 +65,28 @@ func (p *presenter) findSenderName(message *messageRecord, log history.Log) stri
 	case message.Content.Kind == franking.KindText:
 		return log.FindAuthorName(message.Author, cmp.Or(message.OriginalRound, message.Round), message.Sequence)
 	}
-	return p.authors.loadAuthor(message.ConversationID, message.Author).Name
+	return p.authors.LoadAuthor(message.ConversationID, message.Author).Name
 }
 
-func (p *presenter) presentParticipant(conversation *conversationRecord, stored participantRecord) Participant {
+func (p *presenter) presentParticipant(conversation *schema.Conversation, stored schema.Participant) Participant {
 	if stored.MemberKey == [32]byte{} {
 		return Participant{}
 	}
 	participant := Participant{Member: franking.FormatFingerprint(stored.MemberKey), Name: stored.Name}
-	switch author := p.authors.loadAuthor(conversation.ID, stored.MemberKey); {
+	switch author := p.authors.LoadAuthor(conversation.ID, stored.MemberKey); {
 	case stored.UnprovenKey != [32]byte{} && !slices.Contains(author.ProvenKeys, stored.UnprovenKey):
 		participant.IsUnauthenticated = true
-	case stored.MemberKey == p.profile.MemberKey:
+	case stored.MemberKey == p.Profile.MemberKey:
 		participant.IsSelf = true
 	case stored.Name == "":
-		participant.Name = cmp.Or(author.FirstName, p.openLog(conversation.ID).FindAuthorName(stored.MemberKey, 0, 0))
+		participant.Name = cmp.Or(author.FirstName, environment.OpenLog(p.Environment, conversation.ID).FindAuthorName(stored.MemberKey, 0, 0))
 	}
 	return participant
 }
 
-func (p *presenter) presentLink(link *linkRecord) Link {
+func (p *presenter) presentLink(link *schema.Link) Link {
 	presented := Link{
-		ID: link.ID.String(), Code: p.links.formatCode(link),
+		ID: link.ID.String(), Code: p.links.FormatCode(link),
 		LinkOptions: LinkOptions{link.GroupID.String(), link.Label, link.IsSingleUse},
 		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount, IsPaused: link.IsPaused,
 	}
@@ -91,17 +96,17 @@ func (p *presenter) presentLink(link *linkRecord) Link {
 	return presented
 }
 
-func (p *presenter) presentReport(stored *reportRecord) Report {
+func (p *presenter) presentReport(stored *schema.Report) Report {
 	report := Report{
 		ID: stored.ID.String(), MessageID: stored.MessageID.String(), Category: Category(stored.Filing.Category.String()),
 		CreatedAt: time.UnixMilli(stored.CreatedMs), Preview: ReportPreview(stored.Preview),
 	}
 	answer := stored.Answer
-	if stored.hasVerdict() {
+	if stored.HasVerdict() {
 		report.Verdict = answer.Verdict.String()
 	}
 	if answer.DueRound != 0 {
-		report.DueAt = p.network.CloseTime(answer.DueRound)
+		report.DueAt = p.Network.CloseTime(answer.DueRound)
 	}
 	switch {
 	case answer.Resolution != reportwire.ResolutionNone:
@@ -112,7 +117,7 @@ func (p *presenter) presentReport(stored *reportRecord) Report {
 		report.State = ReportExpired
 	case stored.IsOverdue:
 		report.State = ReportOverdue
-	case stored.hasVerdict():
+	case stored.HasVerdict():
 		report.State = ReportVerified
 	case stored.Submitted != nil:
 		report.State = ReportSubmitted
@@ -122,8 +127,10 @@ func (p *presenter) presentReport(stored *reportRecord) Report {
 	return report
 }
 
-func presentNotice(stored *noticeRecord) Notice {
-	return Notice{ID: stored.ID, Kind: stored.Kind, ConversationID: stored.ConversationID, Time: stored.Time, Warning: Sanction(stored.Warning)}
+func presentNotice(stored *conversations.Notice) Notice {
+	return Notice{
+		ID: stored.ID, Kind: stored.Kind, ConversationID: stored.ConversationID, Time: stored.Time, Warning: Sanction(stored.Warning),
+	}
 }
 
 // presentAll never returns nil, which JSON would encode as null.
@@ -137,7 +144,7 @@ func presentAll[Record, View any](records []Record, present func(Record) View) [
 
 // evaluateView runs change as one transaction, and presents the record that it returns.
 func evaluateView[Record, View any](c *Client, present func(Record) View, change func() (Record, error)) (View, error) {
-	return database.Evaluate(&c.db, func() (view View, _ error) {
+	return database.Evaluate(&c.env.DB, func() (view View, _ error) {
 		record, err := change()
 		if err != nil {
 			return view, err
@@ -148,5 +155,5 @@ func evaluateView[Record, View any](c *Client, present func(Record) View, change
 
 // evaluateViews is evaluateView for a list of records.
 func evaluateViews[Record, View any](c *Client, present func(Record) View, list func() []Record) ([]View, error) {
-	return database.Evaluate(&c.db, func() ([]View, error) { return presentAll(list(), present), nil })
+	return database.Evaluate(&c.env.DB, func() ([]View, error) { return presentAll(list(), present), nil })
 }

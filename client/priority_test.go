@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/app/modclient"
@@ -22,8 +23,10 @@ func TestPriorityBudget(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	issuer := ratelimit.NewIssuer([]byte("issuer"))
 	s.keys.PriorityKey = issuer.EncodeKey()
-	testutil.PanicOnError(bob.db.Run(func() error {
-		bob.tokens.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.profile.MemberSeed[:]).EncodeKey())})
+	testutil.PanicOnError(bob.env.DB.Run(func() error {
+		bob.reports.Tokens.StorePriority(reports.PriorityRecord{
+			Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.env.Profile.MemberSeed[:]).EncodeKey()),
+		})
 		return nil
 	}))
 	describeNextToken := func(verdict franking.Verdict) string {
@@ -63,24 +66,31 @@ func TestProfileWithoutAValidCredentialObtainsOne(t *testing.T) {
 	cluster.WaitReady()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	admin := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
+	admin := testutil.RequireValue(
+		modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	defer admin.Close()
-	c := testutil.RequireValue(Join(ctx, Options{}, testutil.RequireValue(admin.CreateInvite(ctx, &hushpb.CreateInviteRequest{})).Code, "name"))
+	c := testutil.RequireValue(Join(ctx, Options{},
+		testutil.RequireValue(admin.CreateInvite(ctx, &hushpb.CreateInviteRequest{})).Code, "name"))
 	defer c.Close()
-	keys := c.documents.FindNewestDirectory(0)
+	keys := c.env.Documents.FindNewestDirectory(0)
 	loadCredential := func() []byte {
-		return testutil.RequireValue(database.Evaluate(&c.db, func() (priorityRecord, error) { return c.tokens.loadPriority(), nil })).Credential
+		return testutil.RequireValue(database.Evaluate(&c.env.DB, func() (reports.PriorityRecord, error) {
+			return c.reports.Tokens.LoadPriority(), nil
+		})).Credential
 	}
 	altered := loadCredential()
 	altered[len(altered)/2] ^= 1
 	for _, credential := range [][]byte{altered, nil} {
-		testutil.PanicOnError(c.db.Run(func() error { c.tokens.storePriority(priorityRecord{Credential: credential}); return nil }))
+		testutil.PanicOnError(c.env.DB.Run(func() error {
+			c.reports.Tokens.StorePriority(reports.PriorityRecord{Credential: credential})
+			return nil
+		}))
 		now := time.Now() // Each reading of this clock is later by the whole spread.
-		c.db.View(func() {
-			c.clock.getEntryTime = func() (time.Time, bool) { now = now.Add(credentialRequestSpread); return now, true }
+		c.env.DB.View(func() {
+			c.env.Clock.GetEntryTime = func() (time.Time, bool) { now = now.Add(reports.CredentialRequestSpread); return now, true }
 		})
-		c.tokens.obtainCredential(ctx)
-		_, err := ratelimit.NewHolder(c.profile.MemberSeed[:]).CreateToken(keys.PriorityKey, loadCredential(), nil, nil)
+		c.reports.Tokens.ObtainCredential(ctx)
+		_, err := ratelimit.NewHolder(c.env.Profile.MemberSeed[:]).CreateToken(keys.PriorityKey, loadCredential(), nil, nil)
 		testutil.RequireNoError(t, err)
 	}
 }

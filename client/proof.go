@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/reports"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -55,7 +57,8 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 		return ProofSummary{}, err
 	}
 	if report, err := franking.ParseReport(p.Report); err == nil && slices.ContainsFunc(directories, func(keys *directory.Directory) bool {
-		return keys.Epoch == network.EpochOf(report.Round) && franking.Verifier{Network: network.ID, HopKeys: keys.FrankingKeys}.VerifyChain(report) == nil
+		return keys.Epoch == network.EpochOf(report.Round) &&
+			franking.Verifier{Network: network.ID, HopKeys: keys.FrankingKeys}.VerifyChain(report) == nil
 	}) {
 		content, err := franking.ParseContent(report.Content)
 		summary.IsChainValid, summary.Name, summary.Text = err == nil, content.Name, content.Text
@@ -75,11 +78,11 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 		return ProofSummary{}, fmt.Errorf("the proof has an invalid answer: %w", err)
 	}
 	switch submittedRound, _ := p.findCompletionRound(network); {
-	case isExpiredResend(network, p.Report, submittedRound, answer):
+	case reports.IsExpiredResubmission(network, p.Report, submittedRound, answer):
 		return ProofSummary{}, errors.New("the proof's answer is to a later attempt than its acknowledgements")
-	case answer.IsForOtherFiling(filing), mayAnswerEarlierReport(submittedRound, answer) && p.Attempt == 0:
+	case answer.IsForOtherFiling(filing), reports.MayAnswerEarlierReport(submittedRound, answer) && p.Attempt == 0:
 		return ProofSummary{}, errors.New("the proof's answer is to another report of the same message")
-	case mayAnswerEarlierReport(submittedRound, answer):
+	case reports.MayAnswerEarlierReport(submittedRound, answer):
 		return summary, nil // An earlier attempt may have lost its acknowledgements, so the proof is valid without the answer.
 	}
 	summary.Verdict = answer.Verdict.String()
@@ -97,7 +100,9 @@ func (p ReportProof) parseFiling() (reportwire.Filing, error) {
 	if err != nil || len(p.Secret) != len(reportwire.Secret{}) {
 		return reportwire.Filing{}, errors.New("the proof has an invalid category or secret")
 	}
-	return reportwire.Filing{Secret: reportwire.Secret(p.Secret), Attempt: p.Attempt, Category: category, Report: p.Report, Attachments: p.Attachments}, nil
+	return reportwire.Filing{
+		Secret: reportwire.Secret(p.Secret), Attempt: p.Attempt, Category: category, Report: p.Report, Attachments: p.Attachments,
+	}, nil
 }
 
 func parseDirectories(network *directory.Network, encoded []byte) ([]*directory.Directory, error) {
@@ -118,7 +123,9 @@ func parseDirectories(network *directory.Network, encoded []byte) ([]*directory.
 }
 
 // verifySubmission seals the report again, and checks the acknowledgement of every fragment.
-func (p ReportProof) verifySubmission(network *directory.Network, filing reportwire.Filing, directories []*directory.Directory) (ProofSummary, error) {
+func (p ReportProof) verifySubmission(
+	network *directory.Network, filing reportwire.Filing, directories []*directory.Directory,
+) (ProofSummary, error) {
 	index := slices.IndexFunc(directories, func(keys *directory.Directory) bool { return keys.Serial == p.DirectorySerial })
 	if index < 0 {
 		return ProofSummary{}, errors.New("the proof has an invalid directory_serial")
@@ -142,27 +149,29 @@ func (p ReportProof) verifySubmission(network *directory.Network, filing reportw
 	}
 	// Otherwise a reporter could seal to an erased key, and then claim to have been ignored.
 	if oldestEpoch := network.EpochOf(lastRound - min(lastRound, network.CountRounds(directory.ReportWindow))); recipient.Epoch < oldestEpoch {
-		return ProofSummary{}, fmt.Errorf("the report is sealed to the expired key of epoch %d, expected epoch %d or later", recipient.Epoch, oldestEpoch)
+		return ProofSummary{}, fmt.Errorf("the report is sealed to the expired key of epoch %d, expected epoch %d or later",
+			recipient.Epoch, oldestEpoch)
 	}
 	return ProofSummary{Category: Category(filing.Category.String()), SubmittedAt: network.CloseTime(lastRound)}, nil
 }
 
 func (p ReportProof) findCompletionRound(network *directory.Network) (lastRound uint64, ok bool) {
-	var records []acknowledgementRecord
+	var records []schema.Acknowledgement
 	for _, acknowledgement := range p.Acknowledgements {
-		records = append(records, acknowledgementRecord(acknowledgement))
+		records = append(records, schema.Acknowledgement(acknowledgement))
 	}
-	return findCompletionRound(network, records)
+	return reports.FindCompletionRound(network, records)
 }
 
-func (p *presenter) presentProof(report *reportRecord) (ReportProof, error) {
+func (p *presenter) presentProof(report *schema.Report) (ReportProof, error) {
 	if report.Submitted == nil {
 		return ReportProof{}, fmt.Errorf("%w: the report is not yet submitted", ErrNotAllowed)
 	}
-	filing, documents := report.Filing, p.documents
+	filing, documents := report.Filing, p.Documents
 	recipient := documents.FindDirectory(report.Submitted.DirectorySerial)
 	if recipient == nil {
-		return ReportProof{}, fmt.Errorf("%w: the report is too old: directory %d is no longer retained", ErrNotAllowed, report.Submitted.DirectorySerial)
+		return ReportProof{}, fmt.Errorf("%w: the report is too old: directory %d is no longer retained",
+			ErrNotAllowed, report.Submitted.DirectorySerial)
 	}
 	directories := &hushpb.PublicState{Directories: []*hushpb.Signed{recipient.Signed}}
 	if parsed, err := franking.ParseReport(filing.Report); err == nil {
@@ -173,12 +182,16 @@ func (p *presenter) presentProof(report *reportRecord) (ReportProof, error) {
 		}
 	}
 	proof := ReportProof{
-		Version: proofVersion, Genesis: bytes.Clone(p.network.Genesis), Directories: hushpb.Marshal(directories),
-		Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:], Attempt: report.Submitted.Number,
+		Version: proofVersion, Genesis: bytes.Clone(p.Network.Genesis), Directories: hushpb.Marshal(directories),
+		Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:],
+		Attempt:         report.Submitted.Number,
 		DirectorySerial: recipient.Serial, Attachments: bytes.Clone(report.Submitted.Attachments),
-		Acknowledgements: presentAll(report.Submitted.Acknowledgements, func(a acknowledgementRecord) Acknowledgement { return Acknowledgement(a) }),
+		Acknowledgements: presentAll(report.Submitted.Acknowledgements, func(a schema.Acknowledgement) Acknowledgement {
+			return Acknowledgement(a)
+		}),
 	}
-	if submittedRound, _ := findCompletionRound(p.network, report.Submitted.Acknowledgements); report.hasVerdict() && !mayAnswerEarlierReport(submittedRound, report.Answer) {
+	if submittedRound, _ := reports.FindCompletionRound(p.Network, report.Submitted.Acknowledgements); report.HasVerdict() &&
+		!reports.MayAnswerEarlierReport(submittedRound, report.Answer) {
 		proof.Answer = hushpb.Marshal(report.Answer.Signed)
 	}
 	return proof, nil

@@ -13,8 +13,10 @@ import (
 // buildDismissal returns the resolution of the first intake, as if it had been written in reportRound.
 func (s *simulation) buildDismissal(reportRound uint64, filingHash []byte) *hushpb.ReportAnswer {
 	return &hushpb.ReportAnswer{
-		ReportHash: reportwire.HashReport(s.intake[0].Report), ReportRound: reportRound, FilingHash: filingHash, Verdict: uint32(franking.VerdictVerified),
-		DueRound: reportwire.ComputeDueRound(s.network, franking.VerdictVerified, reportRound), Resolution: uint32(reportwire.ResolutionDismissed),
+		ReportHash: reportwire.HashReport(s.intake[0].Report), ReportRound: reportRound, FilingHash: filingHash,
+		Verdict:    uint32(franking.VerdictVerified),
+		DueRound:   reportwire.ComputeDueRound(s.network, franking.VerdictVerified, reportRound),
+		Resolution: uint32(reportwire.ResolutionDismissed),
 	}
 }
 
@@ -26,12 +28,16 @@ func TestProofRefusesTheAnswerToAnotherReport(t *testing.T) {
 		answer  *hushpb.ReportAnswer
 		isValid bool
 	}{
-		"own attempt":                 {s.buildDismissal(report.round, ownHash), true},
-		"own earlier attempt":         {s.buildDismissal(report.round-1, ownHash), true},
-		"own attempt without a hash":  {s.buildDismissal(report.round, nil), true},
-		"earlier round without hash":  {s.buildDismissal(report.round-1, nil), false},
-		"later round of other secret": {s.buildDismissal(report.round+1, reportwire.HashFiling(reportwire.AnswerSecret{}, report.Category)), false},
-		"other category":              {s.buildDismissal(report.round, reportwire.HashFiling(report.AnswerSecret, reportwire.CategorySpam)), false},
+		"own attempt":                {s.buildDismissal(report.round, ownHash), true},
+		"own earlier attempt":        {s.buildDismissal(report.round-1, ownHash), true},
+		"own attempt without a hash": {s.buildDismissal(report.round, nil), true},
+		"earlier round without hash": {s.buildDismissal(report.round-1, nil), false},
+		"later round of other secret": {
+			s.buildDismissal(report.round+1, reportwire.HashFiling(reportwire.AnswerSecret{}, report.Category)), false,
+		},
+		"other category": {
+			s.buildDismissal(report.round, reportwire.HashFiling(report.AnswerSecret, reportwire.CategorySpam)), false,
+		},
 	} {
 		proof := testutil.RequireValue(reporter.GetReportProof(getReport().ID))
 		proof.Answer = hushpb.Marshal(s.network.Sign(s.identityKeys[directory.Moderation], test.answer))

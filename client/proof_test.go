@@ -28,7 +28,9 @@ func newFalseRejection(t tester) (ReportProof, [32]byte) {
 func TestProofVerification(t *testing.T) {
 	proof, networkID := newFalseRejection(t)
 	summary := testutil.RequireValue(proof.Verify(networkID))
-	expectEqual(t, "summary", summary, ProofSummary{Category: CategoryThreat, SubmittedAt: summary.SubmittedAt, IsChainValid: true, Text: "threat", Verdict: "rejected"})
+	expectEqual(t, "summary", summary, ProofSummary{
+		Category: CategoryThreat, SubmittedAt: summary.SubmittedAt, IsChainValid: true, Text: "threat", Verdict: "rejected",
+	})
 	expectEqual(t, "another network refuses", getError(proof.Verify([32]byte{1})) != nil, true)
 
 	flipLastBit := func(field *[]byte) {
@@ -84,7 +86,9 @@ func TestReporterCannotProveAFalseAccusation(t *testing.T) {
 			}))
 		},
 		"fragment stored after the others expired": func(p *ReportProof) {
-			write := testutil.RequireValue(reportwire.Filing{Secret: reportwire.Secret(p.Secret), Category: report.Category, Report: p.Report}.Seal(s.network, s.keys))[0]
+			write := testutil.RequireValue(reportwire.Filing{
+				Secret: reportwire.Secret(p.Secret), Category: report.Category, Report: p.Report,
+			}.Seal(s.network, s.keys))[0]
 			round := report.round + s.network.CountRounds(directory.MessageLifetime) + 1000
 			signed := s.network.Sign(s.identityKeys[directory.Mailbox], reportwire.NewAcknowledgement(write.Address, write.Body, round))
 			p.Acknowledgements[0] = Acknowledgement{round, signed.Signature}

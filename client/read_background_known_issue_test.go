@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/slots"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -21,7 +22,7 @@ func TestDataSaverReadsFourQuietGroupsWithinThreeMinutesAtAnyTime(t *testing.T) 
 	}
 	testutil.PanicOnError(saver.SetDataUsage(DataSaver))
 	saver.slotCount = 1
-	s.runRounds(int(s.network.CountRounds(maxRepairDelay - time.Hour)))
+	s.runRounds(int(s.network.CountRounds(slots.MaxRepairDelay - time.Hour)))
 	var checkErr error
 	for endRound := s.round + s.network.CountRounds(2*time.Hour); s.round < endRound; {
 		text, startRound := fmt.Sprint("post ", s.round), s.round

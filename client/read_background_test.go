@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/slots"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -28,7 +29,7 @@ func TestDataSaverReadsQuietGroupsInTurn(t *testing.T) {
 				s.expectWithin(description, limit, condition)
 				return s.network.CloseTime(s.round).Sub(s.network.CloseTime(start))
 			}
-			repairRound := s.round + s.network.CountRounds(maxRepairDelay-limit)
+			repairRound := s.round + s.network.CountRounds(slots.MaxRepairDelay-limit)
 			// The steps have no common period with the slots or the probes of all channels.
 			for step := range 24 {
 				s.runRounds(1201 + 37*step)
@@ -42,7 +43,9 @@ func TestDataSaverReadsQuietGroupsInTurn(t *testing.T) {
 				saver.getGroup(id).HeardRound = 0 // The group is quiet again.
 				if step%4 == 0 {
 					own := saver.sendText(groupIDs[(step+1)%groupCount], "own")
-					longestOwn = max(longestOwn, measureStep("the member's own post", 3*time.Minute, func() bool { return saver.getState(own) == MessageDelivered }))
+					longestOwn = max(longestOwn, measureStep("the member's own post", 3*time.Minute, func() bool {
+						return saver.getState(own) == MessageDelivered
+					}))
 				}
 			}
 			t.Logf("the slowest post took %v, and the slowest own post %v", longest, longestOwn)

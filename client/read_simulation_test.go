@@ -10,7 +10,7 @@ import (
 
 // buildSlotOffer returns the slots of m in round.
 func (s *simulation) buildSlotOffer(m *member, round uint64) session.Offer {
-	offer := session.Offer{Round: round, Keys: s.keys, AcceptsReads: m.connection.isBackground}
+	offer := session.Offer{Round: round, Keys: s.keys, AcceptsReads: m.env.Connection.IsBackground}
 	if offer.SlotCounts[onion.ClassWrite] = m.slotCount; !offer.AcceptsReads {
 		offer.SlotCounts[onion.ClassRead] = m.slotCount
 	}
@@ -41,8 +41,12 @@ func readNewestPage(records []onion.Record, pageIndex uint64, pageSize int) onio
 }
 
 func readMailbox(records []onion.Record, startIndex uint64, maxCount int) onion.Result {
-	start, _ := slices.BinarySearchFunc(records, startIndex, func(record onion.Record, index uint64) int { return cmp.Compare(record.Index, index) })
-	return onion.Result{Kind: onion.ResultRecords, RecordCount: getRecordCount(records), Records: records[start:min(len(records), start+maxCount)]}
+	start, _ := slices.BinarySearchFunc(records, startIndex, func(record onion.Record, index uint64) int {
+		return cmp.Compare(record.Index, index)
+	})
+	return onion.Result{
+		Kind: onion.ResultRecords, RecordCount: getRecordCount(records), Records: records[start:min(len(records), start+maxCount)],
+	}
 }
 
 // findCommittedRound returns the newest round that committed before s.round, or 0.
@@ -64,7 +68,8 @@ func (s *simulation) servePages(m *member, slots []session.Slot, injected fault)
 			s.alterSlot(m, &slot)
 		}
 		var result onion.Result
-		isLost := injected == faultRefused || injected == faultAborted || injected == faultRepliesLost || injected == faultFirstOnionDropped && index == 0
+		isLost := injected == faultRefused || injected == faultAborted || injected == faultRepliesLost ||
+			injected == faultFirstOnionDropped && index == 0
 		if !isLost && asOf != 0 && isRead(slot.Operation) {
 			records := s.mailboxes[slot.Operation.Address]
 			for len(records) > 0 && records[len(records)-1].Round == s.round {

@@ -26,7 +26,9 @@ func TestRecordWaitsForAWithheldDirectory(t *testing.T) {
 	alice.sendText(groupID, "text")
 	s.runRounds(10)
 	expectEqual(t, "message count without the directory", len(bob.listTexts(groupID)), 0)
-	testutil.PanicOnError(bob.session.Store().Merge(&hushpb.PublicState{Directories: []*hushpb.Signed{s.network.Sign(s.identityKeys[directory.Moderation], second)}}))
+	testutil.PanicOnError(bob.session.Store().Merge(&hushpb.PublicState{
+		Directories: []*hushpb.Signed{s.network.Sign(s.identityKeys[directory.Moderation], second)},
+	}))
 	bob.isIndexRefused = false
 	s.runUntilIdle()
 	if texts := bob.listTexts(groupID); !slices.Equal(texts, []string{"text"}) {

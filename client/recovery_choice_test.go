@@ -5,19 +5,22 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 // forEachCopyKind runs test with a function that stops a profile and opens its backup, and with one that opens its copied files.
 func forEachCopyKind(t *testing.T, test func(t *testing.T, openCopy func(*simulation, *member, []backupItem) *member)) {
-	for name, open := range map[string]func(*simulation, []backupItem) *member{"backup": (*simulation).restoreItems, "files": (*simulation).openFileCopy} {
+	for name, open := range map[string]func(*simulation, []backupItem) *member{
+		"backup": (*simulation).restoreItems, "files": (*simulation).openFileCopy,
+	} {
 		t.Run(name, func(t *testing.T) {
 			test(t, func(s *simulation, lost *member, items []backupItem) *member {
 				s.runUntilIdle()
 				lost.isOffline = true
 				s.runRounds(10)
 				opened := open(s, items)
-				opened.connection.status.SyncRound = s.round
+				opened.env.Connection.Status.SyncRound = s.round
 				return opened
 			})
 		})
@@ -61,8 +64,9 @@ func TestRepeatedSettingsOutlastTheReplay(t *testing.T) {
 		applyChoices("first", false, 0)
 		for range 2 { // The second copy reads the choices from the log.
 			s.runUntilIdle()
-			conversation := bob.conversations.byID[parseIdentifier(id)]
-			expectEqual(t, "settings", fmt.Sprintln(bob.profile.Name, conversation.Name, conversation.Contact.IsVerified, conversation.Contact.OwnTimerSeconds), "first first false 0\n")
+			conversation := bob.conversations.Table.ByID[schema.ParseID(id)]
+			expectEqual(t, "settings", fmt.Sprintln(bob.env.Profile.Name, conversation.Name, conversation.Contact.IsVerified,
+				conversation.Contact.OwnTimerSeconds), "first first false 0\n")
 			bob = openCopy(s, bob, backup)
 		}
 	})
@@ -119,7 +123,8 @@ func TestRequestBeforeTheReplayKeepsTheLoggedNames(t *testing.T) {
 	newID := s.connectContacts(carol, bob)
 	testutil.PanicOnError(bob.ConfirmRestore())
 	s.runUntilIdle()
-	expectEqual(t, "local name and display name", bob.findConversation(id).Name+" "+carol.findConversation(newID).DisplayName, "steward Pseudonym")
+	expectEqual(t, "local name and display name", bob.findConversation(id).Name+" "+carol.findConversation(newID).DisplayName,
+		"steward Pseudonym")
 }
 
 func TestCopiedFilesCorrectTheNameOfAnEarlyRequest(t *testing.T) {

@@ -12,7 +12,9 @@ func TestRestoreRecoversAGroupThroughEitherLink(t *testing.T) {
 		t.Run(variant, func(t *testing.T) {
 			s, alice, bob, _ := newContactPair(t)
 			id := s.createGroup(alice)
-			links := []Link{testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: id})), testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: id}))}
+			links := []Link{
+				testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: id})), testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: id})),
+			}
 			if testutil.PanicOnError(alice.RevokeLink(links[0].ID)); variant == "first is valid" {
 				links[0], links[1] = links[1], links[0]
 			}
@@ -60,7 +62,9 @@ func TestRestoreRecoversEveryMembership(t *testing.T) {
 }
 
 func TestRestoreRecoversAnEndedMembership(t *testing.T) {
-	for variant, expected := range map[string]ConversationState{"removed": ConversationRemoved, "last member": ConversationLeft, "deleted": ""} {
+	for variant, expected := range map[string]ConversationState{
+		"removed": ConversationRemoved, "last member": ConversationLeft, "deleted": "",
+	} {
 		t.Run(variant, func(t *testing.T) {
 			s, alice, bob, _ := newContactPair(t)
 			backup, admin, joiner := bob.takeBackup(), alice, bob
@@ -97,5 +101,7 @@ func TestRestoreKeepsTheLinkOfALaterAdmin(t *testing.T) {
 	testutil.PanicOnError(bob.ConfirmRestore())
 	testutil.RequireValue(s.addMember("Late").JoinGroup(link.Code, "", ""))
 	s.runUntilIdle()
-	expectEqual(t, "link and request counts", [2]int{len(testutil.RequireValue(bob.ListLinks())), len(testutil.RequireValue(bob.ListRequests()))}, [2]int{1, 2})
+	expectEqual(t, "link and request counts", [2]int{
+		len(testutil.RequireValue(bob.ListLinks())), len(testutil.RequireValue(bob.ListRequests())),
+	}, [2]int{1, 2})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -18,7 +19,7 @@ func TestRestoreRecoversEveryPageOfTheHistory(t *testing.T) {
 	bob.isOffline = true
 	bob = s.restoreItems(backup)
 	bob.slotCount = 16
-	s.runUntil(func() bool { return s.isIdle() && len(bob.resends.byConversation) == 0 })
+	s.runUntil(func() bool { return s.isIdle() && len(bob.resends.ByConversation) == 0 })
 	expectEqual(t, "text count", len(bob.listTexts(id)), 60)
 	s.expectSameHistory(id, bob, alice)
 }
@@ -65,7 +66,8 @@ func TestRestoreRecoversDirectTextsFromBeforeABlock(t *testing.T) {
 			s.runUntilIdle()
 			s.expectTexts(bob, id, texts...)
 			expectEqual(t, "name is from the block", bob.findConversation(id).DisplayName == "Insult", false)
-			expectEqual(t, "reader is paused again", bob.readPolicy.isPaused(bob.readers.findReader(parseIdentifier(id), bob.conversations.byID[parseIdentifier(id)].Contact.ReceivingKey)), true)
+			expectEqual(t, "reader is paused again", bob.readpolicy.Policy.IsPaused(bob.readers.Table.FindReader(schema.ParseID(id),
+				bob.conversations.Table.ByID[schema.ParseID(id)].Contact.ReceivingKey)), true)
 		})
 	}
 }
@@ -75,7 +77,7 @@ func TestTextWithoutAProofIsShownOnceItsAuthorProvesItsKey(t *testing.T) {
 	owner, requester := s.addMember("Owner"), s.addMember("Requester")
 	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
 	s.runUntilIdle()
-	owner.conversations.byID[parseIdentifier(id)].Contact.OwesProof = false // Release 1 sends no proof.
+	owner.conversations.Table.ByID[schema.ParseID(id)].Contact.IsOwnProofPending = false // Release 1 sends no proof.
 	s.acceptRequests(owner)
 	requester.isOffline = true
 	texts := s.exchangeTexts(id, "text ", 1, owner)

@@ -11,7 +11,7 @@ import (
 
 // openFilesFromBeforeARename renames m to "Pseudonym" after a copy of its files, and fails t if that copy franks the earlier name.
 func (s *simulation) openFilesFromBeforeARename(t *testing.T, m *member) *member {
-	files, earlierName := m.takeBackup(), m.profile.Name
+	files, earlierName := m.takeBackup(), m.env.Profile.Name
 	testutil.PanicOnError(m.SetDisplayName("Pseudonym"))
 	s.runUntilIdle()
 	m.isOffline = true

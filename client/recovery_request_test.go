@@ -40,7 +40,8 @@ func TestRestoreKeepsEveryAnsweredRequestReportable(t *testing.T) {
 				s.runUntilIdle()
 				expectError(t, getError(restored.ExportReport(requestID)), nil)
 				expectEqual(t, "request count", restored.countRequests(), 0)
-				expectEqual(t, "dismissed request count", len(testutil.RequireValue(restored.ListDismissedRequests())), len(testutil.RequireValue(owner.ListDismissedRequests())))
+				expectEqual(t, "dismissed request count", len(testutil.RequireValue(restored.ListDismissedRequests())),
+					len(testutil.RequireValue(owner.ListDismissedRequests())))
 			})
 		}
 	}

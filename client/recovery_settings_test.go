@@ -25,7 +25,7 @@ func (s *simulation) replaceProfile(lost *member, backup []backupItem) *member {
 func (s *simulation) skipDaysWithExpiry(dayCount int) {
 	s.skipTime(time.Duration(dayCount) * 24 * time.Hour)
 	for address, records := range s.mailboxes {
-		if records[len(records)-1].Round < s.members[0].clock.getFirstLiveRound(s.round) {
+		if records[len(records)-1].Round < s.members[0].env.Clock.GetFirstLiveRound(s.round) {
 			delete(s.mailboxes, address)
 		}
 	}
@@ -75,8 +75,9 @@ func TestLateRestoreRecoversSettingsOrSaysSo(t *testing.T) {
 			bob.isOffline = true
 			s.skipDaysWithExpiry(dayCount)
 			bob = s.replaceProfile(bob, backup)
-			expectEqual(t, "name, block count, contact count and notice", fmt.Sprintf("%s %d %d %t", bob.GetProfile().Name, len(testutil.RequireValue(bob.ListBlocked())),
-				len(testutil.RequireValue(bob.ListConversations())), strings.Contains(bob.formatNotices(), "settings_expired")), expected)
+			expectEqual(t, "name, block count, contact count and notice",
+				fmt.Sprintf("%s %d %d %t", bob.GetProfile().Name, len(testutil.RequireValue(bob.ListBlocked())),
+					len(testutil.RequireValue(bob.ListConversations())), strings.Contains(bob.formatNotices(), "settings_expired")), expected)
 		})
 	}
 }
@@ -107,7 +108,7 @@ func TestTextDuringTheReplayIsRecovered(t *testing.T) {
 			*slot = session.Slot{}
 		}
 	}
-	s.runUntil(func() bool { return bob.log.storedRound != 0 })
+	s.runUntil(func() bool { return bob.accountsync.Log.StoredRound != 0 })
 	sent := alice.sendText(id, "during the replay")
 	s.runUntil(func() bool { return alice.getState(sent) == MessageDelivered })
 	s.skipTime(time.Hour)

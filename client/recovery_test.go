@@ -9,6 +9,11 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/account"
+	"hushmarket.example/hush/client/internal/authentication"
+	"hushmarket.example/hush/client/internal/component/accountsync"
+	"hushmarket.example/hush/client/internal/component/resender"
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -26,7 +31,7 @@ func (m *member) copyItems() (items []backupItem) {
 
 // takeBackup is WriteBackup without the encryption, which takes a second.
 func (m *member) takeBackup() []backupItem {
-	testutil.PanicOnError(m.db.Run(m.log.enableProfileLog))
+	testutil.PanicOnError(m.env.DB.Run(m.accountsync.Log.EnableProfileLog))
 	return m.copyItems()
 }
 
@@ -39,7 +44,7 @@ func (s *simulation) addCopy(backend store.Store, initialize func(*Client, *sess
 
 func (s *simulation) restoreItems(items []backupItem) *member {
 	return s.addCopy(store.NewMemory(), func(c *Client, shared *session.Shared) error {
-		return c.db.Run(func() error { return c.importBackup(items, shared) })
+		return c.env.DB.Run(func() error { return c.importBackup(items, shared) })
 	})
 }
 
@@ -125,7 +130,8 @@ func TestFileCopyNoticesThatItIsOutdated(t *testing.T) {
 	bob = s.openFileCopy(files)
 	s.runRounds(2)
 	s.runUntilIdle()
-	expectEqual(t, "notices, gaps and name", fmt.Sprint(bob.formatNotices(), ",", bob.formatGaps(id), ",", bob.GetProfile().Name), "outdated,restored,Pseudonym")
+	expectEqual(t, "notices, gaps and name", fmt.Sprint(bob.formatNotices(), ",", bob.formatGaps(id), ",", bob.GetProfile().Name),
+		"outdated,restored,Pseudonym")
 	s.expectSameHistory(id, bob, alice)
 }
 
@@ -172,7 +178,8 @@ func TestRestoreRecoversMessagesContactsAndGroups(t *testing.T) {
 	for id, contact := range map[string]*member{aliceID: alice, carolID: carol, daveID: dave} {
 		s.exchangeTexts(id, "after ", 2, contact, bob)
 		s.expectSameHistory(id, bob, contact)
-		expectEqual(t, "name, state and gaps", fmt.Sprint(bob.findConversation(id).DisplayName, " ", bob.findConversation(id).State, " ", bob.formatGaps(id)), contact.profile.Name+" active restored")
+		expectEqual(t, "name, state and gaps", fmt.Sprint(bob.findConversation(id).DisplayName, " ", bob.findConversation(id).State,
+			" ", bob.formatGaps(id)), contact.env.Profile.Name+" active restored")
 		expectEqual(t, "contact's notices", contact.formatNotices(), "")
 	}
 	expectEqual(t, "local name", bob.findConversation("steward").ID, carolID)
@@ -187,7 +194,8 @@ func TestRestoreRecoversMessagesContactsAndGroups(t *testing.T) {
 
 func TestRestoreKeepsBlocksRevocationsAnswersAndName(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
-	early, late, open, afterRevocation, carol := s.addMember("Early"), s.addMember("Late"), s.addMember("Open"), s.addMember("Revoked"), s.addMember("Carol")
+	early, late, open, afterRevocation, carol := s.addMember("Early"), s.addMember("Late"), s.addMember("Open"),
+		s.addMember("Revoked"), s.addMember("Carol")
 	groupID := s.createGroup(carol, bob)
 	link := testutil.RequireValue(bob.CreateLink(LinkOptions{}))
 	testutil.RequireValue(early.AddContact(link.Code, "", ""))
@@ -218,7 +226,8 @@ func TestRestoreKeepsBlocksRevocationsAnswersAndName(t *testing.T) {
 	if len(requests) != 1 || requests[0].Name != "Open" {
 		t.Fatalf("the requests are %+v, expected only that of Open", requests)
 	}
-	expectEqual(t, "links, blocks and name", fmt.Sprint(len(bob.links.byID), len(testutil.RequireValue(bob.ListBlocked())), bob.GetProfile().Name), "0 1Pseudonym")
+	expectEqual(t, "links, blocks and name",
+		fmt.Sprint(len(bob.links.ByID), len(testutil.RequireValue(bob.ListBlocked())), bob.GetProfile().Name), "0 1Pseudonym")
 	expectEqual(t, "name in the group", testutil.RequireValue(carol.ListGroupMembers(groupID))[1].DisplayName, "Pseudonym")
 }
 
@@ -240,7 +249,8 @@ func TestRestoreHoldsWhatTheLogLacks(t *testing.T) {
 	expectEqual(t, "states", fmt.Sprint(bob.getState(sent), " ", bob.getState(posted)), "delivered delivered")
 	s.expectSameHistory(id, bob, alice)
 	s.exchangeTexts(groupID, "after ", 1, bob)
-	expectEqual(t, "names", alice.findConversation(id).DisplayName+testutil.RequireValue(alice.ListGroupMembers(groupID))[1].DisplayName, "PseudonymPseudonym")
+	expectEqual(t, "names", alice.findConversation(id).DisplayName+testutil.RequireValue(alice.ListGroupMembers(groupID))[1].DisplayName,
+		"PseudonymPseudonym")
 	expectEqual(t, "requests of a paused link", len(testutil.RequireValue(bob.ListRequests())), 0)
 	testutil.PanicOnError(bob.ConfirmRestore())
 	s.runUntilIdle()
@@ -261,7 +271,7 @@ func TestHeldMessageIsSentOnlyOnRequest(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(alice, id, "retried")
 	s.expectSameHistory(id, bob, alice)
-	expectEqual(t, "held entries", len(bob.db.ListKeys(tableHeld.buildKey())), 0)
+	expectEqual(t, "held entries", len(bob.env.DB.ListKeys(schema.TableHeld.BuildKey())), 0)
 }
 
 func TestBackupOlderThanRetentionRecoversContacts(t *testing.T) {
@@ -269,17 +279,17 @@ func TestBackupOlderThanRetentionRecoversContacts(t *testing.T) {
 	groupID := s.createGroup(alice, bob)
 	backup, carol := bob.takeBackup(), s.addMember("Carol")
 	carolID := s.connectContacts(carol, bob)
-	firstKey := bob.profile.LogKey
+	firstKey := bob.env.Profile.LogKey
 	for range 4 {
 		s.skipTime(10 * 24 * time.Hour)
 		s.runRounds(4)
 		s.runUntilIdle()
 	}
-	if bob.profile.LogKey.Day < 38 || bob.profile.LogKey.Key == firstKey.Key {
-		t.Fatalf("the log key is that of day %d after 40 days", bob.profile.LogKey.Day)
+	if bob.env.Profile.LogKey.Day < 38 || bob.env.Profile.LogKey.Key == firstKey.Key {
+		t.Fatalf("the log key is that of day %d after 40 days", bob.env.Profile.LogKey.Day)
 	}
 	for address, records := range s.mailboxes {
-		if bob.clock.isExpired(records[0].Round) {
+		if bob.env.Clock.IsExpired(records[0].Round) {
 			delete(s.mailboxes, address)
 		}
 	}
@@ -330,16 +340,16 @@ func TestContactCannotForgeOrSuppressThroughAnAnswer(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	carol := s.addMember("Carol")
 	groupID := s.createGroup(carol, alice, bob)
-	genuine := bob.messages.findMessage(parseIdentifier(bob.sendText(id, "genuine").ID))
+	genuine := bob.messages.FindMessage(schema.ParseID(bob.sendText(id, "genuine").ID))
 	s.runUntilIdle()
 	testutil.PanicOnError(bob.DeleteMessage(genuine.ID.String()))
 	post := carol.sendText(groupID, "post")
 
 	forged, renamed := *genuine, *genuine
-	forged.ID, forged.Content.Text, renamed.ID = generateIdentifier(), "forged", parseIdentifier(post.ID)
-	testutil.PanicOnError(bob.updateContact(id, func(conversation *conversationRecord) error {
-		for _, message := range []*messageRecord{&forged, &renamed} {
-			bob.resender.applyReturnedText(conversation, new(answerBuilder).buildText(message, genuine.Seed))
+	forged.ID, forged.Content.Text, renamed.ID = schema.GenerateID(), "forged", schema.ParseID(post.ID)
+	testutil.PanicOnError(bob.updateContact(id, func(conversation *schema.Conversation) error {
+		for _, message := range []*schema.Message{&forged, &renamed} {
+			bob.resender.ApplyReturnedText(conversation, new(resender.AnswerBuilder).BuildText(message, genuine.Seed))
 		}
 		return nil
 	}))
@@ -353,32 +363,36 @@ func FuzzResend(f *testing.F) {
 	id, key := make([]byte, 8), bytes.Repeat([]byte{9}, 32)
 	text := &hushpb.ResentText{Id: id, Payload: &hushpb.Payload{Seed: key}}
 	f.Add(hushpb.Marshal(&hushpb.ResendRequest{SealingKey: key, EnvelopeIds: [][]byte{id, nil}, LastRound: 1 << 63}))
-	f.Add(hushpb.Marshal(&hushpb.ResendAnswer{Texts: []*hushpb.ResentText{text, {}}, ReturnedTexts: []*hushpb.ResentText{text, {}}, LostIds: [][]byte{nil}, WrittenRounds: []uint64{0, 1 << 63}}))
+	f.Add(hushpb.Marshal(&hushpb.ResendAnswer{
+		Texts: []*hushpb.ResentText{text, {}}, ReturnedTexts: []*hushpb.ResentText{text, {}}, LostIds: [][]byte{nil},
+		WrittenRounds: []uint64{0, 1 << 63},
+	}))
 	for kind := range account.KindSequenceLead + 1 {
 		f.Add(store.Encode([]account.Register{
-			account.NewRegister(account.Key{Kind: kind}, nil, 1<<60), account.NewRegister(account.NewKey(kind, id), linkRecord{}, 1<<60),
+			account.NewRegister(account.Key{Kind: kind}, nil, 1<<60), account.NewRegister(account.NewKey(kind, id), schema.Link{}, 1<<60),
 			account.NewRegister(account.NewKey(kind, key), true, 1<<60),
 		}))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		s, alice, bob, id := newContactPair(t)
-		encoded = encoded[:min(len(encoded), maxAnswerSize)]
+		encoded = encoded[:min(len(encoded), authentication.MaxAnswerSize)]
 		bob.takeBackup()
-		testutil.PanicOnError(bob.updateContact(id, func(conversation *conversationRecord) error {
-			bob.resends.requestHistory(conversation, 1, s.round)
+		testutil.PanicOnError(bob.updateContact(id, func(conversation *schema.Conversation) error {
+			bob.resends.RequestHistory(conversation, 1, s.round)
 			var registers []account.Register
 			_ = store.Decode(encoded, &registers)
 			for _, register := range registers {
-				bob.account.Merge(account.Record{Register: register, LoggedRound: 1, IsForeign: true, IsUnapplied: true})
+				bob.env.Account.Merge(account.Record{Register: register, LoggedRound: 1, IsForeign: true, IsUnapplied: true})
 			}
-			bob.applier.applyForeignRegisters(1)
-			bob.recovery.receiveLogEntry(&receivedEnvelope{data: encoded})
+			bob.accountsync.Applier.ApplyForeignRegisters(1)
+			bob.recovery.ReceiveLogEntry(&schema.ReceivedEnvelope{Data: encoded})
 			return nil
 		}))
-		testutil.PanicOnError(alice.updateContact(id, func(conversation *conversationRecord) error {
-			answer := alice.profile.appendContactMAC(conversation.Contact, encoded)
-			alice.resender.enqueueResendEnvelope(conversation, typeResendAnswer, testutil.RequireValue(sealToKey(bob.resends.byConversation[conversation.ID].SealingKey.Public[:], labelResendAnswer, answer)), nil)
-			alice.resender.enqueueResendEnvelope(conversation, typeResendRequest, encoded, nil)
+		testutil.PanicOnError(alice.updateContact(id, func(conversation *schema.Conversation) error {
+			answer := authentication.AppendContactMAC(&alice.env.Profile, conversation.Contact, encoded)
+			alice.resender.EnqueueResendEnvelope(conversation, schema.TypeResendAnswer, testutil.RequireValue(
+				payloads.SealToKey(bob.resends.ByConversation[conversation.ID].SealingKey.Public[:], resender.LabelResendAnswer, answer)), nil)
+			alice.resender.EnqueueResendEnvelope(conversation, resender.TypeResendRequest, encoded, nil)
 			return nil
 		}))
 		s.runUntilIdle()
@@ -399,7 +413,7 @@ func TestChangeDuringReplayWins(t *testing.T) {
 			*slot = session.Slot{}
 		}
 	}
-	s.runUntil(func() bool { return bob.account.isUnapplied(account.Key{Kind: account.KindName}) })
+	s.runUntil(func() bool { return bob.env.Account.IsUnapplied(account.Key{Kind: account.KindName}) })
 	testutil.PanicOnError(bob.SetDisplayName("Later"))
 	s.alterSlot = nil
 	s.runUntilIdle()
@@ -412,7 +426,7 @@ func TestFilesCopiedDuringARunAreNoticed(t *testing.T) {
 	s.runUntilIdle()
 	files := bob.copyItems()
 	s.exchangeTexts(id, "text ", 1, bob)
-	s.skipTime(logActivityInterval)
+	s.skipTime(accountsync.LogActivityInterval)
 	s.runRounds(4)
 	bob.isOffline = true
 	bob = s.openFileCopy(files)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -39,7 +41,8 @@ func TestCrashDuringALeaseRaisesNoNotice(t *testing.T) {
 	s.restartMember(bob)
 	s.runRounds(20)
 	s.expectTexts(bob, id, expected...)
-	expectEqual(t, "notices, gaps and open requests", fmt.Sprint(bob.formatNotices(), bob.formatGaps(id), len(bob.resends.byConversation)), "0")
+	expectEqual(t, "notices, gaps and open requests",
+		fmt.Sprint(bob.formatNotices(), bob.formatGaps(id), len(bob.resends.ByConversation)), "0")
 }
 
 func TestRestoreRecoversTextsFromBeforeTheAcceptance(t *testing.T) {
@@ -75,19 +78,21 @@ func TestRestoreRecoversMoreUnreadableTextsThanItStores(t *testing.T) {
 	bob = s.restoreItems(backup)
 	for _, m := range []*member{alice, bob} { // Envelopes without a text leave room for 5 heads.
 		m.slotCount = 16
-		testutil.PanicOnError(m.updateContact(id, func(conversation *conversationRecord) error {
-			for index := range uint64(maxUnreadableCount - 5) {
-				envelope := &receivedEnvelope{id: deriveIdentifier(encodeUint64(index)), head: headRecord{Round: s.round}, completionRound: s.round}
+		testutil.PanicOnError(m.updateContact(id, func(conversation *schema.Conversation) error {
+			for index := range uint64(resends.MaxUnreadableCount - 5) {
+				envelope := &schema.ReceivedEnvelope{
+					ID: schema.DeriveID(schema.EncodeUint64(index)), Head: schema.Head{Round: s.round}, CompletionRound: s.round,
+				}
 				if m == alice {
-					m.composer.markEmptyEnvelope(conversation, envelope.id)
+					m.composer.MarkEmptyEnvelope(conversation, envelope.ID)
 				} else {
-					m.resends.recordUnreadable(conversation, envelope)
+					m.resends.RecordUnreadable(conversation, envelope)
 				}
 			}
 			return nil
 		}))
 	}
-	s.runUntil(func() bool { return len(bob.listTexts(id)) == len(expected) && len(bob.resends.byConversation) == 0 })
+	s.runUntil(func() bool { return len(bob.listTexts(id)) == len(expected) && len(bob.resends.ByConversation) == 0 })
 	s.expectTexts(bob, id, expected...)
 	expectEqual(t, "notices", bob.formatNotices(), "restored")
 }

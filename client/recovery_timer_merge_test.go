@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -62,5 +63,7 @@ func TestRestoreKeepsATimerThatWasEndedAndChosenAgainOffline(t *testing.T) {
 }
 
 func (m *member) wasTimerAgreed(conversationID string, round uint64) bool {
-	return m.conversations.byID[parseIdentifier(conversationID)].Contact.selectTimer(&messageRecord{Round: round, senderTimerSeconds: new(uint32(agreedTimer / time.Second))}) != 0
+	return m.conversations.Table.ByID[schema.ParseID(conversationID)].Contact.SelectTimer(&schema.Message{
+		Round: round, SenderTimerSeconds: new(uint32(agreedTimer / time.Second)),
+	}) != 0
 }

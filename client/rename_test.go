@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/groupannounce"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -13,12 +17,13 @@ func TestUnsentRenameOutlivesAChangeOfALargeGroup(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t)
 	admin, author, removed, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Removed"), s.addMember("Joiner")
-	id := testutil.RequireValue(introduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client, removed.Client)))
+	id := testutil.RequireValue(introduceGroup("Large", admin.Client,
+		append(s.addOfflineClients(groupannounce.MaxEagerGroupSize), author.Client, removed.Client)))
 	author.isOffline = true
 	testutil.PanicOnError(author.SetDisplayName("Renamed"))
 	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
 	s.runUntilIdle()
-	s.skipTime(2 * maxGroupLag)
+	s.skipTime(2 * schema.MaxGroupLag)
 	s.restartMember(author)
 	s.reconnectMember(author)
 	s.runUntilIdle()
@@ -36,7 +41,7 @@ func TestOvertakenPostKeepsTheNameOfItsRound(t *testing.T) {
 			admin, author, reader, removed := s.addMember("Admin"), s.addMember("First"), s.addMember("Reader"), s.addMember("Removed")
 			id := s.createGroup(admin, author, reader, removed)
 			reader.isOffline = true
-			s.sendBacklog(admin, id, 10*maxBacklogCount)
+			s.sendBacklog(admin, id, 10*readpolicy.MaxBacklogCount)
 			expectedNames := map[string]string{}
 			sendPost := func(name string) {
 				testutil.PanicOnError(author.SetDisplayName(name))
@@ -54,7 +59,7 @@ func TestOvertakenPostKeepsTheNameOfItsRound(t *testing.T) {
 			sendPost("Fourth")
 			reader.isOffline = false
 			s.runUntil(func() bool { return reader.findGroupMember(id, author).DisplayName == "Fourth" })
-			if count := len(reader.listTexts(id)); count >= 10*maxBacklogCount {
+			if count := len(reader.listTexts(id)); count >= 10*readpolicy.MaxBacklogCount {
 				t.Fatalf("%d posts were read before the last rename, expected it to overtake the backlog", count)
 			}
 			s.runUntilIdle()
@@ -79,7 +84,7 @@ func TestCopiesAfterALossKeepTheirSendersName(t *testing.T) {
 				bob.isOffline = true
 				for _, name := range names {
 					testutil.PanicOnError(alice.SetDisplayName(name))
-					for range maxBacklogCount {
+					for range readpolicy.MaxBacklogCount {
 						expectedNames[alice.sendText(id, "as "+name).ID] = name
 					}
 					s.runUntilIdle()
@@ -101,15 +106,15 @@ func TestCopiesAfterALossKeepTheirSendersName(t *testing.T) {
 
 func TestSequenceNumberSelectsNoNameWithoutALoss(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
-	conversation := alice.conversations.byID[parseIdentifier(id)]
+	conversation := alice.conversations.Table.ByID[schema.ParseID(id)]
 	earlySequence := conversation.Sequence + 1
-	sendBackdated := func(content franking.Content, sequence uint64) (envelopeID identifier) {
-		testutil.PanicOnError(alice.db.Run(func() error {
-			payload, contact := newContentPayload(content), conversation.Contact
+	sendBackdated := func(content franking.Content, sequence uint64) (envelopeID schema.ID) {
+		testutil.PanicOnError(alice.env.DB.Run(func() error {
+			payload, contact := payloads.NewContentPayload(content), conversation.Contact
 			payload.Sequence = sequence
-			envelope := alice.composer.encryptForContact(contact, hushpb.Marshal(payload))
-			alice.outbox.enqueueEnvelope(conversation, contact.getRoute(), envelope, payload)
-			envelopeID = deriveIdentifier(envelope)
+			envelope := alice.composer.EncryptForContact(contact, hushpb.Marshal(payload))
+			alice.outbox.EnqueueEnvelope(conversation, contact.GetRoute(), envelope, payload)
+			envelopeID = schema.DeriveID(envelope)
 			return nil
 		}))
 		s.runUntilIdle()

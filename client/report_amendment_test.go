@@ -15,7 +15,7 @@ func TestReporterLearnsOfASuspensionAfterAWarning(t *testing.T) {
 	s.restartMember(reporter)
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionSuspended)
 	s.runUntil(func() bool { return getReport().Resolution == "suspended" })
-	expectEqual(t, "count of probed reports", len(reporter.reports.open), 0)
+	expectEqual(t, "count of probed reports", len(reporter.reports.Table.Open), 0)
 }
 
 func TestProbesForAnAmendmentEndWithTheReportWindow(t *testing.T) {
@@ -23,8 +23,8 @@ func TestProbesForAnAmendmentEndWithTheReportWindow(t *testing.T) {
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionDismissed)
 	s.runUntil(func() bool { return getReport().Resolution == "dismissed" })
 	s.skipTime(directory.ReportWindow)
-	s.runUntil(func() bool { return len(reporter.reports.open) == 0 })
+	s.runUntil(func() bool { return len(reporter.reports.Table.Open) == 0 })
 	s.restartMember(reporter)
 	expectEqual(t, "resolution", getReport().Resolution, "dismissed")
-	expectEqual(t, "count of probed reports", len(reporter.reports.open), 0)
+	expectEqual(t, "count of probed reports", len(reporter.reports.Table.Open), 0)
 }

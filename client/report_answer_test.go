@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -53,7 +54,7 @@ func TestExpiredResendEndsTheWaitForAVerdict(t *testing.T) {
 func TestSuspensionEndsTheWaitForAnswers(t *testing.T) {
 	s, reporter, _ := newVerifiedReport(t)
 	unanswered := testutil.RequireValue(reporter.SubmitEncodedReport(s.intake[0].Report, CategorySpam))
-	reporter.connection.status.State = session.StateSuspended
+	reporter.env.Connection.Status.State = session.StateSuspended
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	expectError(t, reporter.RefreshReports(ctx), ErrSuspended)
@@ -65,7 +66,7 @@ func TestReportIsResentAfterAnAnnouncedLoss(t *testing.T) {
 	s.skipTime(reportwire.ReviewPeriod + time.Hour)
 	s.restartMember(reporter)
 	// The probe precedes the index that announces the loss.
-	reporter.connection.status.SyncRound = s.round + 300
+	reporter.env.Connection.Status.SyncRound = s.round + 300
 	s.runRounds(200)
 	expectEqual(t, "state during the catch-up", getReport().State, ReportVerified)
 	s.announceLosses(1)
@@ -78,7 +79,7 @@ func TestReportIsResentAfterAnAnnouncedLoss(t *testing.T) {
 
 func TestAnswerCursorOfAnEarlierReleaseReadsAReusedIndex(t *testing.T) {
 	s, reporter, getReport := newVerifiedReport(t)
-	clear(reporter.reports.open[0].LastAnswerID[:])
+	clear(reporter.reports.Table.Open[0].LastAnswerID[:])
 	delete(s.mailboxes, s.intake[0].AnswerSecret.DeriveAddress())
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionWarned)
 	s.runUntil(func() bool { return getReport().State == ReportResolved })
@@ -88,13 +89,13 @@ func TestAnswerCursorOfAnEarlierReleaseReadsAReusedIndex(t *testing.T) {
 func TestInterruptedResendContinuesOnlyAfterAProbe(t *testing.T) {
 	s, reporter, getReport := newVerifiedReport(t)
 	s.chooseFault = func(*member) fault {
-		if reporter.reports.open[0].Sending != nil {
+		if reporter.reports.Table.Open[0].Sending != nil {
 			return faultRefused
 		}
 		return faultNone
 	}
-	reporter.reports.open[0].markLost(s.round)
-	s.runUntil(func() bool { return reporter.reports.open[0].Sending != nil })
+	reporter.reports.Table.Open[0].MarkLost(s.round)
+	s.runUntil(func() bool { return reporter.reports.Table.Open[0].Sending != nil })
 	s.chooseFault = nil
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionDismissed)
 	s.restartMember(reporter)
@@ -107,7 +108,8 @@ func TestResendCarriesAVerdictOfAnEarlierRelease(t *testing.T) {
 	delete(s.mailboxes, s.intake[0].AnswerSecret.DeriveAddress())
 	s.runUntil(func() bool { return len(s.intake) == 2 })
 	expectEqual(t, "the first attempt has a verdict", s.intake[0].Attachments.GetVerdict() != nil, false)
-	expectEqual(t, "the resend's verdict", string(s.intake[1].Attachments.GetVerdict().GetSignature()), string(reporter.reports.open[0].Answer.Signed.Signature))
+	expectEqual(t, "the resend's verdict", string(s.intake[1].Attachments.GetVerdict().GetSignature()),
+		string(reporter.reports.Table.Open[0].Answer.Signed.Signature))
 }
 
 // After an outage, moderation may answer a late resend before the attempt that was in time.
@@ -116,12 +118,12 @@ func TestWaitForAVerdictOutlastsAnEarlierAnswerToTheResend(t *testing.T) {
 	s.skipTime(directory.ReportWindow)
 	s.runUntil(func() bool { return len(s.intake) == 2 })
 	s.answerReport(1, directory.Moderation, franking.VerdictExpired, reportwire.ResolutionNone)
-	s.runUntil(func() bool { return reporter.reports.open[0].IsResendExpired })
+	s.runUntil(func() bool { return reporter.reports.Table.Open[0].IsResubmissionExpired })
 	endedContext, cancel := context.WithCancel(t.Context())
 	cancel()
 	expectError(t, getError(reporter.WaitVerdict(endedContext, getReport().ID)), context.Canceled)
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
-	s.runRounds(int(s.network.CountRounds(verdictTimeout)))
+	s.runRounds(int(s.network.CountRounds(schema.VerdictTimeout)))
 	expectEqual(t, "verdict", testutil.RequireValue(reporter.WaitVerdict(endedContext, getReport().ID)).Verdict, "verified")
 }
 
@@ -130,12 +132,12 @@ func TestWaitForAnEarlierVerdictSurvivesARestart(t *testing.T) {
 	s.skipTime(directory.ReportWindow)
 	s.runUntil(func() bool { return len(s.intake) == 2 })
 	s.answerReport(1, directory.Moderation, franking.VerdictExpired, reportwire.ResolutionNone)
-	s.runUntil(func() bool { return reporter.reports.open[0].IsResendExpired })
+	s.runUntil(func() bool { return reporter.reports.Table.Open[0].IsResubmissionExpired })
 	endedContext, cancel := context.WithCancel(t.Context())
 	cancel()
 	s.restartMember(reporter)
 	expectError(t, getError(reporter.WaitVerdict(endedContext, getReport().ID)), context.Canceled)
-	s.runRounds(2 * int(s.network.CountRounds(verdictTimeout)))
+	s.runRounds(2 * int(s.network.CountRounds(schema.VerdictTimeout)))
 	s.restartMember(reporter)
 	expectEqual(t, "state", testutil.RequireValue(reporter.WaitVerdict(endedContext, getReport().ID)).State, ReportSubmitted)
 }

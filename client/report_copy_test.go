@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -18,8 +19,8 @@ import (
 func (s *simulation) finishReportSearch(m *member) []Report {
 	s.t.Helper()
 	s.runUntil(func() bool {
-		s.skipTime(lateProbeSpread / 2)
-		return !m.reportCopies.isSearching()
+		s.skipTime(reports.LateProbeSpread / 2)
+		return !m.reports.Backups.IsSearching()
 	})
 	s.runUntilIdle()
 	return testutil.RequireValue(m.ListReports())
@@ -39,7 +40,7 @@ func TestRestoreRecoversALaterReport(t *testing.T) {
 	expectEqual(t, "recovered report", reflect.DeepEqual(testutil.RequireValue(bob.ListReports()), []Report{report}), true)
 	expectEqual(t, "recovered proof", reflect.DeepEqual(testutil.RequireValue(bob.GetReportProof(report.ID)), proof), true)
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionWarned)
-	s.skipTime(maxProbeInterval)
+	s.skipTime(reports.MaxProbeInterval)
 	s.runUntil(func() bool { return testutil.RequireValue(bob.GetReport(report.ID)).State == ReportResolved })
 	expectEqual(t, "attempt count", len(s.intake), 1)
 }
@@ -92,14 +93,14 @@ func TestReportCopyOutlastsARestartAndARollback(t *testing.T) {
 	backupRound := s.round
 	testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat))
 	s.runUntil(func() bool {
-		return len(bob.reportCopies.unstored) == 1 && bob.reportCopies.unstored[0].FirstRound != 0
+		return len(bob.reports.Backups.Unstored) == 1 && bob.reports.Backups.Unstored[0].FirstRound != 0
 	})
 	s.restartMember(bob)
 	s.runUntilIdle()
 	s.rollBackServers(backupRound)
 	s.announceLosses(1)
-	s.skipTime(2 * maxProbeInterval)
-	s.runUntil(func() bool { return len(bob.reportCopies.unstored) == 0 })
+	s.skipTime(2 * reports.MaxProbeInterval)
+	s.runUntil(func() bool { return len(bob.reports.Backups.Unstored) == 0 })
 	expectEqual(t, "report count", len(s.finishReportSearch(s.replaceProfile(bob, backup))), 1)
 }
 
@@ -110,7 +111,8 @@ func TestReportCausesNoWriteToABucket(t *testing.T) {
 	s.runUntilIdle()
 	s.runRounds(10)
 	s.alterSlot = func(_ *member, slot *session.Slot) {
-		if write := slot.Operation; write.Kind == onion.OperationWrite && (write.Hint != [onion.HintSize]byte{} || write.Bucket != onion.BucketNone && write.Bucket != onion.BucketReport) {
+		if write := slot.Operation; write.Kind == onion.OperationWrite &&
+			(write.Hint != [onion.HintSize]byte{} || write.Bucket != onion.BucketNone && write.Bucket != onion.BucketReport) {
 			t.Errorf("a write has bucket %#x and hint %x, expected neither", write.Bucket, write.Hint)
 		}
 	}
@@ -137,7 +139,7 @@ func TestSecondRestoreRecoversAReportFromJustAfterTheFirst(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	backup := bob.takeBackup()
 	bob = s.replaceProfile(bob, backup)
-	for _, probe := range bob.reportCopies.search.Probes { // Their random delays can be this long.
+	for _, probe := range bob.reports.Backups.Search.Probes { // Their random delays can be this long.
 		probe.DueRound = s.round + s.network.CountRounds(30*time.Minute)
 	}
 	s.reportThreat(alice, bob, id)
@@ -163,21 +165,21 @@ func TestSecondRestoreRecoversAReportFromDuringTheReplay(t *testing.T) {
 func TestRestoreRecoversTheReportsOfAnEarlierRelease(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	backup := bob.takeBackup()
-	bob.profile.HasLog = false // An earlier release writes no copy.
+	bob.env.Profile.HasLog = false // An earlier release writes no copy.
 	s.reportThreat(alice, bob, id)
 	s.reportThreat(alice, bob, id)
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionSuspended)
-	s.runUntil(func() bool { return len(bob.reports.open) == 1 })
-	testutil.PanicOnError(bob.db.Run(func() error {
-		bob.profile.HasLog, bob.profile.HasReportCopies = true, false
-		bob.db.SaveRecord(&bob.profile)
+	s.runUntil(func() bool { return len(bob.reports.Table.Open) == 1 })
+	testutil.PanicOnError(bob.env.DB.Run(func() error {
+		bob.env.Profile.HasLog, bob.env.Profile.HasReportBackups = true, false
+		bob.env.DB.SaveRecord(&bob.env.Profile)
 		return nil
 	}))
 	for range 3 { // Each short run writes one copy.
 		s.restartMember(bob)
 		s.runUntilIdle()
 	}
-	expectEqual(t, "copy count", len(bob.reportCopies.listCopies()), 2)
+	expectEqual(t, "copy count", len(bob.reports.Backups.ListBackups()), 2)
 	expected := testutil.RequireValue(bob.ListReports())
 	expectEqual(t, "recovered reports", reflect.DeepEqual(s.finishReportSearch(s.replaceProfile(bob, backup)), expected), true)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/reports"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/crypto/ratelimit"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -17,8 +19,10 @@ import (
 func (s *simulation) issueCredential(m *member) {
 	issuer := ratelimit.NewIssuer([]byte("issuer"))
 	s.keys.PriorityKey = issuer.EncodeKey()
-	testutil.PanicOnError(m.db.Run(func() error {
-		m.tokens.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(m.profile.MemberSeed[:]).EncodeKey())})
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		m.reports.Tokens.StorePriority(reports.PriorityRecord{
+			Credential: issuer.IssueCredential(ratelimit.NewHolder(m.env.Profile.MemberSeed[:]).EncodeKey()),
+		})
 		return nil
 	}))
 }
@@ -39,7 +43,8 @@ func TestFirstThreatAfterARenewalHasTheFirstToken(t *testing.T) {
 }
 
 func TestFirstThreatAfterALateRenewalHasTheFirstToken(t *testing.T) {
-	testutil.ExpectFailure(t, "a renewal in the last 6 hours of a day takes its first priority token", checkThreatAfterRenewal(t, 44*time.Hour))
+	testutil.ExpectFailure(t, "a renewal in the last 6 hours of a day takes its first priority token",
+		checkThreatAfterRenewal(t, 44*time.Hour))
 }
 
 // checkThreatAfterRenewal reports a threat at the start of a day, and another after its renewal, which is delay later.
@@ -65,7 +70,7 @@ func TestReportIsNotRenewedAfterItsWindow(t *testing.T) {
 	s.issueCredential(bob)
 	s.reportThreat(alice, bob, id)
 	s.skipTime(directory.ReportWindow + 44*time.Hour)
-	s.runRounds(2 * int(s.network.CountRoundsCeil(lateProbeSpread)))
+	s.runRounds(2 * int(s.network.CountRoundsCeil(reports.LateProbeSpread)))
 	expectEqual(t, "rank of the day's first threat", s.reportThreat(alice, bob, id).Attachments.Token.Rank, 0)
 }
 
@@ -88,12 +93,13 @@ func TestRefusedSubmissionsDoNotIdentifyAReporter(t *testing.T) {
 			}
 			return faultNone
 		}
-		s.runRounds(2 * int(s.network.CountRoundsCeil(verdictTimeout)))
+		s.runRounds(2 * int(s.network.CountRoundsCeil(schema.VerdictTimeout)))
 		return len(s.intake)
 	}
 	var err error
 	if refusedCount, admittedCount := countAttempts(true), countAttempts(false); refusedCount != admittedCount {
-		err = fmt.Errorf("moderation got %d attempts while the entry refused the reporter, and %d while it refused the other member", refusedCount, admittedCount)
+		err = fmt.Errorf("moderation got %d attempts while the entry refused the reporter, and %d while it refused the other member",
+			refusedCount, admittedCount)
 	}
 	testutil.ExpectFailure(t, "dishonest moderation can recognize a reporter", err)
 }

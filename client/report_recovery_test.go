@@ -34,7 +34,7 @@ func TestLostCaseIsFiledAgain(t *testing.T) {
 			s.runUntil(func() bool { return getReport().State == ReportVerified })
 			dueAt := getReport().DueAt
 			loseCase(s)
-			s.runUntil(func() bool { return reporter.reports.open[0].LostRound != 0 })
+			s.runUntil(func() bool { return reporter.reports.Table.Open[0].LostRound != 0 })
 			s.restartMember(reporter)
 			s.runUntil(func() bool { return len(s.intake) == 2 })
 			s.answerReport(1, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)

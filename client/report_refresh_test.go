@@ -31,7 +31,7 @@ func TestInterruptedRefreshesReachEveryReport(t *testing.T) {
 	s.skipTime(time.Hour)
 	s.runRounds(200)
 	s.restartMember(reporter)
-	lastReport := reporter.reports.open[reportCount-1]
+	lastReport := reporter.reports.Table.Open[reportCount-1]
 	for index, report := range s.intake {
 		if report.AnswerSecret == lastReport.Filing.Secret.DeriveAnswerSecret() {
 			s.answerReport(index, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionWarned)

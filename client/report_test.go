@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/reports"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -17,7 +19,9 @@ import (
 // answerReport writes an answer, signed by signer, to the intake with the given index.
 func (s *simulation) answerReport(index int, signer directory.Operator, verdict franking.Verdict, resolution reportwire.Resolution) {
 	report := s.intake[index]
-	answer := &hushpb.ReportAnswer{ReportHash: reportwire.HashReport(report.Report), Verdict: uint32(verdict), ReportRound: report.round, Resolution: uint32(resolution)}
+	answer := &hushpb.ReportAnswer{
+		ReportHash: reportwire.HashReport(report.Report), Verdict: uint32(verdict), ReportRound: report.round, Resolution: uint32(resolution),
+	}
 	if verdict == franking.VerdictVerified {
 		answer.DueRound = report.round + s.network.CountRounds(reportwire.ReviewPeriod)
 	}
@@ -45,7 +49,8 @@ func TestReportStates(t *testing.T) {
 	s, reporter, getReport := newSubmittedReport(t)
 	preview := getReport().Preview
 	expectEqual(t, "reportable period", preview.ReportableUntil.Sub(preview.Time), 30*24*time.Hour)
-	expectEqual(t, "intake is the export", bytes.Equal(s.intake[0].Report, testutil.RequireValue(reporter.ExportReport(getReport().MessageID))), true)
+	expectEqual(t, "intake is the export",
+		bytes.Equal(s.intake[0].Report, testutil.RequireValue(reporter.ExportReport(getReport().MessageID))), true)
 	s.answerReport(0, directory.Mailbox, franking.VerdictRejected, reportwire.ResolutionNone)
 	s.runRounds(10)
 	expectEqual(t, "state after a forged answer", getReport().State, ReportSubmitted)
@@ -55,7 +60,7 @@ func TestReportStates(t *testing.T) {
 	s.restartMember(reporter)
 	s.runUntil(func() bool { return getReport().State == ReportOverdue })
 	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionWarned)
-	s.skipTime(maxProbeInterval)
+	s.skipTime(reports.MaxProbeInterval)
 	s.runUntil(func() bool { return getReport().State == ReportResolved })
 
 	s.restartMember(reporter)
@@ -64,21 +69,29 @@ func TestReportStates(t *testing.T) {
 	expectEqual(t, "operation kinds after the resolution", len(reporter.operationCount), 0)
 	reports := testutil.RequireValue(reporter.ListReports())
 	expectEqual(t, "report count", len(reports), 1)
-	expectEqual(t, "report", [3]string{reports[0].Verdict, reports[0].Resolution, reports[0].Preview.Text}, [3]string{"verified", "warned", "threat"})
+	expectEqual(t, "report", [3]string{reports[0].Verdict, reports[0].Resolution, reports[0].Preview.Text},
+		[3]string{"verified", "warned", "threat"})
 
 	proof := testutil.RequireValue(reporter.GetReportProof(reports[0].ID))
-	filing := reportwire.Filing{Secret: reportwire.Secret(proof.Secret), Attempt: proof.Attempt, Category: reportwire.CategoryThreat, Report: proof.Report, Attachments: proof.Attachments}
-	for i, write := range testutil.RequireValue(filing.Seal(s.network, s.keys)) {
-		testutil.PanicOnError(reportwire.VerifyAcknowledgement(s.network, write, proof.Acknowledgements[i].Round, proof.Acknowledgements[i].Signature))
+	filing := reportwire.Filing{
+		Secret: reportwire.Secret(proof.Secret), Attempt: proof.Attempt, Category: reportwire.CategoryThreat,
+		Report: proof.Report, Attachments: proof.Attachments,
 	}
-	testutil.RequireValue(reportwire.VerifyAnswer(s.network, proof.Report, testutil.RequireValue(hushpb.Unmarshal[hushpb.Signed](proof.Answer))))
+	for i, write := range testutil.RequireValue(filing.Seal(s.network, s.keys)) {
+		testutil.PanicOnError(reportwire.VerifyAcknowledgement(s.network, write, proof.Acknowledgements[i].Round,
+			proof.Acknowledgements[i].Signature))
+	}
+	testutil.RequireValue(reportwire.VerifyAnswer(s.network, proof.Report,
+		testutil.RequireValue(hushpb.Unmarshal[hushpb.Signed](proof.Answer))))
 }
 
 func TestReportIsResentUntilAVerdict(t *testing.T) {
 	s, _, getReport := newSubmittedReport(t)
 	s.runUntil(func() bool { return len(s.intake) == 2 })
 	s.answerReport(1, directory.Moderation, franking.VerdictUnavailable, reportwire.ResolutionNone)
-	if roundCount := s.runUntil(func() bool { return len(s.intake) == 3 }); uint64(roundCount) >= s.network.CountRoundsCeil(verdictTimeout) {
+	if roundCount := s.runUntil(func() bool {
+		return len(s.intake) == 3
+	}); uint64(roundCount) >= s.network.CountRoundsCeil(schema.VerdictTimeout) {
 		t.Fatalf("the resend after an unavailable answer took %d rounds", roundCount)
 	}
 	s.skipTime(directory.ReportWindow)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/resender"
+	"hushmarket.example/hush/client/internal/component/resends"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -12,7 +14,8 @@ import (
 func (s *simulation) expectRenewedText(sender, recipient *member, message Message, firstRound uint64) {
 	s.t.Helper()
 	sent, received := testutil.RequireValue(sender.GetMessage(message.ID)), testutil.RequireValue(recipient.GetMessage(message.ID))
-	expectEqual(s.t, "state, round and tag", fmt.Sprintf("%s %d %x", sent.State, sent.Round, sent.Tag), fmt.Sprintf("delivered %d %x", received.Round, received.Tag))
+	expectEqual(s.t, "state, round and tag", fmt.Sprintf("%s %d %x", sent.State, sent.Round, sent.Tag),
+		fmt.Sprintf("delivered %d %x", received.Round, received.Tag))
 	expectEqual(s.t, "the reporting window starts after the delay", received.Round > firstRound, true)
 }
 
@@ -30,14 +33,14 @@ func newUnreadableTexts(t *testing.T, textCount int) (s *simulation, owner, requ
 	s.runUntilIdle()
 	requester.isOffline = true
 	s.acceptRequests(owner)
-	s.runFor(2 * firstResendTimeout)
+	s.runFor(2 * resends.FirstResendTimeout)
 	s.expectTexts(owner, id)
 	return s, owner, requester, messages
 }
 
 func TestLateResendIsShownWithANewHead(t *testing.T) {
 	for _, delay := range []time.Duration{25 * time.Hour, almostMessageLifetime} {
-		s, owner, requester, messages := newUnreadableTexts(t, 2*maxResendIDCount+1)
+		s, owner, requester, messages := newUnreadableTexts(t, 2*resender.MaxResendIDCount+1)
 		s.skipTime(delay)
 		returnRound, id := s.round, messages[0].ConversationID
 		requester.isOffline = false
@@ -63,7 +66,7 @@ func TestLateResendNeedsNoOverlappingSessions(t *testing.T) {
 func TestAnswerThatWaitsInTheOutboxIsRenewed(t *testing.T) {
 	s, owner, requester, messages := newUnreadableTexts(t, 1)
 	requester.isOffline = false
-	s.runUntil(func() bool { return len(requester.outbox.entries) > 0 })
+	s.runUntil(func() bool { return len(requester.outbox.Entries) > 0 })
 	s.skipTime(25 * time.Hour)
 	returnRound := s.round
 	s.restartMember(requester)

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/receive"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -10,7 +11,7 @@ import (
 func TestCrashDoesNotRevealTheRoundOfTheLastMessage(t *testing.T) {
 	s, alice, bob, contactID, _ := newSingleSlotPair(t)
 	idle := s.addMember("Idle")
-	interval := s.network.CountRoundsCeil(progressSaveInterval)
+	interval := s.network.CountRoundsCeil(receive.ProgressSaveInterval)
 	for s.runRound(); s.round%interval != 10; {
 		s.runRound()
 	}
@@ -22,14 +23,14 @@ func TestCrashDoesNotRevealTheRoundOfTheLastMessage(t *testing.T) {
 	}
 
 	// The indexes that are downloaded again cause no read, and no second message.
-	resumeRound := bob.clock.ResumeRound
+	resumeRound := bob.env.Clock.ResumeRound
 	for _, hints := range s.hints[0] {
 		if hints.Round > resumeRound {
 			index := session.Index{FirstRound: hints.Round, LastRound: hints.Round, Rounds: []session.RoundHints{hints}}
 			testutil.RequireNoError(t, sessionHandler{bob.Client}.HandleIndex(index))
 		}
 	}
-	expectEqual(t, "the number of readers with pending reads", len(bob.readers.pending), 0)
+	expectEqual(t, "the number of readers with pending reads", len(bob.readers.Table.Pending), 0)
 	s.runRound()
 	s.expectTexts(bob, contactID, "text")
 
@@ -41,7 +42,7 @@ func TestCrashDoesNotRevealTheRoundOfTheLastMessage(t *testing.T) {
 func TestCatchUpCreditIsStoredWithoutMessages(t *testing.T) {
 	s := newSimulation(t)
 	m := s.addMember("Member")
-	testutil.RequireNoError(t, m.db.Run(func() error { m.clock.saveCatchUpCredit(100); return nil }))
+	testutil.RequireNoError(t, m.env.DB.Run(func() error { m.env.Clock.SaveCatchUpCredit(100); return nil }))
 	s.restartMember(m)
 	expectEqual(t, "the credit", m.session.GetCatchUpCredit(), 100)
 }

@@ -31,7 +31,7 @@ func (s *simulation) expectOperations(m *member, writeCount, readCount int) {
 	expected := map[onion.OperationKind]int{onion.OperationWrite: writeCount, onion.OperationRead: readCount}
 	maps.DeleteFunc(expected, func(_ onion.OperationKind, count int) bool { return count == 0 })
 	if !maps.Equal(m.operationCount, expected) {
-		s.t.Fatalf("%s used the slots %v, expected %v", m.profile.Name, m.operationCount, expected)
+		s.t.Fatalf("%s used the slots %v, expected %v", m.env.Profile.Name, m.operationCount, expected)
 	}
 	clear(m.operationCount)
 }
@@ -68,7 +68,7 @@ func TestBulkWorkWaitsForMaxStarvedRounds(t *testing.T) {
 	s.sendBacklog(alice, contactID, 99) // Bob reads 3 of its 8 records a round.
 	s.runRounds(5)                      // These rounds do not count, because no bulk work waits.
 	alice.sendText(groupID, "post")
-	s.runUntil(func() bool { return len(bob.readers.pending) > 1 })
+	s.runUntil(func() bool { return len(bob.readers.Table.Pending) > 1 })
 	expectEqual(t, "round count", s.runUntil(func() bool { return len(bob.listTexts(groupID)) == 1 }), schedule.MaxStarvedRounds+1)
 }
 

@@ -111,7 +111,8 @@ func newSimulation(t tester) *simulation {
 	keys := &hushpb.Directory{Serial: 1, ModerationKey: publicKey[:]}
 	for i, hop := range directory.Hops {
 		frankingKey := franking.DerivePublicKey(s.chain.PrivateKeys[i])
-		keys.HopKeys = append(keys.HopKeys, s.network.Sign(s.identityKeys[hop], &hushpb.HopKeys{FrankingKey: frankingKey[:], OnionKeys: [][]byte{publicKey[:]}}))
+		keys.HopKeys = append(keys.HopKeys,
+			s.network.Sign(s.identityKeys[hop], &hushpb.HopKeys{FrankingKey: frankingKey[:], OnionKeys: [][]byte{publicKey[:]}}))
 	}
 	s.keys = testutil.RequireValue(s.network.ParseDirectory(s.network.Sign(s.identityKeys[directory.Moderation], keys)))
 	return s
@@ -131,9 +132,9 @@ func (s *simulation) addMember(name string) *member {
 func (s *simulation) addMemberWithStore(name string, backend store.Store) *member {
 	m := &member{backend: backend, slotCount: 2, operationCount: map[onion.OperationKind]int{}}
 	m.Client = testutil.RequireValue(newClient(s.buildOptions(m), backend, func(c *Client, shared *session.Shared) error {
-		return c.db.Run(func() error {
+		return c.env.DB.Run(func() error {
 			testutil.PanicOnError(c.createProfile(name))
-			certificate := s.network.Sign(s.identityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: c.profile.MemberKey[:]})
+			certificate := s.network.Sign(s.identityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: c.env.Profile.MemberKey[:]})
 			return c.completeProfile(session.Membership{
 				Genesis: s.network.Genesis, Certificate: hushpb.Marshal(certificate), JoinRound: s.round + 1,
 				PublicState: hushpb.Marshal(&hushpb.PublicState{Directories: []*hushpb.Signed{s.keys.Signed}}),
@@ -157,7 +158,7 @@ func (s *simulation) runRound() {
 	slots, faults, hints := map[*member][]session.Slot{}, map[*member]fault{}, map[uint32][][]byte{}
 	pages := map[*member]*session.Outcome{}
 	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool {
-		return m.isOffline || m.connection.isBackground && s.round%s.network.Schedule.BackgroundRounds != 0
+		return m.isOffline || m.env.Connection.IsBackground && s.round%s.network.Schedule.BackgroundRounds != 0
 	})
 	storeWrite := func(write onion.Operation, trailer []byte) {
 		s.appendRecord(write, trailer)
@@ -223,7 +224,7 @@ func (s *simulation) runRound() {
 
 // expectCurrentStatus checks that publishStatus has skipped no change. IsLive can change between transactions.
 func (s *simulation) expectCurrentStatus(m *member) {
-	if published, expected := m.GetStatus(), m.status.computeStatus(); m.db.Err() == nil {
+	if published, expected := m.GetStatus(), m.status.computeStatus(); m.env.DB.Err() == nil {
 		expected.IsLive = published.IsLive
 		expectEqual(s.t, "published status", published, expected)
 	}
@@ -240,7 +241,7 @@ func (s *simulation) buildTrailer(m *member, slot session.Slot, injected fault) 
 }
 
 func (m *member) getPrivateKey() ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(m.profile.MemberSeed[:])
+	return ed25519.NewKeyFromSeed(m.env.Profile.MemberSeed[:])
 }
 
 func (s *simulation) findRecord(operation onion.Operation) *onion.Record {
@@ -254,7 +255,9 @@ func (s *simulation) findRecord(operation onion.Operation) *onion.Record {
 
 func (s *simulation) appendRecord(write onion.Operation, trailer []byte) {
 	records := s.mailboxes[write.Address]
-	records = append(records, onion.Record{Index: s.indexOffset + uint64(len(records)), Round: s.round, WriteID: write.WriteID, Body: write.Body, Trailer: trailer})
+	records = append(records, onion.Record{
+		Index: s.indexOffset + uint64(len(records)), Round: s.round, WriteID: write.WriteID, Body: write.Body, Trailer: trailer,
+	})
 	s.mailboxes[write.Address] = records
 	if write.Bucket == onion.BucketReport && reportwire.CountFragments(write.Body) == len(records) {
 		var bodies [][]byte
@@ -290,7 +293,8 @@ func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fa
 		case stored != nil:
 			result.Kind, result.Round, result.Trailer = onion.ResultStored, stored.Round, stored.Trailer
 			if slot.Operation.Bucket == onion.BucketReport {
-				result.Signature = s.network.Sign(s.identityKeys[directory.Mailbox], reportwire.NewAcknowledgement(slot.Operation.Address, stored.Body, stored.Round)).Signature
+				result.Signature = s.network.Sign(s.identityKeys[directory.Mailbox],
+					reportwire.NewAcknowledgement(slot.Operation.Address, stored.Body, stored.Round)).Signature
 			}
 		default:
 			result.Kind = onion.ResultAbsent

@@ -8,23 +8,34 @@ import (
 	"sync"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/accountsync"
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/component/receive"
+	"hushmarket.example/hush/client/internal/component/reports"
+	"hushmarket.example/hush/client/internal/component/resender"
+	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
 )
 
 // statusTracker derives the Status, and whether work remains.
 type statusTracker struct {
-	*environment
-	conversations *conversationTable
-	resends       *resendTable
-	reports       *reportTable
-	connection    *connectionState
-	live          *liveReads
-	readers       *readerTable
-	readPolicy    *readPolicy
-	outbox        *outbox
-	resender      *resender
-	consumer      *recordConsumer
+	*environment.Environment
+	conversations *conversations.Table
+	resends       *resends.Table
+	reports       *reports.Table
+	live          *readers.Live
+	readers       *readers.Table
+	readPolicy    *readpolicy.Policy
+	outbox        *outbox.Outbox
+	resender      *resender.Resender
+	consumer      *receive.RecordConsumer
 	publisher     *eventPublisher
+	copies        *reports.Backups
 
 	// published is the Status of the last commit. Its writer holds both locks, and a reader either.
 	mutex     sync.Mutex
@@ -33,37 +44,37 @@ type statusTracker struct {
 
 // waitForSync is Client.Sync. It takes the profile lock itself.
 func (t *statusTracker) waitForSync(ctx context.Context) error {
-	t.connection.syncCount.Add(1)
-	defer t.connection.syncCount.Add(-1)
+	t.Connection.SyncCount.Add(1)
+	defer t.Connection.SyncCount.Add(-1)
 	var previousRound uint64
-	t.db.View(func() { previousRound = max(t.clock.FilledRound, t.clock.receiptRound) })
+	t.DB.View(func() { previousRound = max(t.Clock.FilledRound, t.Clock.ReceiptRound) })
 
 	// A receipt for a round that was filled after the call proves that this round was still open.
 	// So whatever had been committed is in an earlier round, whichever clocks are wrong.
 	var lastRound uint64
-	return t.connection.waitUnlessSuspended(ctx, func() bool {
-		if lastRound == 0 && t.clock.receiptRound > previousRound {
-			lastRound = t.clock.receiptRound - 1
+	return t.Connection.WaitUnlessSuspended(ctx, func() bool {
+		if lastRound == 0 && t.Clock.ReceiptRound > previousRound {
+			lastRound = t.Clock.ReceiptRound - 1
 		}
-		return lastRound != 0 && t.connection.status.State != session.StateSuspended && t.readPolicy.hasReadThrough(lastRound)
+		return lastRound != 0 && t.Connection.Status.State != session.StateSuspended && t.readPolicy.HasReadThrough(lastRound)
 	})
 }
 
 // waitForSettings is Client.SyncSettings. It takes the profile lock itself.
-func (t *statusTracker) waitForSettings(ctx context.Context, log *profileLog) error {
+func (t *statusTracker) waitForSettings(ctx context.Context, log *accountsync.Log) error {
 	return t.waitWhileConnected(ctx, func() bool {
 		// A background member's later indexes can take 32 s.
-		status := t.connection.status
-		return !log.mayLackSettings() || status.State == session.StateOnline && status.Cause == "" && !status.IsStalled &&
-			t.profile.Replay == nil && t.clock.IndexRound >= status.SyncRound && !t.readers.logReader.hasPendingRecord(status.SyncRound)
+		status := t.Connection.Status
+		return !log.MayLackSettings() || status.State == session.StateOnline && status.Cause == "" && !status.IsStalled &&
+			t.Profile.Replay == nil && t.Clock.IndexRound >= status.SyncRound && !t.readers.LogReader.HasPendingRecord(status.SyncRound)
 	})
 }
 
 // waitWhileConnected blocks until condition holds, and fails once the network is known to be unavailable.
 func (t *statusTracker) waitWhileConnected(ctx context.Context, condition func() bool) error {
 	var connectionErr error
-	err := t.connection.waitUnlessSuspended(ctx, func() bool {
-		switch status := t.connection.status; {
+	err := t.Connection.WaitUnlessSuspended(ctx, func() bool {
+		switch status := t.Connection.Status; {
 		case condition():
 		case status.State != session.StateSuspended && (status.Cause != "" || status.IsStalled):
 			connectionErr = errors.New(cmp.Or(status.Cause, "the network is not delivering"))
@@ -76,43 +87,46 @@ func (t *statusTracker) waitWhileConnected(ctx context.Context, condition func()
 }
 
 func (t *statusTracker) isFlushed() bool {
-	for _, conversation := range t.conversations.byID {
+	for _, conversation := range t.conversations.ByID {
 		if conversation.Group != nil && len(conversation.Group.Intents) > 0 {
 			return false
 		}
 	}
-	return len(t.outbox.entries) == 0 && !t.hasRecoveryWork() && !slices.ContainsFunc(t.reports.open, func(report *reportRecord) bool { return report.Submitted == nil })
+	return len(t.outbox.Entries) == 0 && !t.hasRecoveryWork() &&
+		!slices.ContainsFunc(t.reports.Open, func(report *schema.Report) bool { return report.Submitted == nil })
 }
 
 func (t *statusTracker) computeStatus() Status {
 	status := Status{
-		State: t.connection.status.State.String(), Cause: t.connection.status.Cause, CompletedReadCount: t.consumer.readCount, OutboxSize: len(t.outbox.entries),
-		IsBackground: t.connection.isBackground, IsBoosted: t.connection.status.IsBoosted, IsOverloaded: t.connection.status.IsOverloaded,
-		IsLive: t.live.isLive(), IsStalled: t.connection.status.IsStalled, IsSuspended: t.profile.IsSuspended, Suspension: Sanction(t.profile.Suspension),
+		State: t.Connection.Status.State.String(), Cause: t.Connection.Status.Cause, CompletedReadCount: t.consumer.ReadCount,
+		OutboxSize:   len(t.outbox.Entries),
+		IsBackground: t.Connection.IsBackground, IsBoosted: t.Connection.Status.IsBoosted, IsOverloaded: t.Connection.Status.IsOverloaded,
+		IsLive: t.live.IsLive(), IsStalled: t.Connection.Status.IsStalled, IsSuspended: t.Profile.IsSuspended,
+		Suspension: Sanction(t.Profile.Suspension),
 	}
-	status.DataUsage, status.IsBudgetSpent = cmp.Or(t.profile.DataUsage, DataNormal), t.connection.status.IsBudgetSpent
-	status.IsRecoveringReports = t.reports.copies.isSearching()
-	status.IsStorageFull = slices.ContainsFunc(t.outbox.entries, func(entry *outboxEntry) bool { return entry.refusedRound != 0 })
-	for _, entry := range t.outbox.entries {
-		if !entry.MessageID.isZero() && entry.AbandonedState == "" && !entry.isStored() {
+	status.DataUsage, status.IsBudgetSpent = cmp.Or(t.Profile.DataUsage, DataNormal), t.Connection.Status.IsBudgetSpent
+	status.IsRecoveringReports = t.copies.IsSearching()
+	status.IsStorageFull = slices.ContainsFunc(t.outbox.Entries, func(entry *schema.OutboxEntry) bool { return entry.RefusedRound != 0 })
+	for _, entry := range t.outbox.Entries {
+		if !entry.MessageID.IsZero() && entry.AbandonedState == "" && !entry.IsStored() {
 			status.UnsentTextCount++
 		}
 	}
-	for _, r := range t.readers.pending {
-		processedCount := r.sumCursors((*channel.Cursor).CountProcessed)
+	for _, r := range t.readers.Pending {
+		processedCount := r.SumCursors((*channel.Cursor).CountProcessed)
 		status.CompletedReadCount += processedCount
-		status.PendingReadCount += r.countPending() - processedCount
-		status.IsBehind = status.IsBehind || r.isBehind
+		status.PendingReadCount += r.CountPending() - processedCount
+		status.IsBehind = status.IsBehind || r.IsBehind
 	}
-	if syncRound := t.connection.status.SyncRound; t.readPolicy.isCatchingUp() {
-		status.IsCatchingUp, status.PendingIndexRounds = true, syncRound-min(syncRound, t.clock.IndexRound)
+	if syncRound := t.Connection.Status.SyncRound; t.readPolicy.IsCatchingUp() {
+		status.IsCatchingUp, status.PendingIndexRounds = true, syncRound-min(syncRound, t.Clock.IndexRound)
 	}
 	return status
 }
 
 // publishStatus follows each commit. In an idle round it visits no component but live.
 func (t *statusTracker) publishStatus() {
-	if !t.publisher.isStatusStale && !t.db.HasWrites() && !t.published.IsCatchingUp && t.published.IsLive == t.live.isLive() {
+	if !t.publisher.isStatusStale && !t.DB.HasWrites() && !t.published.IsCatchingUp && t.published.IsLive == t.live.IsLive() {
 		return
 	}
 	t.publisher.isStatusStale = false
@@ -133,17 +147,17 @@ func (t *statusTracker) getStatus() Status {
 
 // hasRecoveryWork reports whether a changed setting, the copy of a report or a resend request has yet to be sent.
 func (t *statusTracker) hasRecoveryWork() bool {
-	for _, resend := range t.resends.byConversation {
-		if t.resender.isResendDue(resend, 0) {
+	for _, resend := range t.resends.ByConversation {
+		if t.resender.IsResendDue(resend, 0) {
 			return true
 		}
 	}
-	return t.profile.HasLog && t.account.HasUnlogged(false) || t.reports.copies.hasDueCopy()
+	return t.Profile.HasLog && t.Account.HasUnlogged(false) || t.copies.HasDueBackup()
 }
 
 // hasContactRepair reports whether there is recovery work, or an unsent envelope to a contact that is not a text.
 func (t *statusTracker) hasContactRepair() bool {
-	return t.hasRecoveryWork() || slices.ContainsFunc(t.outbox.entries, func(entry *outboxEntry) bool {
-		return entry.Route.Kind == routeContact && entry.MessageID.isZero()
+	return t.hasRecoveryWork() || slices.ContainsFunc(t.outbox.Entries, func(entry *schema.OutboxEntry) bool {
+		return entry.Route.Kind == schema.RouteContact && entry.MessageID.IsZero()
 	})
 }

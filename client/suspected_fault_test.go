@@ -17,10 +17,10 @@ func TestRepeatedRequestCannotTellABlockFromADeletion(t *testing.T) {
 			testutil.PanicOnError(bob.DeleteConversation(id))
 		}
 		s.runRounds(10)
-		readCount := alice.consumer.readCount
+		readCount := alice.receive.Consumer.ReadCount
 		testutil.RequireValue(alice.AddContact(link, "", ""))
 		s.runUntilIdle()
-		return fmt.Sprint(alice.findConversation(id).State, alice.consumer.readCount-readCount)
+		return fmt.Sprint(alice.findConversation(id).State, alice.receive.Consumer.ReadCount-readCount)
 	}
 	expectEqual(t, "state and record count", describeRequester(true), describeRequester(false))
 }

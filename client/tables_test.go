@@ -5,22 +5,23 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestSweepDeletesOnlyExpiredTransients(t *testing.T) {
 	s := newSimulation(t)
-	m, expiredID, liveID := s.addMember("Member"), generateIdentifier(), generateIdentifier()
-	testutil.PanicOnError(m.db.Run(func() error {
-		database.PutTransient(&m.db, tableReceived.buildKey(expiredID[:]), s.round, true)
-		database.PutTransient(&m.db, tableReceived.buildKey(liveID[:]), s.round+1, true)
-		m.clock.IndexRound = s.round + 1 + s.network.CountRounds(directory.ReportWindow)
-		m.index.sweepTransients()
+	m, expiredID, liveID := s.addMember("Member"), schema.GenerateID(), schema.GenerateID()
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		database.PutTransient(&m.env.DB, schema.TableReceived.BuildKey(expiredID[:]), s.round, true)
+		database.PutTransient(&m.env.DB, schema.TableReceived.BuildKey(liveID[:]), s.round+1, true)
+		m.env.Clock.IndexRound = s.round + 1 + s.network.CountRounds(directory.ReportWindow)
+		m.receive.Index.SweepTransients()
 		return nil
 	}))
-	expectEqual(t, "presence of the expired value", m.messages.isReceived(expiredID), false)
-	expectEqual(t, "presence of the live value", m.messages.isReceived(liveID), true)
+	expectEqual(t, "presence of the expired value", m.messages.IsReceived(expiredID), false)
+	expectEqual(t, "presence of the live value", m.messages.IsReceived(liveID), true)
 }
 
 // Unchanged progress and conversation records are not written again.
@@ -34,9 +35,9 @@ func TestSkippedWritesLoseNothingInACrash(t *testing.T) {
 	checkAfterCrash := func(err error, expectedTexts string, expectedUnreadCount int) {
 		t.Helper()
 		testutil.PanicOnError(err)
-		expectedProgress := recipient.clock.progressRecord
+		expectedProgress := recipient.env.Clock.Progress
 		s.restartMember(recipient)
-		expectEqual(t, "progress", recipient.clock.progressRecord, expectedProgress)
+		expectEqual(t, "progress", recipient.env.Clock.Progress, expectedProgress)
 		expectEqual(t, "texts", strings.Join(recipient.listTexts(id), " "), expectedTexts)
 		expectEqual(t, "unread count", recipient.findConversation(id).UnreadCount, expectedUnreadCount)
 	}

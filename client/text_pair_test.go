@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/groupannounce"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -14,7 +16,7 @@ import (
 func newLargeGroup(t tester) (s *simulation, admin, author *member, groupID string) {
 	s = newSimulation(t)
 	admin, author = s.addMember("Admin"), s.addMember("Author")
-	groupID = testutil.RequireValue(introduceGroup("Large", admin.Client, s.addOfflineClients(maxEagerGroupSize)))
+	groupID = testutil.RequireValue(introduceGroup("Large", admin.Client, s.addOfflineClients(groupannounce.MaxEagerGroupSize)))
 	s.joinGroup(groupID, admin, author)
 	s.useDefaultSchedule()
 	s.runRounds(4)
@@ -39,9 +41,11 @@ func TestFirstPostCarriesItsAuthorsNameInTheSameRecord(t *testing.T) {
 	names := testutil.RequireValue(admin.ListNames(id))
 	name := names[len(names)-1]
 	expectEqual(t, "name", name.Text, "Author")
-	expectEqual(t, "the post's report holds the name", bytes.Contains(testutil.RequireValue(admin.ExportReport(post.ID)), []byte(name.Text)), false)
+	expectEqual(t, "the post's report holds the name",
+		bytes.Contains(testutil.RequireValue(admin.ExportReport(post.ID)), []byte(name.Text)), false)
 	testutil.PanicOnError(admin.DeleteMessage(post.ID))
-	expectEqual(t, "the name's report holds the post", bytes.Contains(testutil.RequireValue(admin.ExportReport(name.ID)), []byte(post.Text)), false)
+	expectEqual(t, "the name's report holds the post",
+		bytes.Contains(testutil.RequireValue(admin.ExportReport(name.ID)), []byte(post.Text)), false)
 	s.expectReportable(admin, id)
 
 	author.sendText(id, "the second post")
@@ -65,7 +69,7 @@ func TestQueuedFirstPostIsShownInALaterVersion(t *testing.T) {
 	author.sendText(id, "queued")
 	joiner := s.addMember("Joiner")
 	s.joinGroup(id, admin, joiner)
-	s.runFor(2 * maxGroupLag)
+	s.runFor(2 * schema.MaxGroupLag)
 	author.isOffline = false
 	s.runUntilIdle()
 	for _, m := range []*member{admin, joiner} {

@@ -26,7 +26,7 @@ func TestWithdrawalThatOvertakesAnAgreementShowsBothEvents(t *testing.T) {
 	testutil.PanicOnError(alice.SetTimer(id, agreedTimer))
 	s.runUntilIdle()
 	testutil.PanicOnError(bob.SetTimer(id, agreedTimer))
-	bob.outbox.entries[0].Fragments[0].retryRound = s.round + 40
+	bob.outbox.Entries[0].Fragments[0].RetryRound = s.round + 40
 	s.runRounds(8)
 	testutil.PanicOnError(bob.SetTimer(id, 0))
 	s.runRounds(60)

@@ -12,14 +12,14 @@ import (
 func TestTextThatOvertakesAWithdrawalHasNoTimer(t *testing.T) {
 	s, alice, _, id := newTimedPair(t)
 	testutil.PanicOnError(alice.SetTimer(id, 0))
-	alice.outbox.entries[0].Fragments[0].retryRound = s.round + 20
+	alice.outbox.Entries[0].Fragments[0].RetryRound = s.round + 20
 	s.expectTimer(alice.sendText(id, "kept"), 0)
 }
 
 func TestAgreementThatOvertakesATextGivesItNoTimer(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	text := alice.sendText(id, "kept")
-	alice.outbox.entries[0].Fragments[0].retryRound = s.round + 20
+	alice.outbox.Entries[0].Fragments[0].RetryRound = s.round + 20
 	testutil.PanicOnError(bob.SetTimer(id, agreedTimer))
 	testutil.PanicOnError(alice.SetTimer(id, agreedTimer))
 	s.expectTimer(text, 0)
@@ -85,13 +85,13 @@ func TestOvertakenWithdrawalCancelsTheTimersOfItsInterval(t *testing.T) {
 		s.runOnly(alice)
 	}
 	for index, delayRounds := range []uint64{5, 15, 10, 0} {
-		bob.outbox.entries[index].Fragments[0].retryRound = s.round + delayRounds
+		bob.outbox.Entries[index].Fragments[0].RetryRound = s.round + delayRounds
 	}
 	bob.isOffline = false
 	s.runRounds(30)
 	for messageID, expected := range expectedSeconds {
 		for _, m := range s.members {
-			expectEqual(t, "TimerSeconds for "+m.profile.Name, testutil.RequireValue(m.GetMessage(messageID)).TimerSeconds, expected)
+			expectEqual(t, "TimerSeconds for "+m.env.Profile.Name, testutil.RequireValue(m.GetMessage(messageID)).TimerSeconds, expected)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -24,7 +25,7 @@ func (s *simulation) expectTimer(message Message, expected time.Duration) {
 	s.runUntilIdle()
 	for _, m := range s.members {
 		seconds := testutil.RequireValue(m.GetMessage(message.ID)).TimerSeconds
-		expectEqual(s.t, "the timer of "+message.Text+" at "+m.profile.Name, time.Duration(seconds)*time.Second, expected)
+		expectEqual(s.t, "the timer of "+message.Text+" at "+m.env.Profile.Name, time.Duration(seconds)*time.Second, expected)
 	}
 }
 
@@ -37,7 +38,10 @@ func TestTimerSurvivesDeletingAndAddingAgain(t *testing.T) {
 
 func TestRequestFromErasedContactEndsTimer(t *testing.T) {
 	s, alice, bob, id := newTimedPair(t)
-	testutil.PanicOnError(bob.db.Run(func() error { bob.eraser.deleteConversation(bob.conversations.byID[parseIdentifier(id)]); return nil }))
+	testutil.PanicOnError(bob.env.DB.Run(func() error {
+		bob.eraser.DeleteConversation(bob.conversations.Table.ByID[schema.ParseID(id)])
+		return nil
+	}))
 	s.connectContacts(alice, bob)
 	s.expectTimer(alice.sendText(id, "kept"), 0)
 }
@@ -91,7 +95,8 @@ func TestTimerChangeNamesItsAuthor(t *testing.T) {
 		expectEqual(t, "change of an agreed timer", alice.findConversation(id).TimerChange, "")
 		testutil.PanicOnError(alice.SetTimer(id, timer))
 		s.runUntilIdle()
-		expectEqual(t, "changes", [2]Direction{alice.findConversation(id).TimerChange, bob.findConversation(id).TimerChange}, [2]Direction{Outgoing, Incoming})
+		expectEqual(t, "changes", [2]Direction{alice.findConversation(id).TimerChange, bob.findConversation(id).TimerChange},
+			[2]Direction{Outgoing, Incoming})
 		for _, m := range s.members {
 			s.expectHistory(m, id, "Bob timer_agreed", "Alice timer_ended")
 		}

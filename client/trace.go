@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 	"time"
+
+	"hushmarket.example/hush/client/internal/schema"
 )
 
 // Trace holds hooks for load generators and history checkers. Any may be nil. They are called in
@@ -41,28 +43,28 @@ type Attempt struct {
 	FragmentCount int
 }
 
-func (p *eventPublisher) traceAttempt(entry *outboxEntry, fragment *outboxFragment, round uint64) {
+func (p *eventPublisher) TraceAttempt(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64) {
 	traceFragment(p.trace.Attempt, entry, fragment, round)
 }
 
-func (p *eventPublisher) traceStored(entry *outboxEntry, fragment *outboxFragment, round uint64) {
+func (p *eventPublisher) TraceStored(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64) {
 	traceFragment(p.trace.Stored, entry, fragment, round)
 }
 
 // traceFragment calls hook, which may be nil, if entry is a text.
-func traceFragment(hook func(Attempt), entry *outboxEntry, fragment *outboxFragment, round uint64) {
-	if hook != nil && !entry.MessageID.isZero() {
+func traceFragment(hook func(Attempt), entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64) {
+	if hook != nil && !entry.MessageID.IsZero() {
 		hook(Attempt{entry.MessageID.String(), round, slices.Index(entry.Fragments, fragment), len(entry.Fragments)})
 	}
 }
 
-func (p *eventPublisher) traceLiveRow(round uint64, offerTime, answerTime time.Time) {
+func (p *eventPublisher) TraceLiveRow(round uint64, offerTime, answerTime time.Time) {
 	if p.trace.LiveRow != nil {
 		p.trace.LiveRow(round, offerTime, answerTime)
 	}
 }
 
-func (p *eventPublisher) traceRecord(round uint64, isLive bool, firstEventIndex int) {
+func (p *eventPublisher) TraceRecord(round uint64, isLive bool, firstEventIndex int) {
 	if p.trace.Record != nil {
 		p.trace.Record(round, isLive, p.listPending()[firstEventIndex:])
 	}

@@ -4,23 +4,23 @@ package client
 type transactionHooks struct{ client *Client }
 
 // isWired is false during the transactions that precede Client.createSession.
-func (h transactionHooks) isWired() bool { return h.client.network != nil }
+func (h transactionHooks) isWired() bool { return h.client.env.Network != nil }
 
 func (h transactionHooks) BeginTransaction() {
 	if c := h.client; h.isWired() {
-		c.advanceTime()
-		c.messages.deleteExpiredMessages(c.readPolicy.mayHoldTimerWithdrawal)
+		c.corrector.AdvanceTime()
+		c.messages.DeleteExpiredMessages(c.readpolicy.Policy.MayHoldTimerWithdrawal)
 	}
 }
 
 func (h transactionHooks) PrepareCommit() {
 	if c := h.client; h.isWired() {
-		c.applier.resumeReplay()
-		if c.db.HasDirtyRecords() || c.db.HasWrites() {
-			c.gate.applyVerdicts()
+		c.accountsync.Applier.ResumeReplay()
+		if c.env.DB.HasDirtyRecords() || c.env.DB.HasWrites() {
+			c.gate.ApplyVerdicts()
 		}
-		c.applier.finishTransaction()
-		c.clock.storeProgress()
+		c.accountsync.Applier.FinishTransaction()
+		c.env.Clock.StoreProgress()
 	}
 }
 
@@ -34,8 +34,8 @@ func (h transactionHooks) EndTransaction(isCommitted bool) {
 
 func (h transactionHooks) HandleStop() {
 	c := h.client
-	if c.connection.cancelRun != nil {
-		c.connection.cancelRun()
+	if c.env.Connection.CancelRun != nil {
+		c.env.Connection.CancelRun()
 	}
 	c.publisher.closeSubscribers()
 }

@@ -1,45 +1,41 @@
 package client
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
-	"hushmarket.example/hush/client/internal/group"
-	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/client/internal/schema"
 )
 
 // Limits. Sizes are in bytes.
 const (
-	MaxTextSize  = franking.MaxTextSize
-	MaxNameSize  = franking.MaxNameSize
-	MaxGroupSize = group.MaxSize
+	MaxTextSize  = schema.MaxTextSize
+	MaxNameSize  = schema.MaxNameSize
+	MaxGroupSize = schema.MaxGroupSize
 	// MaxOutboxSize is the most unsent messages, and separately the most reports without a final answer.
-	MaxOutboxSize = 4096
+	MaxOutboxSize = schema.MaxOutboxSize
 	// MaxLinkCount is the most unrevoked links.
-	MaxLinkCount = 256
+	MaxLinkCount = schema.MaxLinkCount
 	// MaxRequestCount is the most unanswered requests. Further ones stay in their mailbox meanwhile.
-	MaxRequestCount = 2000
+	MaxRequestCount = schema.MaxRequestCount
 )
 
 // Errors that callers can test with errors.Is.
 var (
-	ErrNoProfile       = store.ErrNotFound
-	ErrLocked          = store.ErrLocked
-	ErrWrongPassphrase = store.ErrWrongPassphrase
+	ErrNoProfile       = schema.ErrNoProfile
+	ErrLocked          = schema.ErrLocked
+	ErrWrongPassphrase = schema.ErrWrongPassphrase
 	// ErrDamagedProfile can come from any call that reaches the damage. [Restore] replaces such a profile.
-	ErrDamagedProfile  = store.ErrDamaged
-	ErrDamagedBackup   = errors.New("the file is damaged, incomplete or not a Hush backup")
-	ErrClosed          = errors.New("client is closed")
-	ErrNotFound        = errors.New("not found")
-	ErrExists          = errors.New("already exists")
-	ErrInvalidArgument = errors.New("invalid argument")
+	ErrDamagedProfile  = schema.ErrDamagedProfile
+	ErrDamagedBackup   = schema.ErrDamagedBackup
+	ErrClosed          = schema.ErrClosed
+	ErrNotFound        = schema.ErrNotFound
+	ErrExists          = schema.ErrExists
+	ErrInvalidArgument = schema.ErrInvalidArgument
 	// ErrNotAllowed means that the member's role, or the state of the object, forbids the operation.
-	ErrNotAllowed    = errors.New("not allowed")
-	ErrLimitExceeded = errors.New("limit exceeded")
+	ErrNotAllowed    = schema.ErrNotAllowed
+	ErrLimitExceeded = schema.ErrLimitExceeded
 	// ErrSuspended is the ErrNotAllowed of a member who writes while [Status.IsSuspended].
-	ErrSuspended = fmt.Errorf("%w: a moderator has suspended this account", ErrNotAllowed)
+	ErrSuspended = schema.ErrSuspended
 )
 
 // Profile describes this member.
@@ -56,19 +52,19 @@ type Profile struct {
 }
 
 // ConversationState says what a member can do in a conversation.
-type ConversationState string
+type ConversationState = schema.ConversationState
 
 // The states of a conversation.
 const (
 	// ConversationPending awaits the answer to our request. A direct conversation allows sending.
-	ConversationPending ConversationState = "pending"
+	ConversationPending ConversationState = schema.ConversationPending
 	// ConversationRequested awaits [Client.AcceptRequest].
-	ConversationRequested ConversationState = "requested"
-	ConversationActive    ConversationState = "active"
-	ConversationLeft      ConversationState = "left"
-	ConversationRemoved   ConversationState = "removed"
+	ConversationRequested ConversationState = schema.ConversationRequested
+	ConversationActive    ConversationState = schema.ConversationActive
+	ConversationLeft      ConversationState = schema.ConversationLeft
+	ConversationRemoved   ConversationState = schema.ConversationRemoved
 	// ConversationReturned means that the admin whom this member asked can no longer add it. Another link is needed.
-	ConversationReturned ConversationState = "returned"
+	ConversationReturned ConversationState = schema.ConversationReturned
 )
 
 // Conversation is a contact or a group. Its ID is the same for all of its members.
@@ -129,43 +125,38 @@ type GroupMember struct {
 }
 
 // Direction says who sent a message.
-type Direction string
+type Direction = schema.Direction
 
 // The directions.
 const (
-	Incoming Direction = "in"
-	Outgoing Direction = "out"
+	Incoming Direction = schema.Incoming
+	Outgoing Direction = schema.Outgoing
 )
 
 // MessageState is the progress of a message. Incoming messages are always MessageDelivered.
-type MessageState string
+type MessageState = schema.MessageState
 
 // The states of a message, in order.
 const (
 	// MessageQueued means that the message is in the outbox.
-	MessageQueued MessageState = "queued"
+	MessageQueued MessageState = schema.MessageQueued
 	// MessageSaved means that the entry has signed a receipt for every fragment.
-	MessageSaved MessageState = "saved"
+	MessageSaved MessageState = schema.MessageSaved
 	// MessageRetrying means that the mailbox did not acknowledge a fragment within three rounds of its
 	// receipt. The client continues until it does, however long an outage lasts.
-	MessageRetrying MessageState = "retrying"
+	MessageRetrying MessageState = schema.MessageRetrying
 	// MessageDelivered means that the recipient's mailbox holds the message, with a valid trailer.
-	MessageDelivered MessageState = "delivered"
+	MessageDelivered MessageState = schema.MessageDelivered
 	// MessageFailed means that the recipient will never see the message. See [Client.RetryMessage].
-	MessageFailed MessageState = "failed"
+	MessageFailed MessageState = schema.MessageFailed
 	// MessageCancelled is MessageFailed after [Client.CancelMessage], or after blocking the recipient.
-	MessageCancelled MessageState = "cancelled"
+	MessageCancelled MessageState = schema.MessageCancelled
 	// MessageHeld means that the client has stopped sending a message that the recipient may have: it was unsent in a
 	// restored backup, or it was cancelled and no answer can prove that it was never stored. An unsent message is also
 	// held if another copy of the profile has changed its conversation's local name.
 	// [Client.RetryMessage] sends it without duplicating it, and [Client.DeleteMessage] discards it.
-	MessageHeld MessageState = "held"
+	MessageHeld MessageState = schema.MessageHeld
 )
-
-// IsFinal reports whether s is a state in which the client sends nothing more.
-func (s MessageState) IsFinal() bool {
-	return s == MessageDelivered || s == MessageFailed || s == MessageCancelled || s == MessageHeld
-}
 
 // Message is one reportable item. Its ID is the same for the sender and every recipient.
 type Message struct {
@@ -254,3 +245,10 @@ type Request struct {
 	// Earlier holds the member's previous unanswered requests, oldest first. Each is reportable.
 	Earlier []Message `json:"earlier,omitempty"`
 }
+
+// The causes for which a link is refused. Each wraps [ErrInvalidArgument].
+var (
+	ErrMalformedLink = schema.ErrMalformedLink
+	ErrOtherNetwork  = schema.ErrOtherNetwork
+	ErrOwnLink       = schema.ErrOwnLink
+)

@@ -2,46 +2,48 @@ package client
 
 import (
 	"time"
+
+	"hushmarket.example/hush/client/internal/schema"
 )
 
 // HistoryEventKind says what a HistoryEvent records.
-type HistoryEventKind string
+type HistoryEventKind = schema.HistoryEventKind
 
 // The kinds of history event.
 const (
 	// HistoryRenamed means that Actor changed its display name to Text.
-	HistoryRenamed HistoryEventKind = "renamed"
+	HistoryRenamed HistoryEventKind = schema.HistoryRenamed
 	// HistoryGroupRenamed means that Actor named the group Text.
-	HistoryGroupRenamed HistoryEventKind = "group_renamed"
-	HistoryAdded        HistoryEventKind = "added"
+	HistoryGroupRenamed HistoryEventKind = schema.HistoryGroupRenamed
+	HistoryAdded        HistoryEventKind = schema.HistoryAdded
 	// HistoryKeyReplaced means that Actor gave Subject's roster entry a new author key, as when a member joins again.
-	HistoryKeyReplaced HistoryEventKind = "key_replaced"
-	HistoryRemoved     HistoryEventKind = "removed"
-	HistoryLeft        HistoryEventKind = "left"
-	HistoryPromoted    HistoryEventKind = "promoted"
-	HistoryDemoted     HistoryEventKind = "demoted"
+	HistoryKeyReplaced HistoryEventKind = schema.HistoryKeyReplaced
+	HistoryRemoved     HistoryEventKind = schema.HistoryRemoved
+	HistoryLeft        HistoryEventKind = schema.HistoryLeft
+	HistoryPromoted    HistoryEventKind = schema.HistoryPromoted
+	HistoryDemoted     HistoryEventKind = schema.HistoryDemoted
 	// HistoryRestricted and HistoryUnrestricted mean that Actor turned announcement-only on and off.
-	HistoryRestricted   HistoryEventKind = "restricted"
-	HistoryUnrestricted HistoryEventKind = "unrestricted"
+	HistoryRestricted   HistoryEventKind = schema.HistoryRestricted
+	HistoryUnrestricted HistoryEventKind = schema.HistoryUnrestricted
 	// HistoryWithheld means that posts from Actor's roster entry are not shown, because it is unauthenticated.
-	HistoryWithheld HistoryEventKind = "withheld"
+	HistoryWithheld HistoryEventKind = schema.HistoryWithheld
 	// HistoryCollapsed stands for Actor's text MessageID, which may have been written during a block. See [Client.ExpandMessage].
-	HistoryCollapsed HistoryEventKind = "collapsed"
+	HistoryCollapsed HistoryEventKind = schema.HistoryCollapsed
 	// HistoryRequestReturned means that this member stopped being an admin, and told Subject to ask another.
-	HistoryRequestReturned HistoryEventKind = "request_returned"
+	HistoryRequestReturned HistoryEventKind = schema.HistoryRequestReturned
 	// HistoryResynchronized means that this member had missed a change of the group's key. Until
 	// then it received no posts, and its own did not reach the group.
-	HistoryResynchronized HistoryEventKind = "resynchronized"
+	HistoryResynchronized HistoryEventKind = schema.HistoryResynchronized
 	// HistoryPostsMissed means that Subject may lack this member's posts from before its removal, which were written again only after that.
-	HistoryPostsMissed HistoryEventKind = "posts_missed"
+	HistoryPostsMissed HistoryEventKind = schema.HistoryPostsMissed
 	// HistoryRequested means that Actor asked for this direct conversation with the note Text.
-	HistoryRequested HistoryEventKind = "requested"
+	HistoryRequested HistoryEventKind = schema.HistoryRequested
 	// HistoryTimerAgreed means that Actor's change made new messages disappear after TimerSeconds.
-	HistoryTimerAgreed HistoryEventKind = "timer_agreed"
+	HistoryTimerAgreed HistoryEventKind = schema.HistoryTimerAgreed
 	// HistoryTimerEnded means that Actor changed an agreed timer, so messages from Time on are kept.
-	HistoryTimerEnded HistoryEventKind = "timer_ended"
+	HistoryTimerEnded HistoryEventKind = schema.HistoryTimerEnded
 	// HistoryChangeFailed means that this member's Change, of Subject if that is set, did not take effect.
-	HistoryChangeFailed HistoryEventKind = "change_failed"
+	HistoryChangeFailed HistoryEventKind = schema.HistoryChangeFailed
 )
 
 // HistoryEvent is a change in a conversation, shown between its messages. It is never unread.
@@ -70,19 +72,19 @@ type Participant struct {
 }
 
 // GapKind says why a history may be incomplete.
-type GapKind string
+type GapKind = schema.GapKind
 
 // The kinds of gap.
 const (
 	// GapAwaitingResend covers a contact's messages that did not decrypt. The client has asked for them.
-	GapAwaitingResend GapKind = "awaiting_resend"
+	GapAwaitingResend GapKind = schema.GapAwaitingResend
 	// GapLost covers a contact's messages that did not decrypt, and that the contact could not send again.
-	GapLost GapKind = "lost"
+	GapLost GapKind = schema.GapLost
 	// GapRestored covers a time in which another copy of the profile was in use. The history has what
 	// the mailboxes and the contact still had of it. In a group, it also covers posts that a restore of the servers kept from this member.
-	GapRestored GapKind = "restored"
+	GapRestored GapKind = schema.GapRestored
 	// GapLateWelcome covers posts from after this member's addition to a group that it lacks, because an admin's welcome was late.
-	GapLateWelcome GapKind = "late_welcome"
+	GapLateWelcome GapKind = schema.GapLateWelcome
 )
 
 // Gap is a time for which a history may lack messages.

@@ -1,16 +1,20 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"hushmarket.example/hush/client/internal/schema"
+)
 
 // Category is the reporter's classification of a message.
-type Category string
+type Category = schema.Category
 
 // The categories. The empty Category means CategoryOther.
 const (
-	CategoryOther      Category = "other"
-	CategorySpam       Category = "spam"
-	CategoryHarassment Category = "harassment"
-	CategoryThreat     Category = "threat"
+	CategoryOther      Category = schema.CategoryOther
+	CategorySpam       Category = schema.CategorySpam
+	CategoryHarassment Category = schema.CategoryHarassment
+	CategoryThreat     Category = schema.CategoryThreat
 )
 
 // ReportState is the progress of a report.

@@ -1,55 +1,59 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"hushmarket.example/hush/client/internal/schema"
+)
 
 // NoticeKind says what a Notice tells the member.
-type NoticeKind string
+type NoticeKind = schema.NoticeKind
 
 // The kinds of notice.
 const (
 	// NoticeMissedMessages means that the member was offline past retention: unread messages from
 	// before Notice.Time are lost.
-	NoticeMissedMessages NoticeKind = "missed_messages"
+	NoticeMissedMessages NoticeKind = schema.NoticeMissedMessages
 	// NoticeUndecryptable means that a contact's message of Notice.Time could not be decrypted, and that
 	// the contact no longer has it. See [GapLost].
-	NoticeUndecryptable NoticeKind = "undecryptable"
+	NoticeUndecryptable NoticeKind = schema.NoticeUndecryptable
 	// NoticeAwaitingResend means that a contact has not yet answered a request for such a message. The answer removes it.
-	NoticeAwaitingResend NoticeKind = "awaiting_resend"
+	NoticeAwaitingResend NoticeKind = schema.NoticeAwaitingResend
 	// NoticeRestored means that the profile comes from a backup of Notice.Time. See [Restore].
-	NoticeRestored NoticeKind = "restored"
+	NoticeRestored NoticeKind = schema.NoticeRestored
 	// NoticeSettingsExpired means that the profile log has expired, so a restore may lack the name, the contacts
 	// and the blocks that changed after Notice.Time.
-	NoticeSettingsExpired NoticeKind = "settings_expired"
+	NoticeSettingsExpired NoticeKind = schema.NoticeSettingsExpired
 	// NoticeGroupNotRestored means that the profile log no longer has the keys of a group that the member joined at
 	// Notice.Time, after the backup. The member needs a new link.
-	NoticeGroupNotRestored NoticeKind = "group_not_restored"
+	NoticeGroupNotRestored NoticeKind = schema.NoticeGroupNotRestored
 	// NoticeTextsReturned means that a restore has recovered disappearing texts of the conversation as unread.
 	// The member may have read them after the lost profile was last online.
-	NoticeTextsReturned NoticeKind = "texts_returned"
+	NoticeTextsReturned NoticeKind = schema.NoticeTextsReturned
 	// NoticeOutdated means that another copy of the profile went online at Notice.Time, or that this one
 	// comes from files that were copied before then. The client recovers as it does after [Restore].
-	NoticeOutdated NoticeKind = "outdated"
+	NoticeOutdated NoticeKind = schema.NoticeOutdated
 	// NoticeOtherCopy means that another copy of the profile was online at Notice.Time, during this run.
 	// The member must stop one of them.
-	NoticeOtherCopy NoticeKind = "other_copy"
+	NoticeOtherCopy NoticeKind = schema.NoticeOtherCopy
 	// NoticeRollback means that the servers have lost the records that they stored after Notice.Time.
 	// Each author's client writes its messages again, unless they were deleted meanwhile.
-	NoticeRollback NoticeKind = "rollback"
+	NoticeRollback NoticeKind = schema.NoticeRollback
 	// NoticeWarning means that a moderator warned this member at Notice.Time.
-	NoticeWarning NoticeKind = "warning"
+	NoticeWarning NoticeKind = schema.NoticeWarning
 	// NoticeRemoved means that an admin removed this member from the group.
-	NoticeRemoved NoticeKind = "removed"
+	NoticeRemoved NoticeKind = schema.NoticeRemoved
 	// NoticeChangeFailed means that a change to the group did not take effect. See [Client.ListGroupChanges].
-	NoticeChangeFailed NoticeKind = "change_failed"
+	NoticeChangeFailed NoticeKind = schema.NoticeChangeFailed
 	// NoticeRequestReturned means that an admin can no longer answer this member's request to join the group.
-	NoticeRequestReturned NoticeKind = "request_returned"
+	NoticeRequestReturned NoticeKind = schema.NoticeRequestReturned
 	// NoticeRequestUnproven means that the first release made this unanswered request, which an upgraded member ignores.
 	// It ends with an answer, or when the member asks again.
-	NoticeRequestUnproven NoticeKind = "request_unproven"
+	NoticeRequestUnproven NoticeKind = schema.NoticeRequestUnproven
 	// NoticeResynchronized accompanies HistoryResynchronized.
-	NoticeResynchronized NoticeKind = "resynchronized"
+	NoticeResynchronized NoticeKind = schema.NoticeResynchronized
 	// NoticeGroupDiverged means that this member and another have different keys for the group. [Client.JoinGroup] adopts an admin's.
-	NoticeGroupDiverged NoticeKind = "group_diverged"
+	NoticeGroupDiverged NoticeKind = schema.NoticeGroupDiverged
 )
 
 // Notice is a statement by the client itself. It stays until [Client.DismissNotice].
@@ -110,21 +114,21 @@ type Traffic struct {
 }
 
 // EventKind says what changed.
-type EventKind string
+type EventKind = schema.EventKind
 
 // The kinds of event.
 const (
 	// EventMessageReceived adds the incoming Event.Message to a history.
-	EventMessageReceived EventKind = "message_received"
+	EventMessageReceived EventKind = schema.EventMessageReceived
 	// EventMessageState reports that the outgoing Event.Message is new, or has a new state.
-	EventMessageState EventKind = "message_state"
+	EventMessageState EventKind = schema.EventMessageState
 	// EventConversation means that a conversation was added or deleted, or that its properties,
 	// members, requests or existing messages changed.
-	EventConversation EventKind = "conversation"
-	EventLinks        EventKind = "links"
-	EventNotices      EventKind = "notices"
-	EventReport       EventKind = "report"
-	EventStatus       EventKind = "status"
+	EventConversation EventKind = schema.EventConversation
+	EventLinks        EventKind = schema.EventLinks
+	EventNotices      EventKind = schema.EventNotices
+	EventReport       EventKind = schema.EventReport
+	EventStatus       EventKind = schema.EventStatus
 )
 
 // Event describes a committed change. Subscribers share its pointers and must not write through them.
@@ -145,14 +149,14 @@ type Sanction struct {
 }
 
 // DataUsage is a lasting choice between speed and traffic. The entry sees which one a member uses.
-type DataUsage string
+type DataUsage = schema.DataUsage
 
 // The values of DataUsage, from the most traffic to the least.
 const (
 	// DataNormal is the default.
-	DataNormal DataUsage = "normal"
+	DataNormal DataUsage = schema.DataNormal
 	// DataLow sends one record and reads up to three of one mailbox every 1.5 s, and uses about 18 MB an hour.
-	DataLow DataUsage = "low"
+	DataLow DataUsage = schema.DataLow
 	// DataSaver keeps the background schedule, and uses about 14 MB a day, or more while the network is busy.
-	DataSaver DataUsage = "saver"
+	DataSaver DataUsage = schema.DataSaver
 )

@@ -3,17 +3,18 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 // upgradeMember opens m's profile without the marks that the given release does not store.
 func (s *simulation) upgradeMember(m *member, release int) {
-	testutil.PanicOnError(m.db.Run(func() error {
-		if m.profile.HasReportCopies = false; release == 1 {
-			m.profile.FirstProofRound = 0
-			m.db.DeleteRecord(&m.rollback.replyLog)
+	testutil.PanicOnError(m.env.DB.Run(func() error {
+		if m.env.Profile.HasReportBackups = false; release == 1 {
+			m.env.Profile.FirstProofRound = 0
+			m.env.DB.DeleteRecord(&m.rollback.ReplyLog)
 		}
-		m.db.SaveRecord(&m.profile)
+		m.env.DB.SaveRecord(&m.env.Profile)
 		return nil
 	}))
 	s.restartMember(m)
@@ -43,20 +44,20 @@ func TestTextOfRelease1ThatRelease2DiscardedIsShown(t *testing.T) {
 		owner, requester := s.addMember("Owner"), s.addMember("Requester")
 		id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
 		s.runUntilIdle()
-		contact := owner.conversations.byID[parseIdentifier(id)].Contact
-		requester.isOffline, contact.OwesProof = true, false
+		contact := owner.conversations.Table.ByID[schema.ParseID(id)].Contact
+		requester.isOffline, contact.IsOwnProofPending = true, false
 		s.acceptRequests(owner)
 		message := owner.sendText(id, "unproven")
 		s.runUntilIdle()
 		owner.discardEnvelope(message)
 		requester.isOffline = false
-		s.runUntil(func() bool { return len(requester.resends.byConversation) == 1 })
+		s.runUntil(func() bool { return len(requester.resends.ByConversation) == 1 })
 		// Release 2 leaves no open request for the text.
-		testutil.PanicOnError(requester.db.Run(func() error { requester.resends.deleteResend(parseIdentifier(id)); return nil }))
+		testutil.PanicOnError(requester.env.DB.Run(func() error { requester.resends.DeleteResend(schema.ParseID(id)); return nil }))
 		if s.runUntilIdle(); !isProvenFirst {
 			s.upgradeMember(requester, 2)
 		}
-		contact.OwesProof = true
+		contact.IsOwnProofPending = true
 		texts := append([]string{message.Text}, s.exchangeTexts(id, "proven ", 1, owner)...)
 		if isProvenFirst {
 			s.upgradeMember(requester, 2)
@@ -75,7 +76,7 @@ func TestUpgradeShowsNoTextOfABlock(t *testing.T) {
 	s.runUntilIdle()
 	requester.setMemberBlocked(owner, true)
 	s.runRounds(4)
-	owner.clock.SequenceLead = s.round + 10 // An earlier release dates no text.
+	owner.env.Clock.SequenceLead = s.round + 10 // An earlier release dates no text.
 	s.exchangeTexts(id, "blocked ", 1, owner)
 	requester.setMemberBlocked(owner, false)
 	texts := s.exchangeTexts(id, "unblocked ", 1, owner)

@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/resender"
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -33,9 +37,11 @@ func (s *simulation) omitHints(sender *member, write func()) {
 // Such a text must state its real deadline.
 func (s *simulation) checkRemainingWindow(m *member, conversationID string) error {
 	for _, message := range testutil.RequireValue(m.ListMessages(conversationID, Page{})) {
-		if remaining := message.Time.Add(directory.ReportWindow).Sub(s.network.CloseTime(s.round)); strings.HasPrefix(message.Text, "threat") && remaining < directory.MessageLifetime {
+		if remaining := message.Time.Add(directory.ReportWindow).Sub(s.network.CloseTime(s.round)); strings.HasPrefix(message.Text, "threat") &&
+			remaining < directory.MessageLifetime {
 			expectEqual(s.t, "IsLate", message.IsLate, true)
-			expectEqual(s.t, "ReportableUntil", message.ReportableUntil.Equal(s.network.CloseTime(message.Round).Add(directory.MessageLifetime)), true)
+			expectEqual(s.t, "ReportableUntil",
+				message.ReportableUntil.Equal(s.network.CloseTime(message.Round).Add(directory.MessageLifetime)), true)
 			return fmt.Errorf("a new text is reportable for %v, expected %v", remaining, directory.MessageLifetime)
 		}
 	}
@@ -44,7 +50,7 @@ func (s *simulation) checkRemainingWindow(m *member, conversationID string) erro
 
 func TestCombinedDelaysCannotShortenTheWindow(t *testing.T) {
 	s, victim, sender, id := newContactPair(t)
-	conversation := sender.conversations.byID[parseIdentifier(id)]
+	conversation := sender.conversations.Table.ByID[schema.ParseID(id)]
 	conversation.State = ConversationPending // It writes to the daily mailboxes.
 	s.round = channel.FindPeriod(s.network, s.round, true).LastRound
 	s.skipTime(2 * time.Hour)
@@ -61,7 +67,7 @@ func TestCombinedDelaysCannotShortenTheWindow(t *testing.T) {
 	s.skipTime(46 * time.Hour)
 	s.runRounds(10)
 	s.expectTexts(victim, id, "announces the head")
-	testutil.PanicOnError(sender.db.Run(func() error { sender.contacts.sendContactState(conversation, false); return nil }))
+	testutil.PanicOnError(sender.env.DB.Run(func() error { sender.contacts.Sync.SendContactState(conversation, false); return nil }))
 	s.runUntilIdle()
 	testutil.ExpectFailure(t, shortenedWindowIssue, s.checkRemainingWindow(victim, id))
 }
@@ -101,10 +107,11 @@ func TestHistoryAnswerCannotRevealATextFromBeforeTheBackup(t *testing.T) {
 	sender.isOffline = true
 	victim = s.replaceProfile(victim, victim.takeBackup())
 	answer := &hushpb.ResendAnswer{WrittenRounds: []uint64{testutil.RequireValue(sender.GetMessage(threat.ID)).Round}}
-	testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
-		key := victim.resends.byConversation[conversation.ID].SealingKey.Public
-		sealed, err := sealToKey(key[:], labelResendAnswer, sender.profile.appendContactMAC(conversation.Contact, hushpb.Marshal(answer)))
-		sender.resender.enqueueResendEnvelope(conversation, typeResendAnswer, sealed, nil)
+	testutil.PanicOnError(sender.updateConversation(id, func(conversation *schema.Conversation) error {
+		key := victim.resends.ByConversation[conversation.ID].SealingKey.Public
+		sealed, err := payloads.SealToKey(key[:], resender.LabelResendAnswer,
+			authentication.AppendContactMAC(&sender.env.Profile, conversation.Contact, hushpb.Marshal(answer)))
+		sender.resender.EnqueueResendEnvelope(conversation, schema.TypeResendAnswer, sealed, nil)
 		return err
 	}))
 	sender.isOffline = false

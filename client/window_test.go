@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -18,17 +20,17 @@ const almostMessageLifetime = directory.MessageLifetime - time.Hour
 
 // withholdTail stores the head of content. The returned function sends the rest, and never renews the head.
 func (s *simulation) withholdTail(sender *member, conversationID string, content franking.Content, sequenceLead uint64) (sendTail func()) {
-	var entry *outboxEntry
-	testutil.PanicOnError(sender.updateConversation(conversationID, func(conversation *conversationRecord) error {
+	var entry *schema.OutboxEntry
+	testutil.PanicOnError(sender.updateConversation(conversationID, func(conversation *schema.Conversation) error {
 		conversation.Sequence += sequenceLead
-		entry, _ = sender.composer.sendPayload(conversation, newContentPayload(content))
+		entry, _ = sender.composer.SendPayload(conversation, payloads.NewContentPayload(content))
 		conversation.Sequence -= sequenceLead
-		entry.Fragments[1].retryRound = math.MaxUint64
+		entry.Fragments[1].RetryRound = math.MaxUint64
 		return nil
 	}))
 	s.runRounds(10)
 	return func() {
-		entry.Fragments[0].StoredRound, entry.Fragments[1].retryRound = s.round, 0
+		entry.Fragments[0].StoredRound, entry.Fragments[1].RetryRound = s.round, 0
 		s.runUntilIdle()
 	}
 }
@@ -55,7 +57,8 @@ func TestInterruptedMessageIsRenewed(t *testing.T) {
 		s.runUntilIdle()
 		s.expectTexts(bob, id, message.Text)
 		sent, received := testutil.RequireValue(alice.GetMessage(message.ID)), testutil.RequireValue(bob.GetMessage(message.ID))
-		expectEqual(t, "state, round and tag", fmt.Sprintf("%s %d %x", sent.State, sent.Round, sent.Tag), fmt.Sprintf("delivered %d %x", received.Round, received.Tag))
+		expectEqual(t, "state, round and tag", fmt.Sprintf("%s %d %x", sent.State, sent.Round, sent.Tag),
+			fmt.Sprintf("delivered %d %x", received.Round, received.Tag))
 		expectEqual(t, "the window starts after the interruption", received.Round > resumeRound, true)
 	}
 }
@@ -68,13 +71,13 @@ func TestLateRequestCannotRevealOldTexts(t *testing.T) {
 		id := testutil.RequireValue(sender.AddContact(link, "", "")).ID
 		switch relation {
 		case "stranger":
-			testutil.PanicOnError(sender.db.Run(func() error { sender.outbox.removeEntries(sender.outbox.entries[0]); return nil }))
+			testutil.PanicOnError(sender.env.DB.Run(func() error { sender.outbox.RemoveEntries(sender.outbox.Entries[0]); return nil }))
 		case "declined":
 			s.runUntilIdle()
 			testutil.PanicOnError(victim.DeclineRequest(testutil.RequireValue(victim.ListRequests())[0].ID))
 		case "contact":
 			s.acceptRequests(victim)
-			sender.conversations.byID[parseIdentifier(id)].State = ConversationPending
+			sender.conversations.Table.ByID[schema.ParseID(id)].State = ConversationPending
 		}
 		s.alterSlot = omitAnnouncement
 		sender.sendText(id, "threat")
@@ -95,16 +98,16 @@ func TestWithheldSnapshotCannotRevealOldPosts(t *testing.T) {
 	testutil.RequireValue(victim.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: groupID})).Code, "", ""))
 	s.runUntilIdle()
 	testutil.RequireValue(admin.AcceptRequest(testutil.RequireValue(admin.ListRequests())[0].ID, ""))
-	conversation := admin.conversations.byID[parseIdentifier(groupID)]
-	s.runUntil(func() bool { return len(admin.outbox.listEntries(conversation, routeSnapshot)) > 0 })
-	snapshot := admin.outbox.listEntries(conversation, routeSnapshot)[0]
-	testutil.PanicOnError(admin.db.Run(func() error { admin.outbox.removeEntries(snapshot); return nil }))
+	conversation := admin.conversations.Table.ByID[schema.ParseID(groupID)]
+	s.runUntil(func() bool { return len(admin.outbox.ListEntries(conversation, schema.RouteSnapshot)) > 0 })
+	snapshot := admin.outbox.ListEntries(conversation, schema.RouteSnapshot)[0]
+	testutil.PanicOnError(admin.env.DB.Run(func() error { admin.outbox.RemoveEntries(snapshot); return nil }))
 	threat := admin.sendText(groupID, "threat")
 	s.runRounds(10)
 	expectEqual(t, "state of the threat", admin.getState(threat), MessageDelivered)
 	s.skipTime(almostMessageLifetime)
-	snapshot.isRemoved = false
-	testutil.PanicOnError(admin.db.Run(func() error { admin.outbox.appendEntry(snapshot); return nil }))
+	snapshot.IsRemoved = false
+	testutil.PanicOnError(admin.env.DB.Run(func() error { admin.outbox.AppendEntry(snapshot); return nil }))
 	s.runUntilIdle()
 	admin.sendText(groupID, "hello")
 	s.runUntilIdle()
@@ -128,9 +131,9 @@ func TestWithheldResendCannotShortenTheWindow(t *testing.T) {
 		renewalRound := s.round + 40
 		for s.round < renewalRound {
 			s.runRound()
-			for _, entry := range sender.outbox.entries {
-				if !entry.findRenewedID().isZero() {
-					entry.Fragments[0].retryRound = renewalRound + 1
+			for _, entry := range sender.outbox.Entries {
+				if !entry.FindRenewedID().IsZero() {
+					entry.Fragments[0].RetryRound = renewalRound + 1
 				}
 			}
 		}
@@ -159,8 +162,8 @@ func TestReplyCannotShowAnOldTextAgain(t *testing.T) {
 	expectEqual(t, "old quotation of the reader", getQuotedText(own.ID), "own")
 
 	shownCount := len(victim.listTexts(id))
-	testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
-		sender.composer.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindText}))
+	testutil.PanicOnError(sender.updateConversation(id, func(conversation *schema.Conversation) error {
+		sender.composer.SendPayload(conversation, payloads.NewContentPayload(franking.Content{Kind: franking.KindText}))
 		return nil
 	}))
 	s.runUntilIdle()
@@ -173,8 +176,8 @@ func TestRepeatedNameKeepsTheNewerEvidence(t *testing.T) {
 	sendTail := s.withholdTail(sender, id, content, 1<<60)
 	s.skipTime(23 * time.Hour)
 	newerRound := s.round
-	testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
-		sender.composer.sendPayload(conversation, newContentPayload(content))
+	testutil.PanicOnError(sender.updateConversation(id, func(conversation *schema.Conversation) error {
+		sender.composer.SendPayload(conversation, payloads.NewContentPayload(content))
 		return nil
 	}))
 	s.runRounds(10)

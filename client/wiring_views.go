@@ -1,34 +1,27 @@
 package client
 
-import "hushmarket.example/hush/internal/client/session"
+import "hushmarket.example/hush/client/internal/environment"
 
-// viewLayer holds what only the Client uses: the status, the session's settings, and listings.
+// viewLayer converts what the components hold to the values of the API.
 type viewLayer struct {
 	presenter presenter
 	status    statusTracker
-	control   sessionControl
 	views     conversationViews
 	pages     historyReader
 }
 
-func (l *viewLayer) wireComponents(env *environment, s *session.Session, tables *tableLayer, channels *channelLayer, direct *contactLayer, account *accountLayer, receiving *receiveLayer, slots *slotLayer, publisher *eventPublisher) {
-	l.presenter = presenter{
-		environment: env, conversations: &tables.conversations, authors: &tables.authors, messages: &tables.messages, links: &channels.links,
+func (c *Client) wireViews(env *environment.Environment) {
+	c.presenter = presenter{
+		Environment: env, conversations: &c.conversations.Table, authors: &c.conversations.Authors, messages: &c.messages, links: &c.links,
 	}
-	l.status = statusTracker{
-		environment: env, conversations: &tables.conversations, resends: &tables.resends, reports: &tables.reports,
-		connection: &channels.connection, live: &channels.live, readers: &channels.readers, readPolicy: &channels.readPolicy,
-		outbox: &channels.outbox, resender: &direct.resender, consumer: &receiving.consumer, publisher: publisher,
+	c.status = statusTracker{
+		Environment: env, conversations: &c.conversations.Table, resends: &c.resends, reports: &c.reports.Table, live: &c.readers.Live,
+		readers: &c.readers.Table, readPolicy: &c.readpolicy.Policy, outbox: &c.outbox, resender: &c.resender,
+		consumer: &c.receive.Consumer, publisher: &c.publisher, copies: &c.reports.Backups,
 	}
-	l.control = sessionControl{
-		environment: env, session: s, notices: &tables.notices, conversations: &tables.conversations, connection: &channels.connection,
-		live: &channels.live, outbox: &channels.outbox, consumer: &receiving.consumer, rounds: &slots.scheduler.rounds,
+	c.views = conversationViews{
+		Environment: env, conversations: &c.conversations.Table, authors: &c.conversations.Authors, messages: &c.messages,
+		resends: &c.resends, requests: &c.requests, timeline: &c.conversations.Timeline, presenter: &c.presenter,
 	}
-	l.views = conversationViews{
-		environment: env, conversations: &tables.conversations, authors: &tables.authors, messages: &tables.messages,
-		resends: &tables.resends, requests: &tables.requests, timeline: &tables.timeline, presenter: &l.presenter,
-	}
-	l.pages = historyReader{
-		environment: env, conversations: &tables.conversations, messages: &tables.messages, presenter: &l.presenter,
-	}
+	c.pages = historyReader{Environment: env, conversations: &c.conversations.Table, messages: &c.messages, presenter: &c.presenter}
 }

@@ -33,7 +33,9 @@ func cloneRecord(record onion.Record) onion.Record {
 
 // searchBuffer returns the position of the first buffered record from index on.
 func (c *Cursor) searchBuffer(index uint64) int {
-	position, _ := slices.BinarySearchFunc(c.buffered, index, func(held *bufferedRecord, index uint64) int { return cmp.Compare(held.Index, index) })
+	position, _ := slices.BinarySearchFunc(c.buffered, index, func(held *bufferedRecord, index uint64) int {
+		return cmp.Compare(held.Index, index)
+	})
 	return position
 }
 

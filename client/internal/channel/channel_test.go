@@ -157,7 +157,8 @@ func TestDishonestRepliesCannotInflateCursor(t *testing.T) {
 	var stalled, advancing Cursor
 	for round := uint64(1); round <= 10*readWindow; round++ {
 		stalled.FinishRead(Read{StartIndex: 0}, round, &onion.Result{Kind: onion.ResultRecords, Records: []onion.Record{{Index: round}}})
-		advancing.FinishRead(Read{StartIndex: advancing.NextIndex}, round, &onion.Result{Kind: onion.ResultRecords, RecordCount: 2 * round, Records: []onion.Record{{Index: 2*round + 1}}})
+		advancing.FinishRead(Read{StartIndex: advancing.NextIndex}, round,
+			&onion.Result{Kind: onion.ResultRecords, RecordCount: 2 * round, Records: []onion.Record{{Index: 2*round + 1}}})
 	}
 	if max(len(stalled.buffered), len(advancing.buffered)) > readWindow {
 		t.Fatalf("the cursors buffer %d and %d records, expected at most %d", len(stalled.buffered), len(advancing.buffered), readWindow)
@@ -166,7 +167,9 @@ func TestDishonestRepliesCannotInflateCursor(t *testing.T) {
 
 func TestCursorRejectsRecordAtMaximumIndex(t *testing.T) {
 	var cursor Cursor
-	cursor.FinishRead(Read{StartIndex: 0}, 1, &onion.Result{Kind: onion.ResultRecords, RecordCount: math.MaxUint64, Records: []onion.Record{{Index: math.MaxUint64}}})
+	cursor.FinishRead(Read{StartIndex: 0}, 1, &onion.Result{
+		Kind: onion.ResultRecords, RecordCount: math.MaxUint64, Records: []onion.Record{{Index: math.MaxUint64}},
+	})
 	if record := cursor.PeekRecord(); record != nil {
 		t.Fatalf("the cursor yields record %d, after which NextIndex overflows", record.Index)
 	}

@@ -30,7 +30,8 @@ type Cursor struct {
 	HintRounds []uint64
 	// OldestRound is a lower bound on the round of record NextIndex, while CountPending is not 0.
 	OldestRound uint64
-	// RereadRound is set by Rewind, and by a RecordCount below NextIndex. The caller passes it to SkipRecords for each record of an earlier round.
+	// RereadRound is set by Rewind, and by a RecordCount below NextIndex.
+	// The caller passes it to SkipRecords for each record of an earlier round.
 	RereadRound uint64 `cbor:",omitzero"`
 	// ProbeRound is the last argument of AddProbe. Until CountRound reaches it, the number of further records is unknown.
 	ProbeRound uint64 `cbor:",omitzero"`

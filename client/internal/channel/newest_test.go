@@ -36,7 +36,9 @@ type mailboxModel struct {
 
 func newMailboxModel() *mailboxModel {
 	period := Period{0, 1 << 30}
-	return &mailboxModel{mailbox: Mailbox{Period: period}, cursor: &Cursor{Period: period}, storedRecords: map[uint64][]byte{}, tails: map[Digest]*Fragment{}}
+	return &mailboxModel{
+		mailbox: Mailbox{Period: period}, cursor: &Cursor{Period: period}, storedRecords: map[uint64][]byte{}, tails: map[Digest]*Fragment{},
+	}
 }
 
 func (m *mailboxModel) writeEnvelope(fragmentCount int) {
@@ -188,7 +190,8 @@ func TestNewestFirstShowsEachEnvelopeOnce(t *testing.T) {
 				replies = slices.Delete(replies, position, position+1)
 			}
 			m.commitRecords(func() Verdict { return Verdict(drawCount("verdict", int(VerdictProcessed))) })
-			if next := m.cursor.NextIndex; next < uint64(len(m.records)) && (m.cursor.CountPending() == 0 || m.cursor.OldestRound > m.records[next].Round) {
+			if next := m.cursor.NextIndex; next < uint64(len(m.records)) &&
+				(m.cursor.CountPending() == 0 || m.cursor.OldestRound > m.records[next].Round) {
 				t.Fatalf("the cursor %+v misses the record %+v", m.cursor, m.records[next])
 			}
 			if bufferedCount := m.cursor.CountBuffered(); drawCount("isRestarted", 4) == 4 {

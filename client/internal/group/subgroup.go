@@ -99,7 +99,10 @@ func mergeSubgroups(plan []plannedSubgroup, created []*hushpb.Subgroup, creatorK
 			if len(created) == 0 {
 				return nil, false
 			}
-			subgroup = &hushpb.Subgroup{PublicKey: created[0].PublicKey, EphemeralKey: created[0].EphemeralKey, WrappedSecrets: created[0].WrappedSecrets, CreatorKey: creatorKey[:]}
+			subgroup = &hushpb.Subgroup{
+				PublicKey: created[0].PublicKey, EphemeralKey: created[0].EphemeralKey, WrappedSecrets: created[0].WrappedSecrets,
+				CreatorKey: creatorKey[:],
+			}
 			if created = created[1:]; !isSubgroupValid(subgroup) || countSubgroupMembers(subgroup) != len(planned.members) {
 				return nil, false
 			}
@@ -111,7 +114,8 @@ func mergeSubgroups(plan []plannedSubgroup, created []*hushpb.Subgroup, creatorK
 
 func isSubgroupValid(subgroup *hushpb.Subgroup) bool {
 	size := countSubgroupMembers(subgroup)
-	return len(subgroup.PublicKey) == 32 && franking.ValidatePublicKey([32]byte(subgroup.PublicKey)) == nil && len(subgroup.EphemeralKey) == 32 &&
+	return len(subgroup.PublicKey) == 32 && franking.ValidatePublicKey([32]byte(subgroup.PublicKey)) == nil &&
+		len(subgroup.EphemeralKey) == 32 &&
 		len(subgroup.CreatorKey) == 32 && len(subgroup.WrappedSecrets) == size*secretSize && minSubgroupSize <= size && size <= maxSubgroupSize
 }
 

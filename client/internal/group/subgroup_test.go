@@ -54,7 +54,8 @@ func TestRandomChangesKeepEverySecretFromRemovedMembers(t *testing.T) {
 		author, updated := pickMember(listAdmins(state.Roster)), newMembers(random.IntN(2)*random.IntN(30))
 		var removedKeys [][32]byte
 		start := random.IntN(len(state.Roster))
-		removed := append(slices.Clone(state.Roster[start:min(start+random.IntN(2)*random.IntN(25), len(state.Roster))]), pickMember(listAdmins(state.Roster)))
+		removed := append(slices.Clone(state.Roster[start:min(start+random.IntN(2)*random.IntN(25), len(state.Roster))]),
+			pickMember(listAdmins(state.Roster)))
 		for _, member := range removed {
 			if member != author && (!member.IsAdmin || step%4 == 0) {
 				removedKeys = append(removedKeys, member.MemberKey)
@@ -88,9 +89,11 @@ func TestChangeAfterADemotionReplacesThatAdminsSubgroups(t *testing.T) {
 	state := newStateOfSize(200)
 	first, second := state.Roster[0], state.Roster[1]
 	first.IsAdmin, second.IsAdmin = false, true
-	state = testutil.RequireValue(applyAs(state, state.Roster[0], testutil.RequireValue(state.BuildChange([]Member{first, second}, nil, false)), second))
+	state = testutil.RequireValue(applyAs(state, state.Roster[0],
+		testutil.RequireValue(state.BuildChange([]Member{first, second}, nil, false)), second))
 	state = testutil.RequireValue(applyAs(state, second, testutil.RequireValue(state.BuildChange(nil, nil, true)), second))
-	if len(state.subgroups) == 0 || slices.ContainsFunc(state.subgroups, func(s *hushpb.Subgroup) bool { return !bytes.Equal(s.CreatorKey, second.AuthorKey[:]) }) {
+	if len(state.subgroups) == 0 ||
+		slices.ContainsFunc(state.subgroups, func(s *hushpb.Subgroup) bool { return !bytes.Equal(s.CreatorKey, second.AuthorKey[:]) }) {
 		t.Fatal("expected only subgroups of the remaining admin")
 	}
 }

@@ -84,7 +84,8 @@ func TestTextHasTheNameOfItsRoundUnlessALossPrecedesIt(t *testing.T) {
 	expectEqual(t, "history without a loss", describeMessages(old, renamed, text), "New:text")
 	text.OriginalRound = projection.FindOriginalRound(10, 30, []projection.Interval{{FirstRound: 8, EndRound: 20}})
 	expectEqual(t, "history after a loss", describeMessages(old, renamed, text), "Old:text")
-	expectEqual(t, "round after an earlier loss", projection.FindOriginalRound(10, 30, []projection.Interval{{FirstRound: 2, EndRound: 9}}), 30)
+	expectEqual(t, "round after an earlier loss",
+		projection.FindOriginalRound(10, 30, []projection.Interval{{FirstRound: 2, EndRound: 9}}), 30)
 }
 
 func TestGroupHasTheLastStoredOfEachAdminsLastRenames(t *testing.T) {

@@ -132,7 +132,8 @@ func (s Sessions) Encrypt(plaintext []byte) (updated Sessions, ciphertext []byte
 		return nil, nil, err
 	}
 	stores := singleSessionStores{record: record.NewSessionFromState(state, nil)}
-	message, err := session.NewCipherFromSession(nil, stores, nil, stores, nil, messageSerializer{}).Encrypt(context.Background(), slices.Clip(plaintext))
+	message, err := session.NewCipherFromSession(nil, stores, nil, stores, nil, messageSerializer{}).Encrypt(context.Background(),
+		slices.Clip(plaintext))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -22,7 +22,10 @@ type Task struct {
 
 // NewReadTask returns the task that reads the mailbox at address from startIndex.
 func NewReadTask(address [onion.AddressSize]byte, startIndex uint64, handleResult func(*onion.Result)) *Task {
-	return &Task{Slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}}, HandleResult: handleResult}
+	return &Task{
+		Slot:         session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}},
+		HandleResult: handleResult,
+	}
 }
 
 // NewCursorTask returns the task that sends read to the mailbox at address.

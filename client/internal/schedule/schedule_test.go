@@ -79,7 +79,8 @@ func TestOrderOfSlots(t *testing.T) {
 		startSpareTask := func(*Plan) *Task { return NewReadTask([onion.AddressSize]byte{'s'}, 0, nil) }
 		for index := range strings.Fields(test.expected) {
 			var names []byte
-			for _, slot := range scheduler.FillRound(buildSharedOffer(uint64(10+index), 4), test.flows, test.deferred, startSpareTask)[onion.ClassWrite] {
+			for _, slot := range scheduler.FillRound(buildSharedOffer(uint64(10+index), 4), test.flows, test.deferred,
+				startSpareTask)[onion.ClassWrite] {
 				names = append(names, slot.Operation.Address[0])
 			}
 			rounds = append(rounds, string(names))
@@ -104,7 +105,9 @@ func TestEachTaskGetsOneResult(t *testing.T) {
 		scheduler.FinishRound(outcome, func(round uint64) { replyRounds = append(replyRounds, round) })
 		scheduler.AbandonRounds()
 	}
-	if expected := []onion.ResultKind{onion.ResultStored, onion.ResultNone, onion.ResultNone}; !slices.Equal(kinds, expected) || !slices.Equal(replyRounds, []uint64{2}) {
+	if expected := []onion.ResultKind{
+		onion.ResultStored, onion.ResultNone, onion.ResultNone,
+	}; !slices.Equal(kinds, expected) || !slices.Equal(replyRounds, []uint64{2}) {
 		t.Fatalf("the results are %v with replies in %v, expected %v with a reply in round 2", kinds, replyRounds, expected)
 	}
 }

@@ -13,7 +13,8 @@ import (
 // Nothing writes the lock file, so its change time is that of its creation or its last copy. The value is empty if unknown.
 func GetFileID(directory string) string {
 	var database, lock unix.Stat_t
-	if unix.Stat(filepath.Join(directory, databaseFileName), &database) != nil || unix.Stat(filepath.Join(directory, lockFileName), &lock) != nil {
+	if unix.Stat(filepath.Join(directory, databaseFileName), &database) != nil ||
+		unix.Stat(filepath.Join(directory, lockFileName), &lock) != nil {
 		return ""
 	}
 	return fmt.Sprint(database.Ino, " ", lock.Ctim.Nano())

@@ -54,7 +54,8 @@ func openDatabase(directory, passphrase string, isChecked bool) (*sqliteStore, e
 
 // classifyError turns a failed checksum, which SQLite calls a disk I/O error, into ErrDamaged.
 func (s *sqliteStore) classifyError(err error) error {
-	if errors.Is(err, sqlite3.IOERR_DATA) || errors.Is(err, sqlite3.IOERR_SHORT_READ) || errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.NOTADB) {
+	if errors.Is(err, sqlite3.IOERR_DATA) || errors.Is(err, sqlite3.IOERR_SHORT_READ) || errors.Is(err, sqlite3.CORRUPT) ||
+		errors.Is(err, sqlite3.NOTADB) {
 		return markDamaged(s.directory, databaseFileName, errors.New("a page is missing or fails its checksum"))
 	}
 	if errors.Is(err, sqlite3.FULL) && !errors.Is(err, syscall.ENOSPC) { // A rollback makes the library forget the system's error.

@@ -29,7 +29,9 @@ func TestBackendsMatchAMap(t *testing.T) {
 			if model[string(key)] = value; value == "" {
 				delete(model, string(key))
 			}
-			expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(key string) bool { return key < string(span.Start) || key >= string(span.End) })
+			expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(key string) bool {
+				return key < string(span.Start) || key >= string(span.End)
+			})
 			if span.IsDescending {
 				slices.Reverse(expected)
 			}
@@ -97,7 +99,8 @@ func TestFilesAreEncryptedErasedAndChecked(t *testing.T) {
 			t.Errorf("%s holds plaintext", file.Name())
 		}
 		for offset := 0; offset+4096 <= len(contents); offset += 4096 {
-			plaintext = append(plaintext, adiantum.New(key[:]).Decrypt(contents[offset:][:4096], binary.LittleEndian.AppendUint64(nil, uint64(offset)))...)
+			plaintext = append(plaintext,
+				adiantum.New(key[:]).Decrypt(contents[offset:][:4096], binary.LittleEndian.AppendUint64(nil, uint64(offset)))...)
 		}
 	}
 	if hasKept, hasDeleted := bytes.Contains(plaintext, []byte("kept")), bytes.Contains(plaintext, []byte("deleted")); !hasKept || hasDeleted {

@@ -1,0 +1,243 @@
+package accountsync
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/account"
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/schedule"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/onion"
+)
+
+// The profile log is a channel that only the copies of one profile can read. A client writes an entry when
+// it first goes online after being opened, and whenever a register (environment/account.go) changes. An entry that it
+// did not write proves that its state is old, or that another copy runs.
+
+// replayTimeout is the time after which a replay writes another entry, because the mailbox has lost the first.
+const replayTimeout = time.Minute
+
+const (
+	// LogActivityInterval is the length of a lease: see recovery/lease.go.
+	LogActivityInterval = 10 * time.Minute
+	// logRefreshInterval is the age at which the permanent registers are logged again. They thus outlive
+	// a profile's last time online by directory.MessageLifetime less this interval.
+	logRefreshInterval = 24 * time.Hour
+)
+
+// Log writes the log. Its state is that of this run.
+type Log struct {
+	*environment.Environment
+	conversations *conversations.Table
+	readers       *readers.Table
+	outbox        *outbox.Outbox
+	applier       *Applier
+
+	// needsEntry makes the next entry due even if no register has changed.
+	needsEntry bool
+	// FirstRound is the round of this run's first entry, once that has been read back.
+	FirstRound uint64
+	// OpenRound is the first round that this run filled. hasReadEarlierRuns holds once the entries before it have been read.
+	OpenRound          uint64
+	hasReadEarlierRuns bool
+	// write is the entry that is being written, or nil. After a crash, a new entry repeats its registers.
+	write       *logWrite
+	servedRound uint64
+	// StoredRound is that of the newest entry of this run.
+	StoredRound uint64
+	// refreshes holds the unfinished entries that repeat the permanent registers, which are next examined in refreshRound.
+	refreshes                        []*logWrite
+	refreshRound, refreshServedRound uint64
+	// checkpointRound is when the groups are next examined for a due checkpoint.
+	checkpointRound uint64
+}
+
+type logWrite struct {
+	registers []account.Register
+	// unsent holds the fragments that are neither stored nor in flight.
+	unsent        []channel.Fragment
+	inFlightCount int
+}
+
+// EnableProfileLog is called for a profile that is on disk or in a backup. No other profile can have a copy.
+func (l *Log) EnableProfileLog() error {
+	if l.readers.LogReader == nil {
+		l.Profile.HasLog = true
+		l.DB.SaveRecord(&l.Profile)
+		key := channel.Key(symmetric.ComputeMAC(l.Profile.Identity.Private[:], []byte(readers.LabelLogChannel), l.Network.ID[:]))
+		l.readers.WatchLog(key)
+		l.needsEntry = true
+		l.applier.recordFacts()
+	}
+	return nil
+}
+
+// RepeatRunEntry follows a loss, which may include the only entry that tells an older copy of this run.
+func (l *Log) RepeatRunEntry() { l.needsEntry, l.StoredRound = true, 0 }
+
+// mayHaveLostRunEntry reports whether a text may be written in round, after an interruption whose indexes are unread.
+func (l *Log) mayHaveLostRunEntry(round uint64) bool {
+	return l.StoredRound != 0 && round > max(l.Clock.IndexRound, l.StoredRound)+l.Network.CountRoundsCeil(schema.MinInterruption) &&
+		slices.ContainsFunc(l.outbox.Entries, func(entry *schema.OutboxEntry) bool { return !entry.MessageID.IsZero() })
+}
+
+// AppendLogFlow adds the writes of the log. The member's own messages precede them, except during a
+// replay, and for the first entry of a run: only that entry tells an older copy that the run has sent anything.
+func (l *Log) AppendLogFlow(flows []schedule.Flow, round uint64) []schedule.Flow {
+	if l.readers.LogReader == nil {
+		return flows
+	}
+	l.OpenRound = cmp.Or(l.OpenRound, round)
+	if !l.hasReadEarlierRuns {
+		l.hasReadEarlierRuns = l.FirstRound != 0 || l.Clock.IndexRound+1 >= l.OpenRound && !l.readers.LogReader.HasPendingRecord(l.OpenRound-1)
+	}
+	if day := l.Clock.FindDay(l.Clock.IndexRound); day > l.Profile.LogKey.Day+1 && len(l.readers.LogReader.Cursors) == 0 && l.write == nil {
+		l.Profile.LogKey = l.Profile.LogKey.AdvanceTo(day - 1)
+		l.DB.SaveRecord(&l.Profile)
+	}
+	if l.mayHaveLostRunEntry(round) {
+		l.RepeatRunEntry()
+	}
+	if l.write == nil && (l.needsEntry || l.Account.HasUnlogged(false)) {
+		l.write, _ = l.buildLogWrite(round, slices.DeleteFunc(l.Account.ListUnlogged(), isCheckpoint))
+		l.needsEntry = false
+	}
+	flows = l.appendRefreshFlow(flows, round)
+	if l.write == nil {
+		return flows
+	}
+	isAwaited := slices.ContainsFunc(l.outbox.Entries, func(entry *schema.OutboxEntry) bool {
+		return l.isUnlogged(l.conversations.ByID[entry.ConversationID])
+	})
+	return append(flows, schedule.Flow{
+		IsBulk: l.Profile.Replay == nil && l.StoredRound != 0 && !isAwaited, ServedRound: &l.servedRound,
+		StartTask: func(plan *schedule.Plan) *schedule.Task {
+			return l.startLogWrite(plan, l.write)
+		},
+	})
+}
+
+// appendRefreshFlow starts in the first round of a run, and waits for no other entry, so that a short run completes it too.
+func (l *Log) appendRefreshFlow(flows []schedule.Flow, round uint64) []schedule.Flow {
+	if round >= l.checkpointRound && !l.MayBeOutdated() && l.applier.hasReadGroups(l.FirstRound) {
+		l.checkpointRound = round + l.Network.CountRounds(LogActivityInterval)
+		if l.applier.recordCheckpoints() {
+			l.checkpointRound = round + l.Network.CountRoundsCeil(checkpointRetryInterval)
+		}
+	}
+	lacksOnlyCheckpoints := l.Account.HasUnlogged(true) && !l.Account.HasUnlogged(false)
+	if len(l.refreshes) == 0 && (round >= l.refreshRound || lacksOnlyCheckpoints) && l.Profile.Replay == nil {
+		l.refreshRound = round + l.Network.CountRounds(LogActivityInterval)
+		due := l.Account.ListRefreshes(round - min(round, l.Network.CountRounds(logRefreshInterval)))
+		due = append(due, slices.DeleteFunc(l.Account.ListUnlogged(), func(record *account.Record) bool { return !isCheckpoint(record) })...)
+		for len(due) > 0 {
+			var write *logWrite
+			write, due = l.buildLogWrite(round, due)
+			l.refreshes = append(l.refreshes, write)
+		}
+	}
+	if len(l.refreshes) == 0 {
+		return flows
+	}
+	return append(flows, schedule.Flow{IsBulk: true, ServedRound: &l.refreshServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
+		for _, write := range l.refreshes {
+			if task := l.startLogWrite(plan, write); task != nil {
+				return task
+			}
+		}
+		return nil
+	}})
+}
+
+func isCheckpoint(record *account.Record) bool { return record.Key.Kind == account.KindCheckpoint }
+
+// buildLogWrite returns an entry with a prefix of records, and the other records.
+func (l *Log) buildLogWrite(round uint64, records []*account.Record) (*logWrite, []*account.Record) {
+	entry := account.Entry{RunID: l.Account.RunID, Nonce: schema.GenerateID()}
+	records = entry.AddRecords(records)
+	envelope := l.Profile.LogKey.AdvanceTo(l.Clock.FindDay(round)).SealEntry(entry)
+	database.PutTransient(&l.DB, schema.BuildScopedKey(readers.LogOwnerID, schema.DeriveID(envelope)), round, true)
+	return &logWrite{registers: entry.Registers, unsent: channel.Split(envelope, l.Network.OnionLayout.RecordBodySize, true)}, records
+}
+
+// startLogWrite may store a fragment twice, in two periods. Readers drop the repeated entry.
+func (l *Log) startLogWrite(plan *schedule.Plan, write *logWrite) *schedule.Task {
+	if len(write.unsent) == 0 {
+		return nil
+	}
+	fragment, mailbox := write.unsent[0], channel.Mailbox{
+		Key: l.readers.LogReader.Key, Period: channel.FindPeriod(l.Network, plan.Round, true),
+	}
+	write.unsent = write.unsent[1:]
+	write.inFlightCount++
+	operation := onion.Operation{
+		Kind: onion.OperationWrite, Address: mailbox.DeriveAddress(), Bucket: directory.BucketOf(l.Profile.BucketValue, plan.Keys.BucketBits),
+		Hint: mailbox.Key.DeriveHintKey().ComputeHint(plan.Round, plan.TakeOrdinal(mailbox.Key), true),
+	}
+	operation.WriteID, operation.Body = mailbox.Seal(fragment, 0, l.Network.OnionLayout.RecordBodySize)
+	return &schedule.Task{Slot: session.Slot{Operation: operation}, HandleResult: func(result *onion.Result) {
+		write.inFlightCount--
+		if result.Kind != onion.ResultStored {
+			write.unsent = append(write.unsent, fragment)
+		} else if write.inFlightCount+len(write.unsent) == 0 {
+			if write == l.write {
+				l.write, l.StoredRound = nil, result.Round
+			}
+			l.refreshes = slices.DeleteFunc(l.refreshes, func(other *logWrite) bool { return other == write })
+			for _, register := range write.registers {
+				l.Account.MarkLogged(register, result.Round)
+			}
+		}
+	}}
+}
+
+// isUnlogged reports whether the log lacks the conversation's keys or timer, so that its envelopes must wait.
+// The other side would otherwise write to a conversation that no older copy of the profile can recover.
+func (l *Log) isUnlogged(conversation *schema.Conversation) bool {
+	if !l.Profile.HasLog || !l.Account.HasUnlogged(false) {
+		return false
+	}
+	if conversation.Group != nil {
+		id := schema.GetMembershipID(conversation)
+		return l.Account.IsUnlogged(id.BuildRegisterKey(account.KindMembershipStart)) ||
+			l.Account.IsUnlogged(id.BuildRegisterKey(account.KindMembershipEnd))
+	}
+	return l.Account.IsUnlogged(conversation.ID.BuildRegisterKey(account.KindContact)) ||
+		slices.ContainsFunc(l.Account.ListSeries(conversation.ID.BuildRegisterKey(account.KindTimer)), func(change *account.Record) bool {
+			return change.LoggedRound == 0
+		})
+}
+
+// MayBeOutdated reports whether the log may hold another copy's writes that this run has not applied.
+func (l *Log) MayBeOutdated() bool {
+	return l.Profile.HasLog && (l.FirstRound == 0 || l.Profile.Replay != nil)
+}
+
+// RequestEntry makes the next entry due, even if no register has changed.
+func (l *Log) RequestEntry() { l.needsEntry = true }
+
+// RetryLostEntry writes another entry if a replay has waited for replayTimeout.
+func (l *Log) RetryLostEntry() {
+	if l.write == nil && len(l.readers.LogReader.Cursors) == 0 && l.Clock.IndexRound > l.StoredRound+l.Network.CountRounds(replayTimeout) {
+		l.needsEntry = true
+	}
+}
+
+// MarkRunRead takes an entry of this profile that round stored, and reports whether it is the first of this run.
+func (l *Log) MarkRunRead(entry account.Entry, round uint64) (isFirst bool) {
+	isFirst = entry.RunID == l.Account.RunID && l.FirstRound == 0
+	if isFirst {
+		l.FirstRound = round
+	}
+	return isFirst
+}

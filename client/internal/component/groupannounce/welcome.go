@@ -1,0 +1,145 @@
+package groupannounce
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/authentication"
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/composer"
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/grouphistory"
+	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/component/requests"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// Welcomer sends an admin's answers to requests: welcomes, snapshots and refusals.
+type Welcomer struct {
+	*environment.Environment
+	authors   *conversations.Authors
+	timeline  *conversations.Timeline
+	messages  *messages.Table
+	requests  *requests.Table
+	outbox    *outbox.Outbox
+	composer  *composer.Composer
+	announcer *Announcer
+}
+
+// SendWelcomes welcomes the members of the intents that match.
+func (w *Welcomer) SendWelcomes(conversation *schema.Conversation, isMatch func(schema.Intent) bool) {
+	w.WelcomeMembers(conversation, slices.DeleteFunc(slices.Clone(conversation.Group.Intents), func(i schema.Intent) bool {
+		return !isMatch(i)
+	}))
+}
+
+// WelcomeMembers sends each member of intents the first version that it lacks, from which it derives the later ones.
+func (w *Welcomer) WelcomeMembers(conversation *schema.Conversation, intents []schema.Intent) {
+	if len(intents) == 0 {
+		return
+	}
+	g, additionTimes := conversation.Group, w.timeline.MapEntryTimes(conversation)
+	isAddedBy := func(version *group.Version, member group.Member) bool {
+		return additionTimes[member.MemberKey] == w.Network.CloseTime(version.Round).UnixMilli() ||
+			version.Parent != nil && version.Parent.FindRole(member) == group.RoleNone
+	}
+	var versions []*group.Version
+	current, recipients := &group.Version{State: g.State, Round: g.VersionRound}, map[channel.Key][]schema.Intent{}
+	for _, i := range intents {
+		version := current
+		if !isAddedBy(current, i.Member) && (!i.HasVersion || i.MissedRound != 0) {
+			version = cmp.Or(w.findFirstMissingVersion(conversation, i), current)
+		}
+		if recipients[version.Key] == nil {
+			versions = append(versions, version)
+		}
+		recipients[version.Key] = append(recipients[version.Key], i)
+	}
+	for _, version := range versions {
+		w.sendVersion(conversation, version, recipients[version.Key], func(i schema.Intent) bool { return !isAddedBy(version, i.Member) })
+	}
+}
+
+// findFirstMissingVersion returns the oldest version of the chain that the member of i is entitled to, lacks, and can follow, or nil.
+func (w *Welcomer) findFirstMissingVersion(conversation *schema.Conversation, i schema.Intent) *group.Version {
+	for _, version := range grouphistory.ResolveGroup(w.Environment, conversation).ListVersionsOfMember(i.Member) {
+		if successor := version.GetSuccessor(); version.Round >= i.MissedRound && !version.HasWrongKey() &&
+			(successor == nil || !w.Clock.IsExpired(successor.Round)) {
+			return version
+		}
+	}
+	return nil
+}
+
+func (w *Welcomer) sendVersion(
+	conversation *schema.Conversation, version *group.Version, intents []schema.Intent, skipsVersions func(schema.Intent) bool,
+) {
+	snapshot := w.authors.EncodeSnapshot(conversation, version.State)
+	key := group.DeriveSnapshotKey(snapshot)
+	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: version.Round}
+	// The members of the approvals then read the snapshot while it is written.
+	w.sendApprovals(conversation, slices.DeleteFunc(slices.Clone(intents), skipsVersions), welcome)
+	w.outbox.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteSnapshot, Key: key}, snapshot, nil)
+	for _, added := range intents {
+		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.Profile.NewAnnouncementPayload())
+		own := &hushpb.GroupWelcome{
+			SnapshotKey: key[:], Round: version.Round, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound,
+		}
+		if added.MissedRound != 0 {
+			own.AdditionRound = w.findNewestAdditionRound(conversation)
+		}
+		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: own}
+		w.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)
+	}
+}
+
+// findNewestAdditionRound returns a round after which the group has gained no member, or 0 if the history shows no addition.
+func (w *Welcomer) findNewestAdditionRound(conversation *schema.Conversation) uint64 {
+	times := w.timeline.ListAdditionTimes(conversation)
+	if len(times) == 0 {
+		return 0
+	}
+	return w.Network.RoundAt(time.UnixMilli(times[len(times)-1]))
+}
+
+func (w *Welcomer) sendAnswer(conversation *schema.Conversation, memberKey [32]byte, destination schema.Route, payload *hushpb.Payload) {
+	w.outbox.EnqueueEnvelope(conversation, destination,
+		authentication.AppendWelcomeMAC(&w.Profile, w.composer.EncodePayload(conversation, payload), memberKey, destination.Key), payload)
+	w.DB.SaveRecord(conversation)
+}
+
+// SendRefusal sends nothing if answers fill half of the outbox, since others decide how many requests there are.
+func (w *Welcomer) SendRefusal(
+	conversation *schema.Conversation, memberKey [32]byte, destination schema.Route, refusal hushpb.GroupRefusal,
+) {
+	if len(w.outbox.ListEntries(conversation, schema.RouteWelcome)) < schema.MaxOutboxSize/2 && w.outbox.CheckSpace() == nil &&
+		!w.Profile.IsBlocked(memberKey) {
+		w.sendAnswer(conversation, memberKey, destination, &hushpb.Payload{Control: &hushpb.Payload_GroupRefusal{GroupRefusal: refusal}})
+	}
+}
+
+// ReturnRequests tells the unanswered requesters that this member is no longer an admin.
+func (w *Welcomer) ReturnRequests(conversation *schema.Conversation) {
+	for _, request := range w.requests.TakeRequests(conversation.ID) {
+		if message := w.messages.FindMessage(request.MessageID); message != nil && !w.Profile.IsBlocked(message.Author) {
+			w.SendRefusal(conversation, message.Author, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+			w.timeline.InsertEvent(conversation, w.Clock.GetCurrentRound(), schema.HistoryEvent{
+				Kind: schema.HistoryRequestReturned, Subject: w.authors.DescribeMember(conversation, message.Author),
+			})
+		}
+	}
+}
+
+// ListRequesters returns the roster entries that the group's unanswered requests ask for.
+func (w *Welcomer) ListRequesters(conversation *schema.Conversation) (requesters []group.Member) {
+	for _, request := range database.ListValues[requests.RequestRecord](&w.DB, schema.TableRequests.BuildKey(conversation.ID[:])) {
+		requesters = append(requesters, group.Member{MemberKey: w.messages.FindMessage(request.MessageID).Author, AuthorKey: request.AuthorKey})
+	}
+	return requesters
+}

@@ -1,0 +1,43 @@
+package groupchanges
+
+import (
+	"hushmarket.example/hush/client/internal/component/grouphistory"
+	"hushmarket.example/hush/client/internal/component/groupintents"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// The last two admins can leave on different sides of a loss. The first remaining member of the roster then promotes itself, in a
+// change that carries their signed departures. It writes that among the posts, because only admins can write the channel of changes.
+
+// verifySuccession reports whether envelope is the change with which the heir of state promotes itself.
+func (c *Changes) verifySuccession(conversation *schema.Conversation, state *group.State, envelope []byte) bool {
+	author, encoded, isSigned := state.VerifyPost(conversation.ID[:], envelope)
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](encoded)
+	change := payload.GetGroupChange()
+	if !isSigned || len(change.GetDepartures()) == 0 || len(change.Departures) >= len(state.Roster) {
+		return false
+	}
+	parent, isVerifiable := grouphistory.ResolveGroup(c.Environment, conversation).FindVersion(state.Key), true
+	if parent == nil {
+		return false
+	}
+	var departedKeys [][32]byte
+	for _, departure := range change.Departures {
+		member, isValid, isUnknown := groupintents.VerifyDeparture(c.Environment, conversation, parent, departure)
+		if !isValid && !isUnknown {
+			return false
+		}
+		departedKeys, isVerifiable = append(departedKeys, member.MemberKey), isVerifiable && isValid
+	}
+	if !state.IsSuccession(author, change, departedKeys) {
+		return false
+	}
+	if g := conversation.Group; !isVerifiable && g.IsCurrentChannel(state.Key) { // Earlier members may follow it, or it is a replay.
+		g.MayBeStale, g.Divergence = true, &schema.Divergence{AdminKey: author.MemberKey, Round: c.Clock.GetCurrentRound()}
+		c.notices.AddNotice(schema.NoticeGroupDiverged, conversation.ID, c.Clock.GetNetworkTime())
+		c.conversations.SaveConversation(conversation)
+	}
+	return isVerifiable
+}

@@ -1,0 +1,316 @@
+package messages
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+// Table stores texts, names and requests, in order and once each, with their evidence and their expiry.
+type Table struct {
+	*environment.Environment
+	conversations *conversations.Table
+	authors       *conversations.Authors
+	timeline      *conversations.Timeline
+	notices       *conversations.Notices
+
+	// nextExpiryMs is at most the earliest expiry of a disappearing message.
+	nextExpiryMs int64
+}
+
+// insertRow stores the row of an update, unless another transmission has.
+func (t *Table) insertRow(conversation *schema.Conversation, message *schema.Message, round uint64) {
+	message.ConversationID = conversation.ID
+	if t.refreshPosition(message) {
+		return
+	}
+	t.DB.SaveRecord(conversation)
+	t.relocateRow(nil, message, round)
+	if message.Evidence != nil {
+		t.DB.Put(schema.TableEvidence.BuildKey(message.ID[:]), message.Evidence)
+	}
+}
+
+// relocateRow stores message and its indexes at the position of round. previousKey is nil for a new row.
+func (t *Table) relocateRow(previousKey []byte, message *schema.Message, round uint64) {
+	if previousKey != nil {
+		t.DB.Delete(previousKey)
+		if message.IsUnread {
+			t.DB.Delete(schema.TableUnread.BuildKey(previousKey))
+		}
+	}
+	message.Position = round
+	id, key := message.ID, message.BuildKey()
+	t.DB.PutValue(key, message)
+	t.DB.Put(schema.TableMessageKeys.BuildKey(id[:]), key)
+	if message.IsUnread {
+		t.DB.Put(schema.TableUnread.BuildKey(key), id[:])
+	}
+}
+
+func (t *Table) moveRow(id schema.ID, round uint64) {
+	if message := t.FindMessage(id); message != nil {
+		t.relocateRow(message.BuildKey(), message, round)
+	}
+}
+
+// refreshPosition reports whether message has a row, which may have moved since it was loaded.
+func (t *Table) refreshPosition(message *schema.Message) bool {
+	key := t.DB.Get(schema.TableMessageKeys.BuildKey(message.ID[:]))
+	if key != nil {
+		message.Position = binary.BigEndian.Uint64(key[1+len(schema.ID{}):])
+	}
+	return key != nil
+}
+
+// PutMessage stores a change of the local state of message.
+func (t *Table) PutMessage(message *schema.Message) {
+	if message.Author == t.Profile.MemberKey && message.State != schema.MessageSaved && message.State != schema.MessageRetrying {
+		t.syncOwnText(message)
+	}
+	if t.refreshPosition(message) {
+		t.DB.PutValue(message.BuildKey(), message)
+	}
+}
+
+// SaveState is PutMessage for a change that the subscribers are told of.
+func (t *Table) SaveState(message *schema.Message) {
+	t.PutMessage(message)
+	t.EmitMessage(schema.EventMessageState, message)
+}
+
+func (t *Table) FindMessage(id schema.ID) *schema.Message {
+	message := new(schema.Message)
+	if key := t.DB.Get(schema.TableMessageKeys.BuildKey(id[:])); key == nil || !t.DB.LoadValue(key, message) {
+		return nil
+	}
+	return message
+}
+
+// GetMessage also accepts a former ID of a resealed text.
+func (t *Table) GetMessage(messageID string) (*schema.Message, error) {
+	for id := new(schema.ParseID(messageID)); id != nil; id = database.FindTransient[schema.ID](&t.DB,
+		schema.TableResealedIDs.BuildKey(id[:])) {
+		if message := t.FindMessage(*id); message != nil {
+			return message, nil
+		}
+	}
+	return nil, fmt.Errorf("message %.40q %w", messageID, schema.ErrNotFound)
+}
+
+func (t *Table) GetHistoryMessage(conversationID schema.ID, messageID string) (*schema.Message, error) {
+	message, err := t.GetMessage(messageID)
+	if err == nil && (message.ConversationID != conversationID || !message.IsInHistory()) {
+		return nil, fmt.Errorf("message %.40q %w in this conversation", messageID, schema.ErrNotFound)
+	}
+	return message, err
+}
+
+// ScanTexts yields a conversation's history, oldest first. The caller must not write meanwhile.
+func (t *Table) ScanTexts(conversation *schema.Conversation) iter.Seq[*schema.Message] {
+	return database.ScanValues[schema.Message](&t.DB, store.SelectPrefix(schema.TableHistory.BuildKey(conversation.ID[:])))
+}
+
+// MaxReorderDistance is how many texts a scan for a round reads beyond the first earlier one. Rounds only roughly order a history.
+const MaxReorderDistance = 256
+
+// ScanTextsBackward is ScanTexts, newest first.
+func (t *Table) ScanTextsBackward(conversation *schema.Conversation) iter.Seq[*schema.Message] {
+	span := store.SelectPrefix(schema.TableHistory.BuildKey(conversation.ID[:]))
+	span.IsDescending = true
+	return database.ScanValues[schema.Message](&t.DB, span)
+}
+
+// LoadEvidence returns the encoded report of an incoming message, which the caller must not modify.
+func (t *Table) LoadEvidence(message *schema.Message) []byte {
+	return t.DB.Get(schema.TableEvidence.BuildKey(message.ID[:]))
+}
+
+// ListReferencedMessages returns the first limit messages whose IDs are the values in span.
+func (t *Table) ListReferencedMessages(span store.Span, limit int) (messages []*schema.Message) {
+	for _, id := range t.DB.Scan(span) {
+		if message := t.FindMessage(schema.ID(id)); message != nil {
+			messages = append(messages, message)
+		}
+		if len(messages) == limit {
+			break
+		}
+	}
+	return messages
+}
+
+func (t *Table) clearUnread(message *schema.Message) {
+	conversation := t.conversations.ByID[message.ConversationID]
+	if t.refreshPosition(message) && message.IsUnread {
+		message.IsUnread = false
+		conversation.UnreadCount--
+		t.DB.Delete(schema.TableUnread.BuildKey(message.BuildKey()))
+		t.DB.SaveRecord(conversation)
+	}
+	t.conversations.EmitConversation(conversation)
+}
+
+// markUnread undoes clearUnread.
+func (t *Table) markUnread(message *schema.Message) {
+	conversation := t.conversations.ByID[message.ConversationID]
+	message.IsUnread = true
+	conversation.UnreadCount++
+	t.DB.SaveRecord(conversation)
+	t.refreshPosition(message)
+	t.relocateRow(nil, message, message.Position)
+}
+
+// DeleteMessage erases a row and its evidence, and the update of a text.
+func (t *Table) DeleteMessage(message *schema.Message) {
+	t.clearUnread(message)
+	t.RemoveFailure(message)
+	t.TakeHeldEntry(message)
+	t.DB.Delete(message.BuildKey())
+	t.DB.Delete(buildExpiryKey(message))
+	t.DB.Delete(schema.TableMessageKeys.BuildKey(message.ID[:]))
+	t.DB.Delete(schema.TableEvidence.BuildKey(message.ID[:]))
+	if message.Author == t.Profile.MemberKey {
+		t.DB.Delete(schema.BuildSentEnvelopeKey(message.ConversationID, message.ID))
+		t.RecordSentMark(message, message.Sequence)
+		if message.Seed != nil { // The contact would return it after a restore.
+			t.MarkReceivedFrom(message.ConversationID, message.ID, message.Round)
+		}
+	}
+	t.eraseUpdate(message)
+	if message.IsCollapsed {
+		t.DB.Delete(schema.BuildEventKey(message.ConversationID, message.GetPosition()))
+	}
+}
+
+// SelectUnread returns the span of the references to a conversation's unread texts.
+func SelectUnread(conversationID schema.ID) store.Span {
+	return store.SelectPrefix(schema.TableUnread.BuildKey(schema.TableHistory.BuildKey(conversationID[:])))
+}
+
+// MarkSpanRead marks the first limit texts of span, a part of SelectUnread, as read, except the disappearing ones
+// whose keys precede firstTimedKey. It removes those limit texts from span, and returns their number.
+func (t *Table) MarkSpanRead(span *store.Span, firstTimedKey []byte, limit int) int {
+	messages := t.ListReferencedMessages(*span, limit)
+	for _, message := range messages {
+		key := message.BuildKey()
+		span.Start = schema.TableUnread.BuildKey(key, []byte{0})
+		if message.TimerSeconds != 0 && bytes.Compare(key, firstTimedKey) < 0 {
+			continue
+		}
+		earlier := store.Span{Start: SelectUnread(message.ConversationID).Start, End: schema.TableUnread.BuildKey(key)}
+		// A mark covers the earlier texts too, and a restore would drop one that has stayed unread.
+		if firstTimedKey == nil || len(t.ListReferencedMessages(earlier, 1)) == 0 {
+			t.recordReadMark(message)
+		}
+		t.clearUnread(message)
+		t.StartTimer(message)
+		t.PutMessage(message)
+	}
+	return len(messages)
+}
+
+func (t *Table) AddFailure(message *schema.Message) {
+	conversation := t.conversations.ByID[message.ConversationID]
+	conversation.FailedIDs = schema.AppendBounded(conversation.FailedIDs, message.ID, schema.MaxOutboxSize)
+	t.conversations.SaveConversation(conversation)
+}
+
+func (t *Table) RemoveFailure(message *schema.Message) {
+	conversation := t.conversations.ByID[message.ConversationID]
+	if index := slices.Index(conversation.FailedIDs, message.ID); index >= 0 {
+		conversation.FailedIDs = slices.Delete(conversation.FailedIDs, index, index+1)
+		t.DB.SaveRecord(conversation)
+	}
+}
+
+// ListHeldEntries returns the held entries of one conversation, or of all if conversationID is nil.
+func (t *Table) ListHeldEntries(conversationID []byte) []*schema.OutboxEntry {
+	return database.ListValues[schema.OutboxEntry](&t.DB, schema.TableHeld.BuildKey(conversationID))
+}
+
+// CountHeldTexts returns the number of a conversation's texts in MessageHeld.
+func (t *Table) CountHeldTexts(conversationID schema.ID) (count int) {
+	prefix := schema.TableHeld.BuildKey(conversationID[:])
+	for key := range t.DB.Scan(store.SelectPrefix(prefix)) {
+		if len(key) == len(prefix)+len(schema.ID{}) {
+			count++
+		}
+	}
+	return count
+}
+
+// TakeHeldEntry removes and returns the entry of message, or returns nil unless message is held.
+func (t *Table) TakeHeldEntry(message *schema.Message) *schema.OutboxEntry {
+	key, entry := schema.TableHeld.BuildKey(message.ConversationID[:], message.ID[:]), new(schema.OutboxEntry)
+	if message.State != schema.MessageHeld || !t.DB.LoadValue(key, entry) {
+		return nil
+	}
+	t.DB.Delete(key)
+	return entry
+}
+
+// SettleHeldMessage follows evidence that the lost profile stored message in round.
+func (t *Table) SettleHeldMessage(message *schema.Message, round uint64) {
+	if entry := t.TakeHeldEntry(message); entry != nil {
+		message.MarkDelivered(entry, round)
+		t.StartTimer(message)
+		t.SaveState(message)
+	}
+}
+
+// ListUnacceptedMessages returns what the conversation holds from members who are not, or not yet, part of it.
+func (t *Table) ListUnacceptedMessages(conversation *schema.Conversation) []*schema.Message {
+	g, id := conversation.Group, conversation.ID[:]
+	if g == nil && conversation.IsListed() {
+		return nil
+	}
+	messages := database.ListValues[schema.Message](&t.DB, schema.TableNames.BuildKey(id))
+	if g == nil {
+		return append(messages, database.ListValues[schema.Message](&t.DB, schema.TableHistory.BuildKey(id))...)
+	}
+	return slices.DeleteFunc(messages, func(message *schema.Message) bool {
+		if isRequest := message.Content.Kind == franking.KindContactRequest; !isRequest || g.State == nil {
+			return !isRequest
+		}
+		_, isInRoster := g.State.FindMember(message.Author)
+		return isInRoster
+	})
+}
+
+// EmitMessage tells the subscribers of message, unless the member has deleted its group.
+func (t *Table) EmitMessage(kind schema.EventKind, message *schema.Message) {
+	if conversation := t.conversations.ByID[message.ConversationID]; conversation == nil || !conversation.IsDeletedGroup() {
+		t.Events.EmitMessage(kind, message)
+	}
+}
+
+// FindReportDeadline returns the time until which an incoming message can be reported.
+func (t *Table) FindReportDeadline(message *schema.Message) time.Time {
+	frankedMs := max(message.TimeMs, t.Network.CloseTime(message.Round).UnixMilli()) // A renewed post keeps its time.
+	return time.UnixMilli(frankedMs).Add(directory.MessageLifetime)
+}
+
+// Wire connects t to its dependencies, and precedes every other use.
+func (t *Table) Wire(env *environment.Environment, conversations *conversations.Components) {
+	*t = Table{
+		Environment: env, conversations: &conversations.Table, authors: &conversations.Authors, timeline: &conversations.Timeline,
+		notices: &conversations.Notices,
+	}
+}
+
+// HasText reports whether sent is the envelope of a text that the history shows.
+func (t *Table) HasText(sent *schema.SentEnvelope) bool {
+	message := t.FindMessage(schema.DeriveID(sent.JoinFragments()))
+	return message != nil && message.Content.Kind == franking.KindText
+}

@@ -1,0 +1,75 @@
+package messages
+
+import (
+	"math"
+	"time"
+
+	"hushmarket.example/hush/client/internal/account"
+	"hushmarket.example/hush/client/internal/schema"
+)
+
+// IsDeletedText reports whether a replay must drop message, because a copy of the profile has deleted it.
+func (t *Table) IsDeletedText(conversation *schema.Conversation, message *schema.Message) bool {
+	return message.Round <= t.Profile.RestoredRound && (t.Account.IsTextDeleted(conversation.ID, message.ID, message.Round) ||
+		message.Author != t.Profile.MemberKey && t.Account.WasTextErased(conversation.ID, message.ID, message.Round))
+}
+
+// recordReadMark follows the start of an incoming text's timer.
+func (t *Table) recordReadMark(message *schema.Message) {
+	if message.TimerSeconds != 0 {
+		t.Account.RaiseMark(message.ConversationID.BuildRegisterKey(account.KindReadMark), message.GetMark())
+	}
+}
+
+// ScreenDisappearedText takes each new text of a contact, and reports whether it must not be shown: the copy of the
+// profile that this one replaces has deleted it, or has read it and its timer may have ended before the restore.
+func (t *Table) ScreenDisappearedText(conversation *schema.Conversation, message *schema.Message) bool {
+	timerSeconds := conversation.Contact.SelectTimer(message)
+	if t.IsDeletedText(conversation, message) || t.hasDisappeared(conversation, message, timerSeconds) {
+		return true
+	}
+	t.noteReturnedText(conversation, message, timerSeconds)
+	return false
+}
+
+// noteReturnedText takes each unread text that a restore keeps. A reading without a connection leaves no trace in the log.
+func (t *Table) noteReturnedText(conversation *schema.Conversation, message *schema.Message, timerSeconds uint32) {
+	if timerSeconds != 0 && message.Round <= t.Profile.RestoredRound && conversation.IsListed() {
+		t.notices.AddNotice(schema.NoticeTextsReturned, conversation.ID, t.Network.CloseTime(message.Round))
+	}
+}
+
+func (t *Table) hasDisappeared(conversation *schema.Conversation, message *schema.Message, timerSeconds uint32) bool {
+	mark, _ := t.Account.FindMark(conversation.ID.BuildRegisterKey(account.KindReadMark), true)
+	endRound := message.Round + t.Network.CountRounds(time.Duration(timerSeconds)*time.Second)
+	return timerSeconds != 0 && mark.Covers(message.Sequence, message.Round) && endRound <= t.Profile.RestoredRound
+}
+
+// DeleteDisappearedTexts applies the rule of ScreenDisappearedText to the texts that the backup held unread, and
+// the marks of RecordSentMark to those that it held unsent.
+func (t *Table) DeleteDisappearedTexts(conversation *schema.Conversation) {
+	for _, entry := range t.ListHeldEntries(conversation.ID[:]) {
+		mark, isDelivered := t.Account.FindMark(entry.MessageID.BuildRegisterKey(account.KindReadMark), true)
+		if message := t.FindMessage(entry.MessageID); message != nil && isDelivered {
+			t.SettleHeldMessage(message, mark.Round)
+			if mark.Covers(message.Sequence, message.Round) {
+				t.DeleteMessage(message)
+			}
+		}
+	}
+	for _, message := range t.ListReferencedMessages(SelectUnread(conversation.ID), math.MaxInt) {
+		if t.hasDisappeared(conversation, message, message.TimerSeconds) {
+			t.DeleteMessage(message)
+		} else {
+			t.noteReturnedText(conversation, message, message.TimerSeconds)
+		}
+	}
+}
+
+// RecordSentMark logs a mark under the ID of a delivered text with IsUnsentInBackup, which no contact returns.
+// sequence is 0 at the delivery, and the text's own at its deletion.
+func (t *Table) RecordSentMark(message *schema.Message, sequence uint64) {
+	if message.IsUnsentInBackup && message.State == schema.MessageDelivered {
+		t.Account.RaiseMark(message.ID.BuildRegisterKey(account.KindReadMark), account.Mark{Sequence: sequence, Round: message.Round})
+	}
+}

@@ -1,0 +1,58 @@
+package outbox
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+)
+
+const (
+	labelWithdrawalChannel = "hush/v1/link/withdrawal-channel\x00"
+	LabelWithdrawalTag     = "hush/v1/group/withdrawal-tag\x00"
+	withdrawalFormat       = 1
+	withdrawalSize         = 1 + 16
+)
+
+func DeriveWithdrawalKey(approvalKey channel.Key) channel.Key {
+	return symmetric.ComputeMAC(approvalKey[:], []byte(labelWithdrawalChannel))
+}
+
+func EncodeWithdrawal(welcomeKey channel.Key) []byte {
+	tag := symmetric.ComputeMAC(welcomeKey[:], []byte(LabelWithdrawalTag))
+	return append([]byte{withdrawalFormat}, tag[:withdrawalSize-1]...)
+}
+
+func IsWithdrawal(envelope []byte) bool {
+	return len(envelope) == withdrawalSize && envelope[0] == withdrawalFormat
+}
+
+// MayBeAccepted reports whether conversation is a group without this member, and has a request that may be stored.
+func (o *Outbox) MayBeAccepted(conversation *schema.Conversation) bool {
+	g := conversation.Group
+	if g == nil || g.State != nil {
+		return false
+	}
+	unsent := slices.DeleteFunc(o.ListEntries(conversation, schema.RouteRequest), func(entry *schema.OutboxEntry) bool {
+		return entry.IsRetransmission || entry.IsAttempted()
+	})
+	return len(unsent) < len(g.ListJoinings())
+}
+
+func (o *Outbox) SendWithdrawals(conversation *schema.Conversation, joinings []*schema.Joining) {
+	for _, joining := range joinings {
+		if !joining.IsCheck() && !joining.IsWithdrawn {
+			o.SendWithdrawal(conversation, joining)
+		}
+		joining.IsWithdrawn = true
+	}
+}
+
+// SendWithdrawal uses schema.RouteWelcome, which leads to any channel of one member's bucket, and outlasts the membership.
+func (o *Outbox) SendWithdrawal(conversation *schema.Conversation, joining *schema.Joining) {
+	destination := schema.Route{
+		Kind: schema.RouteWelcome, Key: DeriveWithdrawalKey(joining.ApprovalKey), BucketValue: joining.AdminBucketValue,
+	}
+	o.EnqueueEnvelope(conversation, destination, EncodeWithdrawal(joining.WelcomeKey), nil)
+}

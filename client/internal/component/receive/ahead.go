@@ -1,0 +1,103 @@
+package receive
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// A backlog is fetched newest first, and consumed in order. A text whose acceptance cannot depend on the earlier records
+// is shown when it arrives. Every other envelope, such as a rename, a departure or a new ratchet session, waits for its turn.
+
+// ProcessBufferedRecords shows the texts that have overtaken a backlog, and stores the records that await their turn.
+// It follows each group of results, so that those which complete a backlog are shown in order.
+func (c *RecordConsumer) ProcessBufferedRecords() {
+	for _, r := range slices.Clone(c.readers.Pending) { // A text can change the table.
+		if r.CountBuffered() > 0 && c.canShowAhead(r) {
+			for _, cursor := range slices.Clone(r.Cursors) {
+				cursor.ProcessAhead(r.BuildMailbox(cursor.Period), func(envelope channel.Envelope) channel.Verdict { return c.showAhead(r, envelope) })
+			}
+		}
+		c.readers.StoreBufferedRecords(r)
+		c.readers.SetBehind(r, c.readPolicy.IsBehind(r))
+	}
+}
+
+// canShowAhead reports whether r lacks enough records that the later ones should not wait, and has the state to judge those.
+func (c *RecordConsumer) canShowAhead(r *readers.Reader) bool {
+	if !r.HasTexts() || !c.readPolicy.LacksManyRecords(r) && !slices.ContainsFunc(r.Cursors, (*channel.Cursor).IsSizeUnknown) ||
+		c.readPolicy.IsPaused(r) || c.readPolicy.AwaitsLog(r) {
+		return false
+	}
+	conversation := c.conversations.ByID[r.OwnerID]
+	if contact := conversation.Contact; contact != nil {
+		return conversation.State == schema.ConversationActive && !contact.IsPeerProofPending && r.CountPending() <= readpolicy.MaxOvertakenCount
+	}
+	g := conversation.Group
+	return g.IsCurrentChannel(r.Key) && g.Removal == nil &&
+		!c.groupOrder.AwaitsRetransmission(conversation, c.Connection.Status.SyncRound, readpolicy.MaxBacklogCount)
+}
+
+// mustPostpone reports whether buffered waits for an index, or for the changes of its group. A change's notice may be in
+// the backlog, so only the channel of changes can rule one out. In an unguarded version, that is r itself.
+func (c *RecordConsumer) mustPostpone(r *readers.Reader, buffered channel.Envelope) bool {
+	round, lastIndexedRound := buffered.CompletionRound, c.Clock.IndexRound
+	if buffered.IsLive {
+		lastIndexedRound++ // See AwaitsIndex.
+	}
+	if round > lastIndexedRound || c.readers.FindReader(r.OwnerID, r.Key) != r {
+		return true
+	}
+	conversation := c.conversations.ByID[r.OwnerID]
+	return r.Kind == schema.ChannelGroup &&
+		(round > c.groupOrder.FindUnreadRound(conversation, conversation.Group.State.GetChangeKey()) || c.groupOrder.AwaitsGroupChannel(r, round))
+}
+
+func (c *RecordConsumer) showAhead(r *readers.Reader, buffered channel.Envelope) channel.Verdict {
+	if c.mustPostpone(r, buffered) {
+		return channel.VerdictPostponed
+	}
+	record, round := buffered.HeadRecord, buffered.CompletionRound
+	conversation, eventCount := c.conversations.ByID[r.OwnerID], c.Events.CountEvents()
+	envelope := &schema.ReceivedEnvelope{
+		ID: schema.DeriveID(buffered.Data), Data: buffered.Data, Head: schema.Head{
+			Fragment: buffered.HeadFragment, WriteID: record.WriteID, Round: record.Round, Trailer: record.Trailer,
+		},
+		CompletionRound: round, AnnouncementRound: round, IsOutOfOrder: true,
+	}
+	if r.Kind == schema.ChannelContact {
+		envelope.AnnouncementRound = max(round, conversation.OpenedRound)
+	}
+	if c.readPolicy.FindReaderBlockEnd(r, record.Round)+c.readPolicy.FindReaderBlockEnd(r, round) != 0 || c.messages.IsReceived(envelope.ID) ||
+		c.messages.IsDuplicate(r.OwnerID, envelope) {
+		return channel.VerdictRetained
+	}
+	c.Clock.RecordReply(round)
+	if !c.assembler.dispatcher.receiveEnvelope(r, envelope) {
+		return channel.VerdictRetained
+	}
+	c.messages.MarkReceivedFrom(r.OwnerID, envelope.ID, round)
+	c.Events.TraceRecord(round, buffered.IsLive, eventCount)
+	if r.Kind == schema.ChannelGroup && !buffered.HeadFragment.IsLast {
+		return channel.VerdictRetained // Another post may need these fragments. In its turn, the post is a duplicate.
+	}
+	return channel.VerdictProcessed
+}
+
+// canOvertakeBacklog reports whether decryption, which started from sessions, yields only a text, and leaves every
+// earlier message decryptable.
+func canOvertakeBacklog(sessions ratchet.Sessions, decryption ratchet.Decryption) bool {
+	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
+	if err != nil || !payloads.IsTextPayload(payload) || payload.GetContactState() != nil {
+		return false
+	}
+	used := decryption.Sessions[decryption.SessionIndex]
+	isKnown := slices.ContainsFunc(sessions, func(known ratchet.Session) bool { return known.BaseKey == used.BaseKey })
+	return (isKnown || len(decryption.Sessions) > len(sessions)) && used.CanKeepSkippedKeys(readpolicy.MaxOvertakenCount)
+}

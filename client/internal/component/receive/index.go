@@ -1,0 +1,206 @@
+package receive
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/contacts"
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/groupchanges"
+	"hushmarket.example/hush/client/internal/component/groupintents"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/component/rollback"
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/internal/base/random"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/digest"
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+const (
+	// ProgressSaveInterval bounds the time whose indexes are downloaded again after a crash.
+	ProgressSaveInterval = 256 * time.Second
+	// maxBatchSize digests are those of a day. A longer transaction would delay the filling of slots.
+	maxBatchSize = 144
+	// BackgroundProbeInterval is the least time between probes of all broadcast channels in the background.
+	BackgroundProbeInterval = 10 * time.Minute
+)
+
+// IndexFollower applies the signed indexes: it gives the readers their hints, and advances the clock.
+type IndexFollower struct {
+	*environment.Environment
+	notices       *conversations.Notices
+	conversations *conversations.Table
+	live          *readers.Live
+	readers       *readers.Table
+	readPolicy    *readpolicy.Policy
+	contacts      *contacts.Sync
+	versions      *groupintents.Versions
+	groupChecks   *groupchanges.Checks
+	consumer      *RecordConsumer
+	rollback      *rollback.Detector
+	changes       *groupchanges.Changes
+
+	// ReceivedIndexRound ends the newest index of the member's bucket. After a crash, it may be below clock.Progress.IndexRound.
+	ReceivedIndexRound uint64
+	// batch holds the digests that wait for the next transaction.
+	batch []session.Index
+}
+
+// TakeBatch returns the indexes to apply, which end with index, or none while further digests of the absence are due.
+// A transaction for each would cost a thousand syncs of the store after a week.
+func (f *IndexFollower) TakeBatch(index session.Index) (batch []session.Index) {
+	f.batch = append(f.batch, index)
+	if index.Digest != nil && len(f.batch) < maxBatchSize &&
+		index.LastRound+digest.NewSpans(f.Network).ShortRounds < f.Connection.Status.SyncRound {
+		return nil
+	}
+	batch, f.batch = f.batch, nil
+	return batch
+}
+
+func (f *IndexFollower) ApplyBucketIndex(index session.Index) {
+	previousRound := f.Clock.IndexRound
+	f.ReceivedIndexRound = index.LastRound
+	if index.LastRound <= previousRound {
+		return
+	}
+	index.DropRoundsBefore(previousRound + 1)
+	// A round is lost if its hints have expired, or if its messages are too old to be shown.
+	firstLiveRound := f.Clock.GetFirstLiveRound(max(index.LastRound, f.Connection.Status.SyncRound))
+	unreadRound := cmp.Or(f.Clock.PausedRound, previousRound+1)
+	if firstRound := max(index.FirstRound, firstLiveRound); firstRound > previousRound+1 || firstLiveRound > unreadRound {
+		unreadRound = firstRound + f.Network.CountRounds(contacts.MinResetInterval) // Each index would otherwise repeat this.
+		f.notices.AddNotice(schema.NoticeMissedMessages, schema.ID{}, f.Network.OpenTime(firstRound))
+		f.contacts.ResynchronizeTimers()
+	}
+	f.Clock.PausedRound = 0
+	if f.Connection.IsLogOnly {
+		f.Clock.PausedRound = unreadRound
+	}
+	f.rollback.DetectRollback(index)
+	f.rollback.TrackGaps(index, previousRound)
+	f.rollback.ApplyAcceptedLosses(index, previousRound)
+	f.live.RecordCommittedRounds(index, previousRound)
+	f.groupChecks.RecordInterruptions(index)
+	f.matchHints(index, previousRound)
+	f.Clock.IndexRound = max(previousRound, index.LastRound)
+	f.consumer.resumeReaders()
+	if interval := f.Network.CountRoundsCeil(ProgressSaveInterval); previousRound/interval != f.Clock.IndexRound/interval {
+		f.Clock.AdvanceResumeRound(f.Clock.IndexRound)
+		f.SweepTransients()
+	}
+	// The first wave of a catch-up follows this index, and can precede the first broadcast index.
+	switch syncRound := f.Connection.Status.SyncRound; {
+	case f.Connection.IsLogOnly:
+	case f.Connection.IsBackground && f.needsBackgroundProbe():
+		f.probeBroadcastChannels(f.Clock.IndexRound)
+	case f.Clock.BroadcastRound < syncRound && syncRound <= f.Clock.IndexRound:
+		f.probeBroadcastChannels(syncRound)
+	}
+	if f.Connection.IsBackground {
+		f.groupChecks.MaintainGroups()
+	}
+	f.versions.ReleaseGroupLinks()
+	if round := f.readers.LastDigestRound; round != 0 && f.readPolicy.HasReadThrough(round) {
+		f.readers.ReleaseIndexes()
+	}
+}
+
+func (f *IndexFollower) ApplyBroadcastIndex(index session.Index) {
+	if f.Connection.IsLogOnly {
+		return // To its groups, this member is still offline.
+	}
+	if index.LastRound <= f.Clock.BroadcastRound {
+		return
+	}
+	index.DropRoundsBefore(f.Clock.BroadcastRound + 1)
+	if index.FirstRound > f.Clock.BroadcastRound+1 {
+		f.probeBroadcastChannels(index.FirstRound - 1)
+	}
+	if index.Digest != nil {
+		f.recordGroupGaps(index.LastRound)
+	}
+	f.matchHints(index, f.Clock.BroadcastRound)
+	f.Clock.BroadcastRound = max(f.Clock.BroadcastRound, index.LastRound)
+	f.consumer.resumeReaders()
+	if f.Clock.BroadcastRound >= f.Connection.Status.SyncRound {
+		f.groupChecks.MaintainGroups()
+	}
+}
+
+// matchHints gives the readers their hints of the rounds after previousRound.
+func (f *IndexFollower) matchHints(index session.Index, previousRound uint64) {
+	readers := f.readers.SelectIndex(index.IsBroadcast)
+	f.readers.RetainIndex(index)
+	if index.Digest != nil {
+		for _, r := range readers.List {
+			firstRound := max(index.FirstRound, f.readPolicy.FindReaderBlockEnd(r, index.FirstRound))
+			f.readers.MatchDigest(r, index, firstRound, index.LastRound, true)
+			if r.Kind == schema.ChannelContact {
+				f.readers.MatchDigest(r, index, firstRound, index.LastRound, false)
+			}
+		}
+		return
+	}
+	readers.Matcher.PrepareIndex(len(index.Rounds))
+	for _, hints := range index.Rounds {
+		if hints.Round <= previousRound {
+			continue
+		}
+		readers.Matcher.Match(hints.Round, hints.Hints, func(keyIndex int, isDaily bool) {
+			if r := readers.List[keyIndex]; (isDaily || r.Kind == schema.ChannelContact) && f.readPolicy.FindReaderBlockEnd(r, hints.Round) == 0 {
+				f.readers.UpdateCursor(r, channel.FindPeriod(f.Network, hints.Round, isDaily), func(cursor *channel.Cursor) {
+					cursor.AddHint(hints.Round)
+				})
+			}
+		})
+	}
+}
+
+// probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes of each channel.
+func (f *IndexFollower) probeBroadcastChannels(lastRound uint64) {
+	firstRound := max(f.Clock.BroadcastRound+1, f.Clock.GetFirstLiveRound(f.Connection.Status.SyncRound))
+	for _, r := range f.readers.Broadcast.List {
+		f.readers.ProbeChannel(r, firstRound, lastRound)
+	}
+	f.recordGroupGaps(lastRound)
+	f.Clock.BroadcastRound = max(f.Clock.BroadcastRound, lastRound)
+}
+
+// recordGroupGaps tells the groups that the member was away after BroadcastRound, until lastRound or the time that it came online.
+func (f *IndexFollower) recordGroupGaps(lastRound uint64) {
+	firstRound, lastRound := f.Clock.BroadcastRound+1, max(lastRound, f.Connection.Status.SyncRound)
+	for _, r := range slices.Clone(f.readers.Broadcast.List) { // RecordGap can change the table.
+		if r.Kind == schema.ChannelGroup && firstRound <= lastRound {
+			f.groupChecks.RecordGap(f.conversations.ByID[r.OwnerID], firstRound, lastRound)
+		}
+	}
+}
+
+func (f *IndexFollower) needsBackgroundProbe() bool {
+	interval := f.Network.CountRounds(BackgroundProbeInterval + random.N(BackgroundProbeInterval))
+	return f.Connection.SyncCount.Load() > 0 || f.Clock.BroadcastRound < f.Connection.Status.SyncRound ||
+		f.Clock.BroadcastRound+interval < f.Clock.IndexRound || f.Clock.HasDayEnded()
+}
+
+// SweepTransients deletes expired transient values, once a day.
+func (f *IndexFollower) SweepTransients() {
+	round := f.Clock.IndexRound
+	if round < f.Clock.SweepRound+f.Network.CountRounds(24*time.Hour) {
+		return
+	}
+	f.groupChecks.RenewChanges()
+	f.changes.SweepHistories()
+	f.DB.DeleteTransients(store.Span{Start: schema.TableIdleCursors.BuildKey(), End: schema.TableEnd.BuildKey()},
+		round-min(round, f.Network.CountRounds(directory.ReportWindow)))
+	f.contacts.SweepDismissed()
+	f.Account.EvictExpiredRegisters()
+	f.Clock.SweepRound = round
+	f.Clock.SaveProgress()
+}

@@ -1,0 +1,199 @@
+package slots
+
+import (
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/client/internal/component/receive"
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/schedule"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/base/random"
+	"hushmarket.example/hush/onion"
+)
+
+// readScheduler makes the flows and tasks that read channels.
+type readScheduler struct {
+	*environment.Environment
+	conversations *conversations.Table
+	live          *readers.Live
+	readers       *readers.Table
+	groupOrder    *readpolicy.GroupOrder
+	readPolicy    *readpolicy.Policy
+	outbox        *outbox.Outbox
+	consumer      *receive.RecordConsumer
+	reminders     *linkReminders
+}
+
+// hasWaitingPost reports whether a post of this member depends on r: its key must be recent, and no change may precede it.
+func (s *readScheduler) hasWaitingPost(r *readers.Reader) bool {
+	if r.Kind != schema.ChannelGroup && r.Kind != schema.ChannelChange {
+		return false
+	}
+	changes := s.readers.FindChangeReader(s.conversations.ByID[r.OwnerID])
+	isChangeWaiting := len(changes.Cursors) > 0 && changes.Cursors[0].PeekRecord() != nil
+	return (r == changes || isChangeWaiting) && slices.ContainsFunc(s.outbox.Entries, func(entry *schema.OutboxEntry) bool {
+		return entry.ConversationID == r.OwnerID && (entry.Route.Kind == schema.RoutePost || entry.Route.Kind == schema.RouteAnnouncement)
+	})
+}
+
+// isRetransmissionAwaited reports whether other reads or writes wait for r, which reads retained changes.
+func (s *readScheduler) isRetransmissionAwaited(r *readers.Reader) bool {
+	conversation := s.conversations.ByID[r.OwnerID]
+	g := conversation.Group
+	return g.State != nil &&
+		(!s.Connection.IsBackground || g.IsChangeExpected ||
+			s.groupOrder.AwaitsRetransmission(conversation, s.Connection.Status.SyncRound, readpolicy.MaxCatchUpBacklogCount) ||
+			len(s.outbox.ListEntries(conversation, schema.RoutePost, schema.RouteChange)) > 0 &&
+				s.groupOrder.MayLackRetransmission(conversation, readpolicy.MaxCatchUpBacklogCount))
+}
+
+// prioritizeReads adjusts the flow of r's reads during a catch-up, and in the background. It puts new messages, and
+// the reads that the member's own wait for, ahead of the backlog.
+func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *readers.Reader, isCatchingUp bool) {
+	switch {
+	case (isCatchingUp || s.Connection.IsBackground) && s.hasWaitingPost(r):
+		reads.IsBulk, reads.IsUrgent = false, true
+	case r.Kind == schema.ChannelFork && s.isRetransmissionAwaited(r), s.delaysFetchedPost(r),
+		r.Kind == schema.ChannelChange &&
+			s.groupOrder.AwaitsRetransmission(s.conversations.ByID[r.OwnerID], s.Connection.Status.SyncRound, readpolicy.MaxCatchUpBacklogCount):
+		reads.IsBulk, reads.IsUrgent = false, true
+	case s.groupOrder.IsChangeExpected(r):
+		reads.IsBulk = false
+	case r.Kind == schema.ChannelChange && isCatchingUp: // The newest posts wait for it.
+		reads.IsBulk = false
+	case r.Kind == schema.ChannelContact && isCatchingUp && r.CountMissing() > readpolicy.MaxInOrderCount:
+		reads.IsBulk = true
+	case s.Connection.IsBackground && s.isActiveGroup(r):
+		reads.IsBulk = false
+	case s.Connection.IsBackground &&
+		(r.Kind == schema.ChannelCheck || r.Kind == schema.ChannelFork || r.Kind == schema.ChannelChange || r.Kind == schema.ChannelApproval):
+		reads.ReadyRound += s.Network.CountRounds(MaxRepairDelay)
+	}
+}
+
+// maxChangeProbeDelay is how long after coming online the probes of a group's changes yield to all other reads.
+const maxChangeProbeDelay = time.Minute
+
+// isChangeProbeDeferred is for a catch-up with low data, whose few slots should go to the posts. Those have a marker of each change.
+func (s *readScheduler) isChangeProbeDeferred(r *readers.Reader) bool {
+	return r.Kind == schema.ChannelChange && s.Profile.DataUsage == schema.DataLow && !s.Connection.IsBackground &&
+		s.Clock.FilledRound < s.Connection.Status.SyncRound+s.Network.CountRounds(maxChangeProbeDelay)
+}
+
+// appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
+// among the probes of a catch-up. It returns the deferred flows separately.
+func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []schedule.Flow) {
+	unpinned, isCatchingUp := make([]schedule.Flow, 0, 4), len(s.readers.Pending) > 0 && s.readPolicy.IsCatchingUp()
+	for _, r := range s.readers.Pending {
+		if s.readPolicy.IsPaused(r) || !isCatchingUp && s.isProbePostponed(r) || s.Connection.IsLogOnly && r.Kind != schema.ChannelLog {
+			continue
+		}
+		reads := schedule.Flow{
+			Operations: schedule.OperationsRead, IsBulk: r.Kind != schema.ChannelContact, ReadyRound: r.Cursors[0].OldestRound,
+			ServedRound: &r.ServedRound,
+			StartTask:   func(plan *schedule.Plan) *schedule.Task { return s.startRead(r, plan) },
+		}
+		if r.Kind == schema.ChannelLink {
+			deferred = s.reminders.appendReminderFlows(deferred, r)
+			if s.reminders.yieldsToReminders(r) {
+				continue
+			}
+		}
+		isCongested := s.readPolicy.IsCongested(r, isCatchingUp)
+		if s.readPolicy.ReadsNewestFirst(r) {
+			spare, newest := reads, reads
+			spare.IsBulk, spare.IsSpare, spare.StartTask = true, true, func(plan *schedule.Plan) *schedule.Task { return s.startSpareRead(r, plan) }
+			newest.IsBulk, newest.IsUrgent, newest.StartTask = false, true, func(plan *schedule.Plan) *schedule.Task {
+				return s.startNewestRead(r, plan)
+			}
+			deferred = append(deferred, spare)
+			if isCatchingUp && r.HasTexts() && (!isCongested || r.Cursors[len(r.Cursors)-1].IsSizeUnknown()) {
+				unpinned = append(unpinned, newest)
+			}
+		}
+		if isCongested {
+			deferred = append(deferred, reads)
+			continue
+		}
+		s.prioritizeReads(&reads, r, isCatchingUp)
+		if reads.IsBulk && isCatchingUp && s.isChangeProbeDeferred(r) {
+			deferred = append(deferred, reads)
+		} else if conversation := s.conversations.ByID[r.OwnerID]; conversation != nil && conversation.IsPinned {
+			flows = append(flows, reads)
+		} else {
+			unpinned = append(unpinned, reads)
+		}
+	}
+	random.Shuffle(unpinned)
+	return append(flows, unpinned...), deferred
+}
+
+// startRead returns the next read that r needs, or nil.
+func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
+	cursors, startRead := slices.Clone(r.Cursors), (*channel.Cursor).StartRead
+	if plan.AcceptsPages() && s.readPolicy.ReadsNewestFirst(r) {
+		slices.Reverse(cursors)
+		startRead = (*channel.Cursor).StartNewestRead
+	} else if overtaking := r.FindUncrowdedCursor(); overtaking != nil {
+		cursors = slices.Insert(cursors, 0, overtaking)
+	}
+	for _, cursor := range cursors {
+		if read, ok := startRead(cursor, plan.CountPageRecords(), s.live.BuildReadFilter(r, cursor)); ok {
+			return s.newCursorTask(r, cursor, read)
+		}
+	}
+	return nil
+}
+
+// startNewestRead is startRead for the newest record of r, a reader that ReadsNewestFirst. Each chat shows that before any backlog.
+func (s *readScheduler) startNewestRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
+	if !plan.AcceptsPages() || !r.Cursors[len(r.Cursors)-1].LacksNewestRecord() {
+		return nil
+	}
+	return s.startRead(r, plan)
+}
+
+// A mailbox of unknown size gets at most this many pages at once. A ten-minute one seldom has more than maxShortSparePages.
+const (
+	maxDailySparePages = 40
+	maxShortSparePages = 8
+)
+
+// startSpareRead returns a further page of r's newest mailbox whose size is unknown, or nil.
+func (s *readScheduler) startSpareRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
+	if !plan.AcceptsPages() {
+		return nil
+	}
+	for _, cursor := range slices.Backward(r.Cursors) {
+		maxPageCount := uint64(maxShortSparePages)
+		if cursor.Period == channel.FindPeriod(s.Network, cursor.Period.FirstRound, true) {
+			maxPageCount = maxDailySparePages
+		}
+		if read, ok := cursor.StartSpareRead(plan.CountPageRecords(), maxPageCount); ok {
+			return s.newCursorTask(r, cursor, read)
+		}
+	}
+	return nil
+}
+
+func (s *readScheduler) newCursorTask(r *readers.Reader, cursor *channel.Cursor, read channel.Read) *schedule.Task {
+	return schedule.NewCursorTask(r.BuildMailbox(cursor.Period).DeriveAddress(), read, func(result *onion.Result) {
+		if !slices.Contains(r.Cursors, cursor) {
+			return
+		}
+		round := result.AsOf
+		if result.Kind == onion.ResultRecords && round <= cursor.Period.LastRound &&
+			readers.AreEarlierPeriodsIndexed(&s.Clock, r, cursor.Period) {
+			r.CountRound = max(r.CountRound, round)
+		}
+		s.readers.UpdateCursor(r, cursor.Period, func(cursor *channel.Cursor) { cursor.FinishRead(read, round, result) })
+		s.consumer.ConsumeChannel(r)
+		s.live.Tracker.DismissRows(s.live.DescribeProgress(r, cursor))
+	})
+}

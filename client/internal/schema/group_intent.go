@@ -1,0 +1,52 @@
+package schema
+
+import (
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// IntentKind values are part of the disk format.
+type IntentKind uint8
+
+const (
+	IntentAdd                 IntentKind = 1
+	IntentRemove              IntentKind = 2
+	IntentSetAdmin            IntentKind = 3
+	IntentSetAnnouncementOnly IntentKind = 4
+	IntentRename              IntentKind = 5
+	IntentLeave               IntentKind = 6
+	// IntentWelcome sends the current version to a member of the roster. It has no outcome.
+	IntentWelcome IntentKind = 7
+)
+
+type Intent struct {
+	Kind IntentKind
+	// Member is the roster entry to add, remove, update or welcome.
+	Member             group.Member
+	IsAnnouncementOnly bool
+	WelcomeRoute       Route
+	ApprovalKey        channel.Key `cbor:",omitzero"`
+	// RequestRound stored the request that an IntentAdd or an IntentWelcome answers.
+	RequestRound uint64 `cbor:",omitzero"`
+	// MissedRound is that of the first change that the member of an IntentWelcome has missed, or 0.
+	MissedRound uint64 `cbor:",omitzero"`
+	// Sequence, if not 0, exceeds those of the texts that precede an IntentAdd, and no later text has a lower one.
+	Sequence uint64 `cbor:",omitzero"`
+	// HasVersion means that the member of an IntentWelcome has a version of the group.
+	HasVersion bool `cbor:",omitzero"`
+	// IsProposed means that the change with Group.ProposalID covers the intent.
+	IsProposed bool
+	// Name is the group's new name, and PostID identifies the envelope that carries it.
+	Name   string `cbor:",omitzero"`
+	PostID ID     `cbor:",omitzero"`
+}
+
+// PrecedesAddition reports whether entry is a text that this admin wrote before it accepted the request of i.
+func (i Intent) PrecedesAddition(entry *OutboxEntry) bool {
+	if i.Sequence == 0 || entry.MessageID.IsZero() {
+		return false
+	}
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](NewSentEnvelope(entry).JoinFragments()[group.PostHeaderSize:])
+	return payload.GetSequence() < i.Sequence
+}
