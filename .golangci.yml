@@ -7,13 +7,20 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - lll
     - misspell
     - nolintlint
     - unconvert
     - usestdlibvars
     - wastedassign
+  settings:
+    lll:
+      line-length: 140
   exclusions:
     generated: strict
+    rules:
+      - linters: [lll]
+        path-except: ^client/
     presets:
       - std-error-handling
 formatters:

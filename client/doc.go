@@ -20,12 +20,12 @@
 //
 // # Implementation
 //
-// A Client is a facade. Its methods (api_*.go) and the session's calls (handler.go) each start a
-// transaction, in which they call the components that wiring.go lists in layers. No component refers to the Client.
+// A Client is a facade. Its methods (api_*.go) and the session's calls (handler.go) each start a transaction, in which
+// they call the components that wiring.go lists. Each of those is in a package under internal/component, works on the
+// records of package schema, and knows neither the Client nor the structs of this API, to which present.go converts.
 //
 // One record can change a cursor, a ratchet, a history and the outbox, which must reach the disk together. So the
-// profile lock, which the database holds for each transaction, guards the state of all components. A component's
-// methods require it unless they say otherwise, and between transactions its records equal the store. State that
+// profile lock, which the database holds for each transaction, guards the state of all components. State that
 // no commit depends on has its own lock: the status, the subscribers, and the matching of live rows. Those locks, and the
 // session's, are taken after the profile lock, and are never held while waiting for it.
 package client

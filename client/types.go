@@ -134,6 +134,7 @@ const (
 )
 
 // MessageState is the progress of a message. Incoming messages are always MessageDelivered.
+// Its method IsFinal reports whether the client sends nothing more in that state.
 type MessageState = schema.MessageState
 
 // The states of a message, in order.

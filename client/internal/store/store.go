@@ -4,7 +4,7 @@
 // A profile's directory holds:
 //
 //	profile.key         version 2 || salt (16) || the database key, encrypted under Argon2id of the NFC passphrase || CRC-32
-//	profile.db          SQLite, with every page checksummed and encrypted with Adiantum. client/tables.go lists the keys
+//	profile.db          SQLite, with every page checksummed and encrypted with Adiantum. client/internal/schema/tables.go lists the keys
 //	profile.lock        admits one process at a time
 //	profile.unfinished  an empty marker, with which a join or a restore continues the store, or moves it to unfinished-*/
 //	profile.damaged     an empty marker, with which a restore moves the store to damaged-*/

@@ -14,7 +14,7 @@ import (
 	"hushmarket.example/hush/franking"
 )
 
-// The first bytes of the keys, as client/tables.go has them in version 2.
+// The first bytes of the keys, as client/internal/schema/tables.go has them in version 2.
 const (
 	tableProfile       = 1
 	tableConversations = 3
