@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/client/internal/component/slots"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -25,9 +24,9 @@ func (s *simulation) sendBacklog(sender *member, conversationID string, count in
 	return texts
 }
 
-// reconnectMember brings m online at the peak rate.
+// reconnectMember brings m online with catchUpSlotCount slots.
 func (s *simulation) reconnectMember(m *member) {
-	m.isOffline, m.slotCount = false, s.network.Schedule.PeakSlots
+	m.isOffline, m.slotCount = false, catchUpSlotCount
 	testutil.PanicOnError(sessionHandler{m.Client}.HandleStatus(session.Status{State: session.StateOnline, SyncRound: s.round}))
 }
 
@@ -83,7 +82,7 @@ func TestDataSaverReadsAndPostsWithinThreeMinutes(t *testing.T) {
 	for range 10 {
 		groupIDs = append(groupIDs, s.createGroup(admin, saver))
 	}
-	s.skipTime(2 * slots.ActiveGroupDuration)
+	s.skipTime(48 * time.Hour)
 	for _, id := range groupIDs[:3] {
 		admin.sendText(id, "first")
 	}

@@ -92,20 +92,22 @@ func (s *simulation) deliverDigests(m *member, firstRound, issueRound uint64) {
 }
 
 // deliverIndexes brings m to the newest round, as an entry does: with digests as far as they are issued, if m lacks a short span.
+// A background member gets only digests.
 func (s *simulation) deliverIndexes(m *member) {
 	spans, handler, firstRound := digest.NewSpans(s.network), sessionHandler{m.Client}, m.env.Clock.IndexRound+1
 	if m.isIndexRefused {
 		firstRound = s.round
 	}
-	if issueRound := spans.FindIssueRound(s.round - 1); firstRound+spans.ShortRounds <= issueRound && !m.env.Connection.IsBackground {
+	if m.env.Connection.IsBackground {
+		s.deliverDigests(m, firstRound, spans.FindBackgroundIssueRound(s.round))
+		return
+	}
+	if issueRound := spans.FindIssueRound(s.round - 1); firstRound+spans.ShortRounds <= issueRound {
 		m.env.Connection.Status.SyncRound = max(m.env.Connection.Status.SyncRound, s.round-1)
 		s.deliverDigests(m, firstRound, issueRound)
 		firstRound = issueRound + 1
 	}
-	if !m.env.Connection.IsBackground {
-		_ = handler.HandleIndex(s.buildIndex(onion.BucketBroadcast, firstRound, s.round))
-	}
-	if !m.isIndexRefused {
+	if _ = handler.HandleIndex(s.buildIndex(onion.BucketBroadcast, firstRound, s.round)); !m.isIndexRefused {
 		_ = handler.HandleIndex(s.buildIndex(0, firstRound, s.round))
 	}
 }

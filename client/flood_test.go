@@ -129,7 +129,7 @@ func TestRemovalEndsAFlood(t *testing.T) {
 			for _, m := range f.flooders {
 				m.isOffline = true
 			}
-			f.reader.slotCount = f.network.Schedule.PeakSlots
+			f.reader.slotCount = catchUpSlotCount
 			f.runUntil(func() bool { return f.reader.readpolicy.Policy.HasReadThrough(f.round) })
 			texts := f.reader.listTexts(f.groupID)
 			if index := slices.Index(texts, buried.Text); index < 0 || index > slices.Index(texts, "after 0") {
@@ -165,7 +165,7 @@ func TestLeavingAndDeletingAFloodedGroup(t *testing.T) {
 	for _, m := range f.flooders {
 		m.isOffline = true
 	}
-	f.author.slotCount = f.network.Schedule.PeakSlots
+	f.author.slotCount = catchUpSlotCount
 	f.runUntilIdle()
 	expectEqual(t, "roster size", len(f.author.getGroup(f.groupID).State.Roster), 4)
 }

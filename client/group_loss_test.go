@@ -225,6 +225,7 @@ func TestSleepingBackgroundReaderRefusesAPostBeforeARepeatedRemoval(t *testing.T
 		reader.setSessionState(session.StateOnline)
 		reader.isOffline, reader.isIndexRefused, reader.env.Connection.IsBackground, reader.env.Connection.Status.SyncRound =
 			false, true, true, s.round
+		reader.env.Events.InvalidateStatus()
 		if isSleepShort {
 			reader.env.Connection.Status.SyncRound = reader.env.Clock.BroadcastRound
 		}

@@ -26,7 +26,7 @@ func newBackloggedGroup(t tester, beforeReturn func(*backloggedGroup)) *backlogg
 	b.backlog = append(s.sendBacklog(admin, id, 1000), s.sendBacklog(newcomer, id, 60)...)
 	s.skipTime(7 * 24 * time.Hour)
 	for _, m := range []*member{admin, newcomer} {
-		m.slotCount = s.network.Schedule.PeakSlots
+		m.slotCount = catchUpSlotCount
 	}
 	s.runUntilIdle()
 	beforeReturn(b)

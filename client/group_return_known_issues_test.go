@@ -20,8 +20,8 @@ func TestReturningMemberReadsManyExpiredChangesWithoutDelay(t *testing.T) {
 	s.skipDaysWithExpiry(17)
 	s.skipDaysWithExpiry(17)
 	reader.env.Clock.IndexRound = s.round // The indexes would show the skipped days as interruptions.
-	reader.isOffline, reader.env.Connection.Status.SyncRound, reader.slotCount = false, s.round, schedule.PeakSlots
-	s.runRounds(catchUpCredit / schedule.PeakSlots) // The simulation has no slot schedule.
+	reader.isOffline, reader.env.Connection.Status.SyncRound, reader.slotCount = false, s.round, catchUpSlotCount
+	s.runRounds(catchUpCredit / catchUpSlotCount) // The simulation has no slot schedule.
 	reader.slotCount = schedule.ForegroundSlots
 	var err error
 	for reader.getGroup(id).State.Key != admin.getGroup(id).State.Key {

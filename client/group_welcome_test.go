@@ -3,8 +3,8 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"hushmarket.example/hush/client/internal/component/receive"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -24,7 +24,7 @@ func TestLaggingAdminDoesNotWelcomeAMemberToAnOlderVersion(t *testing.T) {
 	// In the background, the admin follows its link's hints, and not those of the group's channels.
 	testutil.PanicOnError(lagging.SetDataUsage(DataSaver))
 	lagging.isOffline = false
-	s.runFor(3 * receive.BackgroundProbeInterval)
+	s.runFor(30 * time.Minute)
 	for _, m := range s.members[:3] {
 		expectEqual(t, fmt.Sprint("roster of ", m.env.Profile.Name), m.describeRoster(id), "First* Lagging* Member")
 	}

@@ -32,7 +32,7 @@ func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
 			h.trace.Receipt(receipt.Round, receipt.SlotCount, receipt.Latency)
 		}
 		h.env.Clock.RecordReceipt(receipt.Round)
-		h.slots.Scheduler.Rounds.ApplyReceipt(receipt.Round)
+		h.slots.Scheduler.Rounds.ApplyReceipt(receipt)
 		return nil
 	})
 }

@@ -11,7 +11,7 @@ import (
 func TestLateTextPrecedesAnyNumberOfLaterOnes(t *testing.T) {
 	s, alice, bob, contactID := newContactPair(t)
 	for _, id := range []string{contactID, s.createGroup(bob, alice)} {
-		alice.slotCount, bob.slotCount = s.network.Schedule.PeakSlots, s.network.Schedule.PeakSlots
+		alice.slotCount, bob.slotCount = catchUpSlotCount, catchUpSlotCount
 		// The second pass uses the index that the first has built, after a restart and a deletion.
 		for range 2 {
 			alice.sendText(id, "late")

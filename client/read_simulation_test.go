@@ -98,3 +98,6 @@ func (s *simulation) deliverPages(m *member, pages *session.Outcome, injected fa
 		}
 	}
 }
+
+// catchUpSlotCount is a member.slotCount that stands for a catch-up.
+const catchUpSlotCount = 64

@@ -44,8 +44,6 @@ type statusTracker struct {
 
 // waitForSync is Client.Sync. It takes the profile lock itself.
 func (t *statusTracker) waitForSync(ctx context.Context) error {
-	t.Connection.SyncCount.Add(1)
-	defer t.Connection.SyncCount.Add(-1)
 	var previousRound uint64
 	t.DB.View(func() { previousRound = max(t.Clock.FilledRound, t.Clock.ReceiptRound) })
 

@@ -61,7 +61,7 @@ func (n *network) addEntryTier() {
 	for number := uint32(1); number <= entryShardCount; number++ {
 		shard := &entryShard{number: number}
 		shard.group = addGroup(n.schedule, fmt.Sprint("entry shard ", number), func() *entrystate.Shard {
-			return entrystate.NewShard(slotSize, directory.Schedule{SlotLimit: directory.MaxSlotsPerRound, PeakSlots: directory.MaxSlotsPerRound})
+			return entrystate.NewShard(slotSize, directory.Schedule{SlotLimit: directory.MaxSlotsPerRound})
 		})
 		shard.describeState = func(state *entrystate.Shard) any {
 			var description []any

@@ -3,7 +3,6 @@ package clock
 import (
 	"time"
 
-	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
@@ -109,12 +108,6 @@ func (c *Clock) GetFirstTimelyRound(announcementRound uint64) uint64 {
 
 func (c *Clock) GetChangeRound(retired *schema.RetiredChannel) uint64 {
 	return retired.LastRound - c.network.CountRoundsCeil(schema.MaxGroupLag)
-}
-
-// HasDayEnded reports whether the daily mailboxes have changed since all broadcast channels were last probed.
-// Until they are probed again, no record of the new day can be consumed.
-func (c *Clock) HasDayEnded() bool {
-	return channel.FindPeriod(c.network, c.IndexRound, true).FirstRound > c.BroadcastRound+1
 }
 
 func (c *Clock) RecordReceipt(round uint64) { c.ReceiptRound = max(c.ReceiptRound, round) }

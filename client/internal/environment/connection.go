@@ -3,7 +3,6 @@ package environment
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
@@ -20,8 +19,6 @@ type Connection struct {
 	IsBackground bool
 	// IsLogOnly is set by Client.SetConversationsPaused.
 	IsLogOnly bool
-	// SyncCount is the number of calls of Client.Sync in progress. It needs no lock.
-	SyncCount atomic.Int32
 	// CancelRun is nil unless Client.Run is in progress.
 	CancelRun context.CancelFunc
 }

@@ -28,10 +28,9 @@ type Scheduler struct {
 	newestAsOf uint64
 }
 
-// FillRound returns at most offer.SlotCounts slots, and reorders flows and deferred. Unless startSpareRead is
-// nil, it is offered one slot of each class that accepts reads, if no flow uses that slot.
-func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow, startSpareRead func(*Plan) *Task) (slots session.Slots) {
-	if len(flows)+len(deferred) == 0 && startSpareRead == nil {
+// FillRound returns at most offer.SlotCounts slots, and reorders flows and deferred.
+func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slots session.Slots) {
+	if len(flows)+len(deferred) == 0 {
 		clear(s.starvedRoundCounts[:])
 		return slots
 	}
@@ -45,10 +44,10 @@ func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow, start
 		plan := &Plan{Round: offer.Round, Keys: offer.Keys, Class: class, minAsOf: s.newestAsOf}
 		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads
 		s.fillPlan(plan, slotCount, plan.selectFlows(flows), plan.selectFlows(deferred))
-		if startSpareRead != nil && plan.AcceptsReads && len(plan.tasks) < slotCount {
-			if task := startSpareRead(plan); task != nil {
-				plan.tasks = append(plan.tasks, task)
-			}
+		if class == onion.ClassWrite && plan.AcceptsReads { // The last slots may be a boost's, which the entry refuses first.
+			isRead := func(task *Task) bool { return task.Slot.Operation.Kind == onion.OperationRead }
+			writes := slices.DeleteFunc(slices.Clone(plan.tasks), isRead)
+			plan.tasks = append(writes, slices.DeleteFunc(plan.tasks, func(task *Task) bool { return !isRead(task) })...)
 		}
 		for _, task := range plan.tasks {
 			slots[class] = append(slots[class], task.Slot)
@@ -81,10 +80,10 @@ func compareWaits(a, b Flow) int {
 	return cmp.Compare(max(a.ReadyRound, *a.ServedRound), max(b.ReadyRound, *b.ServedRound))
 }
 
-// ApplyReceipt tells the tasks of round that the entry has stored their onions.
-func (s *Scheduler) ApplyReceipt(round uint64) {
-	for _, task := range s.findPlan(onion.ClassWrite, round).tasks {
-		if task.HandleReceipt != nil {
+// ApplyReceipt tells the tasks that receipt covers that the entry has stored their onions.
+func (s *Scheduler) ApplyReceipt(receipt session.Receipt) {
+	for index, task := range s.findPlan(onion.ClassWrite, receipt.Round).tasks {
+		if task.HandleReceipt != nil && (!receipt.IsPartial || index < receipt.SlotCount) {
 			task.HandleReceipt()
 		}
 	}

@@ -30,7 +30,7 @@ func TestReadsUseWriteSlotsOnlyIfThoseAcceptThem(t *testing.T) {
 		flows := []Flow{newFlow('r', 9, Flow{Operations: OperationsRead, ReadyRound: 1}), newFlow('w', 1, Flow{})}
 		offer := session.Offer{Round: 5, SlotCounts: [onion.ClassCount]int{onion.ClassWrite: 3, onion.ClassRead: 2}, AcceptsReads: acceptsReads}
 		var classes []string
-		filled := new(Scheduler).FillRound(offer, flows, nil, nil)
+		filled := new(Scheduler).FillRound(offer, flows, nil)
 		for _, slots := range filled[:onion.ClassUpload] {
 			var names []byte
 			for _, slot := range slots {
@@ -52,7 +52,7 @@ func TestPageOlderThanAnEarlierResultIsMissing(t *testing.T) {
 	}}
 	for index, asOf := range []uint64{8, 7, 8} {
 		offer := session.Offer{Round: uint64(10 + index), SlotCounts: [onion.ClassCount]int{onion.ClassRead: 1}}
-		scheduler.FillRound(offer, []Flow{flow}, nil, nil)
+		scheduler.FillRound(offer, []Flow{flow}, nil)
 		pages := []onion.Result{{Kind: onion.ResultRecords, AsOf: asOf}}
 		scheduler.FinishRound(session.Outcome{Class: onion.ClassRead, Round: offer.Round, Results: pages}, func(uint64) {})
 	}
@@ -63,6 +63,7 @@ func TestPageOlderThanAnEarlierResultIsMissing(t *testing.T) {
 
 func TestOrderOfSlots(t *testing.T) {
 	bulk, urgent := Flow{IsBulk: true}, Flow{IsUrgent: true, ReadyRound: 9}
+	spare := Flow{IsBulk: true, IsSpare: true}
 	for name, test := range map[string]struct {
 		flows, deferred []Flow
 		// expected names the flow of each of 4 slots, for consecutive rounds. The spare task is s.
@@ -72,15 +73,13 @@ func TestOrderOfSlots(t *testing.T) {
 		"UrgentHasFirstHalf":   {[]Flow{newFlow('a', 9, Flow{}), newFlow('u', 9, urgent)}, nil, "uuau"},
 		"BulkIsNotStarved":     {[]Flow{newFlow('b', 9, bulk), newFlow('a', 99, Flow{})}, nil, "aaaa aaaa aaaa baaa aaaa"},
 		"DeferredGetsLeftover": {[]Flow{newFlow('b', 18, bulk)}, []Flow{newFlow('d', 9, bulk)}, "bbbb bbbb bbbb bbbb bbdd"},
-		"OneSpareTask":         {[]Flow{newFlow('a', 5, Flow{})}, nil, "aaaa as s"},
+		"SpareFollowsDeferred": {[]Flow{newFlow('a', 5, Flow{})}, []Flow{newFlow('s', 9, spare), newFlow('d', 2, bulk)}, "aaaa adds"},
 	} {
 		var scheduler Scheduler
 		var rounds []string
-		startSpareTask := func(*Plan) *Task { return NewReadTask([onion.AddressSize]byte{'s'}, 0, nil) }
 		for index := range strings.Fields(test.expected) {
 			var names []byte
-			for _, slot := range scheduler.FillRound(buildSharedOffer(uint64(10+index), 4), test.flows, test.deferred,
-				startSpareTask)[onion.ClassWrite] {
+			for _, slot := range scheduler.FillRound(buildSharedOffer(uint64(10+index), 4), test.flows, test.deferred)[onion.ClassWrite] {
 				names = append(names, slot.Operation.Address[0])
 			}
 			rounds = append(rounds, string(names))
@@ -98,8 +97,8 @@ func TestEachTaskGetsOneResult(t *testing.T) {
 	flow := Flow{ServedRound: new(uint64), StartTask: func(*Plan) *Task {
 		return &Task{HandleResult: func(result *onion.Result) { kinds = append(kinds, result.Kind) }}
 	}}
-	scheduler.FillRound(buildSharedOffer(1, 1), []Flow{flow}, nil, nil)
-	scheduler.FillRound(buildSharedOffer(2, 2), []Flow{flow}, nil, nil)
+	scheduler.FillRound(buildSharedOffer(1, 1), []Flow{flow}, nil)
+	scheduler.FillRound(buildSharedOffer(2, 2), []Flow{flow}, nil)
 	for range 2 {
 		outcome := session.Outcome{Round: 2, Results: []onion.Result{{Kind: onion.ResultStored}}}
 		scheduler.FinishRound(outcome, func(round uint64) { replyRounds = append(replyRounds, round) })

@@ -17,9 +17,9 @@ const (
 	minWavePages = 8
 	maxWavePages = 40
 	// A wave leaves at least waveDelay after the frame that the Handler needs to fill it, and dayIndexDelay more for
-	// each day of indexes. These are fixed: the Handler's running time must move no send (I10).
+	// each day of digests. These are fixed: the Handler's running time must move no send (I10).
 	waveDelay     = 100 * time.Millisecond
-	dayIndexDelay = time.Second
+	dayIndexDelay = 100 * time.Millisecond
 	// A wave is prepared before that frame has arrived if it is due from minWaveWait to maxWaveWait after the request.
 	minWaveWait = 600 * time.Millisecond
 	maxWaveWait = 1100 * time.Millisecond

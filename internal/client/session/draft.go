@@ -191,6 +191,7 @@ func (d *draft) sealSlots(tags []franking.SignedTag) *submission {
 			return nil // fillSlots has already checked the operation.
 		}
 	}
+	sealed.splitBoost(d.drafter.member.publicKey, network.Schedule.ForegroundSlots)
 	sealed.digest = memberlink.HashSubmission(d.drafter.member.publicKey, &sealed.message)
 	return sealed
 }

@@ -64,11 +64,12 @@ type Slot struct {
 	Content []byte
 }
 
-// Receipt means that a quorum of the entry shard has saved all write slots of a round.
+// Receipt means that a quorum of the entry shard has saved the first SlotCount write slots of a round.
 type Receipt struct {
 	Round uint64
-	// SlotCount includes cover.
+	// SlotCount includes cover. IsPartial means that the round has further slots, which are a boost's.
 	SlotCount int
+	IsPartial bool
 	// Latency is the time since the submission was first sent.
 	Latency time.Duration
 }

@@ -14,7 +14,7 @@ const (
 	// lowDataInterval is the time between two frames with low data, and readInterval that between two read slots otherwise.
 	lowDataInterval = 1500 * time.Millisecond
 	readInterval    = 500 * time.Millisecond
-	// burstReadInterval replaces readInterval for burstDuration after coming online. Each group costs probes, however short the absence.
+	// burstReadInterval replaces readInterval for burstDuration after coming online. A computer can afford that, however short the absence.
 	burstReadInterval = time.Second / 32
 	burstDuration     = 6 * time.Second
 	// A member who comes online in the background starts at lowDataInterval. The interval doubles at firstRampStep, and at

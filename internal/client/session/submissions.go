@@ -22,6 +22,8 @@ type submission struct {
 	sendAt, sentAt        instant
 	hasReceipt, isOverdue bool
 	isDelayedByFailover   bool
+	// isRefused is set while a refused submission waits for its boost. isReceiptReported is set by reportReceipt.
+	isRefused, isReceiptReported bool
 	// shardNumber is 0 until the first attempt.
 	shardNumber uint32
 	// The Handler's filledCount slots precede the cover.
@@ -31,6 +33,8 @@ type submission struct {
 	message                hushpb.Submission
 	// reads, unless it is nil, shares the frame of the first attempt.
 	reads *hushpb.LaneSubmission
+	// boost, unless it is nil, has the last of the slotCount slots, and message the others.
+	boost *boostSubmission
 }
 
 // buildFrame returns the frame of the next attempt.
@@ -148,26 +152,45 @@ func parseReceiptRoot(network *directory.Network, signed *hushpb.Signed) (*hushp
 
 // handleReceipt reports whether proof is the first receipt of a pending submission.
 func (t *submissionTable) handleReceipt(proof *hushpb.Receipt, submissionAge time.Duration) (isNew bool, err error) {
+	if proof.IsBoost {
+		return false, t.handleBoostReceipt(proof)
+	}
 	pending := t.findSubmission(proof.Round)
 	if pending == nil || pending.hasReceipt {
 		return false, nil
 	}
-	root, err := t.member.shared.receiptRoots.verifyDocument(t.member.network, proof.Root, parseReceiptRoot)
-	if err != nil {
-		return false, err
-	}
-	if err := memberlink.VerifyReceiptPath(root, proof, pending.digest); err != nil {
+	if err := t.verifyReceipt(proof, pending.digest); err != nil {
 		return false, err
 	}
 	pending.hasReceipt, t.timing.refusalLead = true, 0
 	t.sampleAnswerDelay(pending, submissionAge)
 	t.reportOverdueRounds(pending.round)
+	t.reportReceipt(pending)
+	return true, nil
+}
+
+func (t *submissionTable) verifyReceipt(proof *hushpb.Receipt, digest memberlink.Digest) error {
+	root, err := t.member.shared.receiptRoots.verifyDocument(t.member.network, proof.Root, parseReceiptRoot)
+	if err != nil {
+		return err
+	}
+	return memberlink.VerifyReceiptPath(root, proof, digest)
+}
+
+// reportReceipt tells the Handler once that pending has its receipt, as soon as its boost has an answer too.
+func (t *submissionTable) reportReceipt(pending *submission) {
+	boost := pending.boost
+	if !pending.hasReceipt || pending.isReceiptReported || boost != nil && !boost.hasReceipt && !boost.isFinished {
+		return
+	}
 	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt}
+	if pending.isReceiptReported = true; boost != nil && !boost.hasReceipt {
+		receipt.SlotCount, receipt.IsPartial = pending.countBaseSlots(), true
+	}
 	t.dispatcher.deferCall(func() error { return t.dispatcher.handler.HandleReceipt(receipt) })
 	if pending.filledCount > 0 {
 		t.dispatcher.flushCalls()
 	}
-	return true, nil
 }
 
 func (t *submissionTable) sampleAnswerDelay(answered *submission, submissionAge time.Duration) {
@@ -192,14 +215,18 @@ func (t *submissionTable) handleRefusal(refusal *hushpb.Refusal, submissionAge t
 		if pending.message.FirstAttempt {
 			return refusalError{refusal}
 		}
-	} else if !pending.hasReceipt {
-		kind = OutcomeRefused
+	} else if !pending.hasReceipt && !refusal.IsBoost {
+		kind, pending.isRefused = OutcomeRefused, true
 		if refusal.Reason == hushpb.Refusal_REASON_OVERLOADED {
 			t.timing.drawRefusalLead()
 		}
 		t.sampleAnswerDelay(pending, submissionAge)
 	}
-	t.finishSubmissions(kind, func(round uint64) bool { return round == refusal.Round })
+	if refusal.IsBoost {
+		t.finishBoost(refusal.Round, nil, refusal.Reason != hushpb.Refusal_REASON_UNAVAILABLE)
+	} else {
+		pending.finishAfterBoost(func() { t.finishSubmission(pending, kind, nil) })
+	}
 	return nil
 }
 
@@ -212,15 +239,33 @@ func (t *submissionTable) applyDecision(decision *hushpb.Decision) {
 }
 
 func (t *submissionTable) handleReplies(replies *hushpb.Replies) {
-	pending, layout := t.findSubmission(replies.Round), t.member.network.OnionLayout
-	if pending == nil || pending.filledCount == 0 || len(replies.Data) != pending.slotCount*pending.getReplySize(layout) {
-		t.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == replies.Round })
+	pending := t.findSubmission(replies.Round)
+	if replies.IsBoost {
+		t.finishBoost(replies.Round, replies.Data, false)
+	} else if pending != nil {
+		var data []byte
+		if pending.filledCount > 0 && len(replies.Data) == pending.countBaseSlots()*pending.getReplySize(t.member.network.OnionLayout) {
+			data = bytes.Clone(replies.Data)
+		}
+		pending.finishAfterBoost(func() { t.finishSubmission(pending, OutcomeUnknown, data) })
+	}
+}
+
+// finishSubmission ends pending, whose boost has finished. kind applies if neither has replies. It retains baseReplies.
+func (t *submissionTable) finishSubmission(pending *submission, kind OutcomeKind, baseReplies []byte) {
+	layout := t.member.network.OnionLayout
+	data := pending.joinReplies(baseReplies, pending.getReplySize(layout))
+	if data == nil || pending.filledCount == 0 {
+		if pending.boost != nil && !pending.boost.isRefused {
+			kind = OutcomeUnknown
+		}
+		t.finishSubmissions(kind, func(round uint64) bool { return round == pending.round })
 		return
 	}
 	t.pending = slices.DeleteFunc(t.pending, func(other *submission) bool { return other == pending })
 	t.spare = pending
 	round, replySize := pending.round, pending.getReplySize(layout)
-	replyKeys, data := slices.Clone(pending.replyKeys[:pending.filledCount]), bytes.Clone(replies.Data[:pending.filledCount*replySize])
+	replyKeys := slices.Clone(pending.replyKeys[:pending.filledCount])
 	t.dispatcher.enqueueCall(func() error {
 		results := make([]onion.Result, len(replyKeys))
 		for index, keys := range replyKeys {

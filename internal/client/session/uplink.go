@@ -41,7 +41,12 @@ func (u *uplink) sendSubmissions(submissions ...*submission) {
 	}
 	for _, sent := range submissions {
 		sent.message.FirstAttempt, sent.shardNumber = sent.shardNumber == 0, connection.shardNumber
-		frames = append(frames, sent.buildFrame())
+		if !sent.isRefused {
+			frames = append(frames, sent.buildFrame())
+		}
+		if frame := sent.buildBoostFrame(); frame != nil {
+			frames = append(frames, frame)
+		}
 	}
 	if request := u.feed.updateSubscription(connection); request != nil {
 		frames = append(frames, &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_IndexRequest{IndexRequest: request}})

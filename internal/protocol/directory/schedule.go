@@ -6,11 +6,7 @@ import "time"
 // interval. Every client must use the same numbers, or the entry could tell them apart.
 const (
 	boostSlotsPerSecond = 16
-	peakSlotsPerSecond  = 128
-	// maxPeakSlots and maxPeakOnionBytes keep a submission within a client frame.
-	maxPeakSlots      = 64
-	maxPeakOnionBytes = 112 << 10
-	catchUpDuration   = 12 * time.Second
+	catchUpDuration     = 12 * time.Second
 	// BackgroundPeriod is the time between two slots of a background member.
 	BackgroundPeriod = 40 * time.Second
 )
@@ -19,12 +15,9 @@ const (
 type Schedule struct {
 	// ForegroundSlots is a foreground member's number of onions in each round.
 	ForegroundSlots int
-	// SlotLimit is the number during a boost, and during the burst that follows connecting. It is from
-	// ForegroundSlots to MaxSlotsPerRound.
+	// SlotLimit is the most onions that one member may submit to one round, and the number during a boost.
+	// It is from ForegroundSlots to MaxSlotsPerRound.
 	SlotLimit int
-	// PeakSlots is the most onions that one member may submit to one round, and the number while it
-	// spends its catch-up credit. It is at least SlotLimit. Slots beyond SlotLimit use spare capacity only.
-	PeakSlots int
 	// DayRounds is the number of rounds in a day.
 	DayRounds uint64
 	// CatchUpRounds is the length of the burst that follows connecting.
@@ -36,11 +29,9 @@ type Schedule struct {
 func (n *Network) deriveSchedule() Schedule {
 	foregroundSlots, backgroundRounds := int(n.Parameters.ForegroundSlots), n.CountRoundsCeil(BackgroundPeriod)
 	slotLimit := min(max(int(boostSlotsPerSecond*n.RoundInterval/time.Second), foregroundSlots), MaxSlotsPerRound)
-	peakSlots := min(int(peakSlotsPerSecond*n.RoundInterval/time.Second), maxPeakSlots, maxPeakOnionBytes/n.OnionLayout.OnionSize(int(Entry)))
 	return Schedule{
 		ForegroundSlots:  foregroundSlots,
 		SlotLimit:        slotLimit,
-		PeakSlots:        max(peakSlots, slotLimit),
 		DayRounds:        n.CountRoundsCeil(24 * time.Hour),
 		CatchUpRounds:    int(n.CountRoundsCeil(catchUpDuration)),
 		BackgroundRounds: backgroundRounds,

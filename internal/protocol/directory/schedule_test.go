@@ -11,10 +11,10 @@ import (
 
 func TestScheduleAndKeyPeriodsFollowTheRoundInterval(t *testing.T) {
 	for intervalMs, expected := range map[uint32]Schedule{
-		50:     {1, 1, 6, 1_728_000, 240, 800},
-		500:    {1, 8, 64, 172_800, 24, 80},
-		1000:   {1, 16, 64, 86_400, 12, 40},
-		60_000: {1, 16, 64, 1440, 1, 1},
+		50:     {1, 1, 1_728_000, 240, 800},
+		500:    {1, 8, 172_800, 24, 80},
+		1000:   {1, 16, 86_400, 12, 40},
+		60_000: {1, 16, 1440, 1, 1},
 	} {
 		parameters := NewDefaultParameters()
 		parameters.RoundIntervalMs, parameters.RoundTimeoutMs = intervalMs, 60_000

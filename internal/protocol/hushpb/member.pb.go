@@ -787,8 +787,12 @@ type Submission struct {
 	ShortReplies bool `protobuf:"varint,10,opt,name=short_replies,json=shortReplies,proto3" json:"short_replies,omitempty"`
 	// The entry omits the decision from a frame that has replies, which show that the round committed.
 	OmitsDecision bool `protobuf:"varint,11,opt,name=omits_decision,json=omitsDecision,proto3" json:"omits_decision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A boost's slots are a second Submission of the round, which has is_boost. It gets only the capacity that the other
+	// members will not need, and each answer to it has is_boost too. The first one states their number, as demand.
+	IsBoost        bool   `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
+	BoostSlotCount uint32 `protobuf:"varint,21,opt,name=boost_slot_count,json=boostSlotCount,proto3" json:"boost_slot_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Submission) Reset() {
@@ -898,6 +902,20 @@ func (x *Submission) GetOmitsDecision() bool {
 	return false
 }
 
+func (x *Submission) GetIsBoost() bool {
+	if x != nil {
+		return x.IsBoost
+	}
+	return false
+}
+
+func (x *Submission) GetBoostSlotCount() uint32 {
+	if x != nil {
+		return x.BoostSlotCount
+	}
+	return 0
+}
+
 // Receipt proves that a quorum has saved a Submission: its digest is a leaf under a signed ReceiptRoot.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -905,6 +923,7 @@ type Receipt struct {
 	Root          *Signed                `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	LeafIndex     uint32                 `protobuf:"varint,3,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
 	Path          []byte                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	IsBoost       bool                   `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +984,13 @@ func (x *Receipt) GetPath() []byte {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *Receipt) GetIsBoost() bool {
+	if x != nil {
+		return x.IsBoost
+	}
+	return false
 }
 
 type ReceiptRoot struct {
@@ -1028,6 +1054,7 @@ type Refusal struct {
 	Detail string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// With REASON_SUSPENDED.
 	Suspension    *Sanction `protobuf:"bytes,10,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	IsBoost       bool      `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1115,13 @@ func (x *Refusal) GetSuspension() *Sanction {
 		return x.Suspension
 	}
 	return nil
+}
+
+func (x *Refusal) GetIsBoost() bool {
+	if x != nil {
+		return x.IsBoost
+	}
+	return false
 }
 
 // Sanction explains a warning or a suspension.
@@ -1151,6 +1185,7 @@ type Replies struct {
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// One reply for each slot, concatenated. Empty if the round aborted or its reply pass timed out.
 	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsBoost       bool   `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,6 +1232,13 @@ func (x *Replies) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Replies) GetIsBoost() bool {
+	if x != nil {
+		return x.IsBoost
+	}
+	return false
 }
 
 // IndexRequest subscribes to a bucket's index and to the broadcast index. It replaces the connection's previous
@@ -1330,7 +1372,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x19missing_directory_serials\x18\x04 \x03(\x04R\x17missingDirectorySerials\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xa1\x03\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xe6\x03\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
@@ -1344,16 +1386,19 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x0fanswer_delay_ms\x18\t \x01(\rR\ranswerDelayMs\x12#\n" +
 	"\rshort_replies\x18\n" +
 	" \x01(\bR\fshortReplies\x12%\n" +
-	"\x0eomits_decision\x18\v \x01(\bR\romitsDecision\"w\n" +
+	"\x0eomits_decision\x18\v \x01(\bR\romitsDecision\x12\x19\n" +
+	"\bis_boost\x18\x14 \x01(\bR\aisBoost\x12(\n" +
+	"\x10boost_slot_count\x18\x15 \x01(\rR\x0eboostSlotCount\"\x92\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
 	"\x04root\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04root\x12\x1d\n" +
 	"\n" +
 	"leaf_index\x18\x03 \x01(\rR\tleafIndex\x12\x12\n" +
-	"\x04path\x18\x04 \x01(\fR\x04path\"7\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\x12\x19\n" +
+	"\bis_boost\x18\x14 \x01(\bR\aisBoost\"7\n" +
 	"\vReceiptRoot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\x81\x03\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x9c\x03\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x17.hush.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
@@ -1361,7 +1406,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18\n" +
 	" \x01(\v2\x11.hush.v1.SanctionR\n" +
-	"suspension\"\xe3\x01\n" +
+	"suspension\x12\x19\n" +
+	"\bis_boost\x18\x14 \x01(\bR\aisBoost\"\xe3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13REASON_ROUND_CLOSED\x10\x01\x12\x15\n" +
@@ -1374,10 +1420,11 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x17REASON_UPGRADE_REQUIRED\x10\b\"M\n" +
 	"\bSanction\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12)\n" +
-	"\acontact\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\acontact\"3\n" +
+	"\acontact\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\acontact\"N\n" +
 	"\aReplies\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xaa\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
+	"\bis_boost\x18\x14 \x01(\bR\aisBoost\"\xaa\x01\n" +
 	"\fIndexRequest\x12#\n" +
 	"\rbucket_prefix\x18\x01 \x01(\rR\fbucketPrefix\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +

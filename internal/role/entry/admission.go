@@ -12,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
@@ -69,12 +70,12 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 		conn:       conn,
 		isOnlyCopy: request.FirstAttempt,
 		received:   time.Now(),
-		format:     replyFormat{omitsDecision: request.OmitsDecision},
+		format:     replyFormat{omitsDecision: request.OmitsDecision, isBoost: request.IsBoost},
 	}
 	if request.ShortReplies {
 		sub.format.shortSize = a.env.Network.OnionLayout.ShortReplySize()
 	}
-	if request.FirstAttempt {
+	if request.FirstAttempt && !request.IsBoost {
 		computeDeadline := func(delayMs uint32, maxRounds time.Duration) time.Time {
 			return sub.received.Add(min(time.Duration(delayMs)*time.Millisecond, maxRounds*a.env.Network.RoundInterval))
 		}
@@ -84,7 +85,7 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 		a.dropSubmission(ctx, sub, cause)
 		return
 	}
-	if sub.Round == 0 || slotCount == 0 || slotCount > a.env.Network.Schedule.PeakSlots || len(sub.Slots)%a.log.slotSize != 0 {
+	if sub.Round == 0 || slotCount == 0 || slotCount > a.env.Network.Schedule.SlotLimit || len(sub.Slots)%a.log.slotSize != 0 {
 		a.refuseInvalid(sub, errInvalidSlots)
 		return
 	}
@@ -93,7 +94,7 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 	// An overloaded replica reads submissions after their round has been reported.
 	if isStale := currentRound > sub.Round+1; sub.Round <= lastRound && sub.Round > conn.lastDemandRound && (request.FirstAttempt || !isStale) {
 		conn.lastDemandRound = sub.Round
-		if offered := estimateDemand(request, slotCount, network.Schedule.SlotLimit, a.slotAllowance.Load()); isStale {
+		if offered := estimateDemand(request, slotCount+int(min(request.BoostSlotCount, directory.MaxSlotsPerRound)), network.Schedule.SlotLimit, a.slotAllowance.Load()); isStale {
 			a.load.addStaleDemand(currentRound, offered)
 		} else {
 			a.load.addDemand(sub.Round, offered)
@@ -142,6 +143,9 @@ func (a *admitter) answerFromState(ctx context.Context, sub *submission) bool {
 
 func (a *admitter) sendReceipt(sub *submission, saved entrystate.Admission) {
 	receipt, now := saved.SignReceipt(a.env.Network, a.env.IdentityKey), time.Now()
+	if sub.format.isBoost { // The original is shared.
+		receipt = &hushpb.Receipt{Round: receipt.Round, Root: receipt.Root, LeafIndex: receipt.LeafIndex, Path: receipt.Path, IsBoost: true}
+	}
 	deadline := sub.conn.sendReceipt(receipt, now.Sub(sub.received), a.lead.getLead(), now.Add(a.env.Network.RoundInterval))
 	a.runner.flushes.scheduleFlush(sub.conn, deadline)
 	a.metrics.receiptedOnions.Add(float64(sub.SlotCount))
@@ -152,6 +156,7 @@ func (a *admitter) sendReceipt(sub *submission, saved entrystate.Admission) {
 func (a *admitter) refuseSubmission(sub *submission, cause *refusal, decisions ...*hushpb.Signed) {
 	a.metrics.refusals[cause.Reason].Inc()
 	frame := cause.BuildFrame(sub.Round)
+	frame.Refusal.IsBoost = sub.format.isBoost
 	frame.Decisions, frame.SlotBudget = decisions, uint64(a.log.state.GetBudget(sub.Member))
 	if sub.heldDuration > 0 { // Sending earlier would not have helped.
 		frame.SubmissionAgeMs = uint32(time.Since(sub.received).Milliseconds())
@@ -208,9 +213,10 @@ func (a *admitter) batchSubmissions(ctx context.Context) {
 			a.workers.Go(func() {
 				defer a.queue.slots.Release(batchSlotCount)
 				defer window.Release(slotsPerCore)
+				boostCount := 0
 				// The round may have filled or closed while the batch was queued.
 				batch = slices.DeleteFunc(batch, func(sub *submission) bool {
-					return a.answerFromState(ctx, sub) || a.refuseIfLate(sub) || a.dropIfOverBudget(ctx, sub)
+					return a.answerFromState(ctx, sub) || a.refuseIfLate(sub) || a.dropIfOverBudget(ctx, sub) || a.dropIfNoSpareQuota(ctx, sub, &boostCount)
 				})
 				batch = a.verifyBatch(batch)
 				releaseCore()
@@ -261,6 +267,22 @@ func (a *admitter) dropIfOverBudget(ctx context.Context, sub *submission) bool {
 	}
 	return isOverBudget
 }
+
+// dropIfNoSpareQuota drops a boost whose slots other members may need, and reports whether it did. *boostCount
+// is the number of slots in the batch's earlier boosts.
+func (a *admitter) dropIfNoSpareQuota(ctx context.Context, sub *submission, boostCount *int) bool {
+	if !sub.format.isBoost {
+		return false
+	}
+	if *boostCount+sub.SlotCount > a.log.state.CountSpareSlots(sub.Round) {
+		a.dropSubmission(ctx, sub, errNoSpareQuota)
+		return true
+	}
+	*boostCount += sub.SlotCount
+	return false
+}
+
+var errNoSpareQuota = memberlink.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the round has no spare capacity for a boost")
 
 func countSlots(batch []*submission) (slotCount int) {
 	for _, sub := range batch {

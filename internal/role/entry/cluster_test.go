@@ -93,15 +93,15 @@ func checkResubmission(t *testing.T, member *testMember) {
 
 func checkSlotLimit(t *testing.T, member *testMember) {
 	first, second := member.connectNode("hop1-1"), member.connectNode("hop1-3")
-	peakSlots := member.cluster.Network.Schedule.PeakSlots
-	nodetest.WaitUntil(t, "two replicas together admit PeakSlots slots to one round", func() bool {
+	slotLimit := member.cluster.Network.Schedule.SlotLimit
+	nodetest.WaitUntil(t, "two replicas together admit SlotLimit slots to one round", func() bool {
 		round := first.getCurrentRound() + 3
-		initial, excess, remainder := first.buildSubmission(round, peakSlots-1), second.buildSubmission(round, 2), second.buildSubmission(round, 1)
+		initial, excess, remainder := first.buildSubmission(round, slotLimit-1), second.buildSubmission(round, 2), second.buildSubmission(round, 1)
 		if !first.trySave(initial) {
 			return false
 		}
 		if second.trySave(excess) {
-			t.Fatalf("%d slots were admitted", peakSlots+1)
+			t.Fatalf("%d slots were admitted", slotLimit+1)
 		}
 		if !second.trySave(remainder) {
 			return false
@@ -124,7 +124,7 @@ func checkRefusals(t *testing.T, member *testMember) {
 		{"stale directory", func(s *testSubmission) { s.DirectorySerial-- }, hushpb.Refusal_REASON_STALE_DIRECTORY},
 		{"partial slot", func(s *testSubmission) { s.Slots = s.Slots[1:] }, hushpb.Refusal_REASON_INVALID},
 		{"too many slots", func(s *testSubmission) {
-			s.Slots = bytes.Repeat(s.Slots, member.cluster.Network.Schedule.PeakSlots/2+1)
+			s.Slots = bytes.Repeat(s.Slots, member.cluster.Network.Schedule.SlotLimit/2+1)
 		}, hushpb.Refusal_REASON_INVALID},
 		{"invalid signature", func(s *testSubmission) { s.Slots[len(s.Slots)/2+franking.TagSize] ^= 1 }, hushpb.Refusal_REASON_INVALID},
 	} {

@@ -7,7 +7,7 @@
 //   - a receipt is sent only after a quorum has synced the submission, and its round then either
 //     includes the submission or aborts;
 //   - a refusal, other than UNAVAILABLE, means that the submission is not in the round;
-//   - a member has at most Schedule.PeakSlots onions in the shard's part of a round;
+//   - a member has at most Schedule.SlotLimit onions in the shard's part of a round;
 //   - a slow member delays no other.
 //
 // The replicated state machines (package entrystate) and the overload controller

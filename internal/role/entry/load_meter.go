@@ -61,7 +61,7 @@ func (d *demand) add(other demand) {
 
 // estimateDemand returns the demand that one submission of slotCount slots represents. Under an allowance
 // of less than a slot per round, that includes the members who skip the round. The member's statements
-// are bounded by slotLimit and by half of publishedAllowance. Slots beyond slotLimit are no demand: they get what is spare.
+// are bounded by slotLimit and by half of publishedAllowance.
 func estimateDemand(request *hushpb.Submission, slotCount, slotLimit int, publishedAllowance uint32) demand {
 	if request.SlotAllowance == 0 {
 		return demand{float64(min(slotCount, slotLimit)), 1}

@@ -52,6 +52,8 @@ type replyFormat struct {
 	// shortSize, unless it is 0, is the size to which each reply is cut.
 	shortSize     int
 	omitsDecision bool
+	// isBoost is repeated in each answer.
+	isBoost bool
 }
 
 // laneResult is immutable.
@@ -64,7 +66,7 @@ type laneResult struct {
 }
 
 func (r *laneResult) buildFrame(recipient replyRecipient) *hushpb.ServerFrame {
-	frame := &hushpb.ServerFrame{Decisions: r.decisions, Replies: &hushpb.Replies{Round: r.round}}
+	frame := &hushpb.ServerFrame{Decisions: r.decisions, Replies: &hushpb.Replies{Round: r.round, IsBoost: recipient.format.isBoost}}
 	if len(r.replies) == 0 {
 		return frame
 	}

@@ -20,8 +20,8 @@ import (
 	"hushmarket.example/hush/internal/role/front"
 )
 
-// shardVersion is the replica.GroupConfig.Version of an entry shard. Version 1 admits no slots beyond Schedule.SlotLimit,
-// and version 2 holds the suspension list as one document.
+// shardVersion is the replica.GroupConfig.Version of an entry shard. Version 2 admits slots beyond Schedule.SlotLimit,
+// and holds the suspension list as one document.
 const shardVersion = 3
 
 // Shard is one replica of an entry shard. It only assembles its parts, each of which owns its state and

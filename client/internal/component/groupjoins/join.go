@@ -138,7 +138,7 @@ func (j *Joins) ReceiveWelcome(conversation *schema.Conversation, key channel.Ke
 	j.conversations.SaveConversation(conversation)
 	j.readers.UpdateReaders(conversation)
 	lastRound := j.Clock.BroadcastRound
-	if j.groupOrder.Connection.IsBackground { // Its next probe of all channels can take 20 minutes.
+	if j.groupOrder.Connection.IsBackground { // Its next digest can take minutes.
 		lastRound = max(lastRound, envelope.CompletionRound)
 	}
 	j.readers.ProbeChannel(j.readers.FindReader(conversation.ID, joining.SnapshotKey), joining.Round, lastRound)

@@ -108,7 +108,7 @@ func (f *Forks) UpdateRetainedChannels(conversation *schema.Conversation, previo
 	}
 }
 
-// ProbeAfterInterruption spares a background member the wait for its next probe of all channels, which can take 20 minutes.
+// ProbeAfterInterruption spares a background member the wait for its next digest, which can take minutes.
 func (f *Forks) ProbeAfterInterruption(conversation *schema.Conversation, interruption schema.RoundRange) {
 	g, lastRound := conversation.Group, max(f.Clock.GetCurrentRound(), interruption.LastRound+1)
 	if g.State == nil || !f.live.Connection.IsBackground {

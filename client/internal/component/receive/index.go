@@ -16,7 +16,6 @@ import (
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -27,8 +26,6 @@ const (
 	ProgressSaveInterval = 256 * time.Second
 	// maxBatchSize digests are those of a day. A longer transaction would delay the filling of slots.
 	maxBatchSize = 144
-	// BackgroundProbeInterval is the least time between probes of all broadcast channels in the background.
-	BackgroundProbeInterval = 10 * time.Minute
 )
 
 // IndexFollower applies the signed indexes: it gives the readers their hints, and advances the clock.
@@ -95,15 +92,7 @@ func (f *IndexFollower) ApplyBucketIndex(index session.Index) {
 		f.Clock.AdvanceResumeRound(f.Clock.IndexRound)
 		f.SweepTransients()
 	}
-	// The first wave of a catch-up follows this index, and can precede the first broadcast index.
-	switch syncRound := f.Connection.Status.SyncRound; {
-	case f.Connection.IsLogOnly:
-	case f.Connection.IsBackground && f.needsBackgroundProbe():
-		f.probeBroadcastChannels(f.Clock.IndexRound)
-	case f.Clock.BroadcastRound < syncRound && syncRound <= f.Clock.IndexRound:
-		f.probeBroadcastChannels(syncRound)
-	}
-	if f.Connection.IsBackground {
+	if f.Connection.IsBackground { // The group digests have preceded this index.
 		f.groupChecks.MaintainGroups()
 	}
 	f.versions.ReleaseGroupLinks()
@@ -163,7 +152,8 @@ func (f *IndexFollower) matchHints(index session.Index, previousRound uint64) {
 	}
 }
 
-// probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes of each channel.
+// probeBroadcastChannels replaces the broadcast hints up to lastRound with probes of each channel. A profile lacks them only
+// after a run with its conversations paused, or if an earlier release last ran it in the background.
 func (f *IndexFollower) probeBroadcastChannels(lastRound uint64) {
 	firstRound := max(f.Clock.BroadcastRound+1, f.Clock.GetFirstLiveRound(f.Connection.Status.SyncRound))
 	for _, r := range f.readers.Broadcast.List {
@@ -181,12 +171,6 @@ func (f *IndexFollower) recordGroupGaps(lastRound uint64) {
 			f.groupChecks.RecordGap(f.conversations.ByID[r.OwnerID], firstRound, lastRound)
 		}
 	}
-}
-
-func (f *IndexFollower) needsBackgroundProbe() bool {
-	interval := f.Network.CountRounds(BackgroundProbeInterval + random.N(BackgroundProbeInterval))
-	return f.Connection.SyncCount.Load() > 0 || f.Clock.BroadcastRound < f.Connection.Status.SyncRound ||
-		f.Clock.BroadcastRound+interval < f.Clock.IndexRound || f.Clock.HasDayEnded()
 }
 
 // SweepTransients deletes expired transient values, once a day.

@@ -2,40 +2,13 @@ package slots
 
 import (
 	"slices"
-	"time"
 
 	"hushmarket.example/hush/client/internal/component/readers"
-	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/client/internal/schema"
 )
 
-// A background member does not stream the broadcast index. It probes its groups with the slots that would be cover.
-
-const (
-	// A group is active for ActiveGroupDuration after another member's post. Its probe is due after
-	// activeProbeInterval, which leaves a slot for other work within 3 minutes.
-	ActiveGroupDuration = 24 * time.Hour
-	activeProbeInterval = 120 * time.Second
-	// The channels that only repair a group yield to those with posts for up to MaxRepairDelay.
-	MaxRepairDelay = 6 * time.Hour
-)
-
-func (s *readScheduler) isActiveGroup(r *readers.Reader) bool {
-	if r.Kind != schema.ChannelGroup || s.conversations.ByID[r.OwnerID].Group.IsRetainedChannel(r.Key) {
-		return false
-	}
-	conversation := s.conversations.ByID[r.OwnerID]
-	heardRound := conversation.Group.HeardRound
-	return conversation.IsPinned || heardRound != 0 && s.Clock.IndexRound < heardRound+s.Network.CountRounds(ActiveGroupDuration)
-}
-
-// isProbePostponed reports whether r reads the changes of a version that has had no marker of one, and nothing waits
-// for it. In the background, that probe would double the time in which the spare slots cover all groups.
-func (s *readScheduler) isProbePostponed(r *readers.Reader) bool {
-	return s.Connection.IsBackground && r.Kind == schema.ChannelChange && !s.groupOrder.IsChangeExpected(r) &&
-		!s.hasWaitingPost(r) && !s.delaysFetchedPost(r) &&
-		s.Connection.SyncCount.Load() == 0 && s.Clock.IndexRound < r.Cursors[0].OldestRound+s.Network.CountRounds(MaxRepairDelay)
-}
+// A background member learns of its groups' records from digests, which come minutes apart. Its own post cannot wait for those,
+// so it reads the channels of that one group without a hint. The exit sees the post there anyway.
 
 // delaysFetchedPost reports whether a background member's fetched post waits for r: for a retransmission, or the changes before that.
 func (s *readScheduler) delaysFetchedPost(r *readers.Reader) bool {
@@ -62,11 +35,10 @@ func (s *readScheduler) probeGroup(r *readers.Reader, round uint64) {
 	}
 }
 
-// probeDueGroups probes the active groups that are due, and those for which a post of this member waits.
-func (s *readScheduler) probeDueGroups(round uint64) {
+// probeAwaitedChannels probes the channels for which a post of this member, or a fetched one, waits.
+func (s *readScheduler) probeAwaitedChannels(round uint64) {
 	for _, r := range s.readers.Broadcast.List {
-		isDue := s.isActiveGroup(r) && readers.GetCountedRound(&s.Clock, r)+s.Network.CountRounds(activeProbeInterval) <= round
-		if isDue || s.needsReadForPost(r, round) || s.needsReadForRetransmission(r) || s.groupOrder.IsChangeExpected(r) && s.isChangeProbeDue(r) {
+		if s.needsReadForPost(r, round) || s.needsReadForRetransmission(r) || s.groupOrder.IsChangeExpected(r) && s.isChangeProbeDue(r) {
 			s.probeGroup(r, round)
 		}
 	}
@@ -89,21 +61,4 @@ func (s *readScheduler) needsReadForPost(r *readers.Reader, round uint64) bool {
 	return conversation.Group.State.GetChangeKey() == r.Key &&
 		(!s.groupOrder.IsVersionRecent(conversation, round) ||
 			slices.ContainsFunc(s.outbox.ListEntries(conversation, schema.RoutePost), (*schema.OutboxEntry).IsStored))
-}
-
-// startSpareProbe returns a probe of the group that was read longest ago, or nil.
-func (s *readScheduler) startSpareProbe(plan *schedule.Plan) *schedule.Task {
-	var oldest *readers.Reader
-	for _, r := range s.readers.Broadcast.List {
-		isProbed := r.Kind == schema.ChannelGroup && !s.conversations.ByID[r.OwnerID].Group.IsRetainedChannel(r.Key)
-		if isProbed && len(r.Cursors) == 0 && !s.readPolicy.IsPaused(r) && (oldest == nil || r.CountRound < oldest.CountRound) {
-			oldest = r
-		}
-	}
-	// During a catch-up or a boost, a background member has a slot in every round.
-	if oldest == nil || plan.Round < readers.GetCountedRound(&s.Clock, oldest)+s.Network.Schedule.BackgroundRounds/2 {
-		return nil
-	}
-	s.probeGroup(oldest, plan.Round)
-	return s.startRead(oldest, plan)
 }

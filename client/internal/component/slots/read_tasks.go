@@ -2,7 +2,6 @@ package slots
 
 import (
 	"slices"
-	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/conversations"
@@ -69,29 +68,15 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *readers.Reader,
 		reads.IsBulk = false
 	case r.Kind == schema.ChannelContact && isCatchingUp && r.CountMissing() > readpolicy.MaxInOrderCount:
 		reads.IsBulk = true
-	case s.Connection.IsBackground && s.isActiveGroup(r):
-		reads.IsBulk = false
-	case s.Connection.IsBackground &&
-		(r.Kind == schema.ChannelCheck || r.Kind == schema.ChannelFork || r.Kind == schema.ChannelChange || r.Kind == schema.ChannelApproval):
-		reads.ReadyRound += s.Network.CountRounds(MaxRepairDelay)
 	}
 }
 
-// maxChangeProbeDelay is how long after coming online the probes of a group's changes yield to all other reads.
-const maxChangeProbeDelay = time.Minute
-
-// isChangeProbeDeferred is for a catch-up with low data, whose few slots should go to the posts. Those have a marker of each change.
-func (s *readScheduler) isChangeProbeDeferred(r *readers.Reader) bool {
-	return r.Kind == schema.ChannelChange && s.Profile.DataUsage == schema.DataLow && !s.Connection.IsBackground &&
-		s.Clock.FilledRound < s.Connection.Status.SyncRound+s.Network.CountRounds(maxChangeProbeDelay)
-}
-
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
-// among the probes of a catch-up. It returns the deferred flows separately.
+// among the reads of a catch-up. It returns the deferred flows separately.
 func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []schedule.Flow) {
 	unpinned, isCatchingUp := make([]schedule.Flow, 0, 4), len(s.readers.Pending) > 0 && s.readPolicy.IsCatchingUp()
 	for _, r := range s.readers.Pending {
-		if s.readPolicy.IsPaused(r) || !isCatchingUp && s.isProbePostponed(r) || s.Connection.IsLogOnly && r.Kind != schema.ChannelLog {
+		if s.readPolicy.IsPaused(r) || s.Connection.IsLogOnly && r.Kind != schema.ChannelLog {
 			continue
 		}
 		reads := schedule.Flow{
@@ -122,9 +107,7 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 			continue
 		}
 		s.prioritizeReads(&reads, r, isCatchingUp)
-		if reads.IsBulk && isCatchingUp && s.isChangeProbeDeferred(r) {
-			deferred = append(deferred, reads)
-		} else if conversation := s.conversations.ByID[r.OwnerID]; conversation != nil && conversation.IsPinned {
+		if conversation := s.conversations.ByID[r.OwnerID]; conversation != nil && conversation.IsPinned {
 			flows = append(flows, reads)
 		} else {
 			unpinned = append(unpinned, reads)

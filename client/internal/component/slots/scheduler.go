@@ -33,7 +33,7 @@ func (s *Scheduler) FillSlots(offer session.Offer) session.Slots {
 	s.Clock.FilledRound = round
 	s.recovery.AdvanceRecovery(round)
 	if s.Connection.IsBackground {
-		s.reads.probeDueGroups(round)
+		s.reads.probeAwaitedChannels(round)
 	}
 	flows, deferred := s.reads.appendReadFlows(make([]schedule.Flow, 0, 4))
 	if !s.Connection.IsLogOnly {
@@ -46,11 +46,7 @@ func (s *Scheduler) FillSlots(offer session.Offer) session.Slots {
 			flows[index].IsUrgent = false
 		}
 	}
-	var startSpareRead func(*schedule.Plan) *schedule.Task
-	if s.Connection.IsBackground {
-		startSpareRead = s.reads.startSpareProbe
-	}
-	return s.Rounds.FillRound(offer, flows, deferred, startSpareRead)
+	return s.Rounds.FillRound(offer, flows, deferred)
 }
 
 // FinishRound ends the tasks of one class of a round.

@@ -72,7 +72,7 @@ func (s *Shard) GetBudget(member MemberKey) directory.SlotBudget {
 }
 
 // ExceedsBudget reports whether the member's budget does not cover c. Submissions that are proposed
-// concurrently can overdraw a budget, by at most Schedule.PeakSlots for each open round.
+// concurrently can overdraw a budget, by at most Schedule.SlotLimit for each open round.
 func (s *Shard) ExceedsBudget(c *Submission) bool {
 	return c.SlotCount > s.schedule.CountBudgetSlots(s.GetBudget(c.Member), c.Round)
 }

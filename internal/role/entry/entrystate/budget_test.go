@@ -7,7 +7,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-var testSchedule = directory.Schedule{ForegroundSlots: 1, SlotLimit: directory.MaxSlotsPerRound, PeakSlots: directory.MaxSlotsPerRound, DayRounds: 172_800}
+var testSchedule = directory.Schedule{ForegroundSlots: 1, SlotLimit: directory.MaxSlotsPerRound, DayRounds: 172_800}
 
 // budgetDriver runs a shard with the default schedule as a replica does: it checks the budget, and then proposes.
 type budgetDriver struct {
@@ -18,7 +18,7 @@ type budgetDriver struct {
 }
 
 func newBudgetDriver(t *testing.T) *budgetDriver {
-	return &budgetDriver{t: t, state: NewShard(testSlotSize, directory.Schedule{ForegroundSlots: 1, SlotLimit: 8, PeakSlots: 64, DayRounds: 172_800})}
+	return &budgetDriver{t: t, state: NewShard(testSlotSize, directory.Schedule{ForegroundSlots: 1, SlotLimit: 8, DayRounds: 172_800})}
 }
 
 func (d *budgetDriver) applyRecord(record []byte) {
@@ -46,7 +46,7 @@ func (d *budgetDriver) submitSlots(id, member byte, slotCount int) bool {
 
 func TestBudgetBoundsAMembersSlots(t *testing.T) {
 	const roundCount = 172_800 / 16
-	for _, sizes := range [][]int{{64, 8, 1}, {8, 1}, {1, 1, 1, 1, 1, 1, 1, 1}} {
+	for _, sizes := range [][]int{{8, 1}, {1, 7}, {1, 1, 1, 1, 1, 1, 1, 1}} {
 		driver, admittedCount := newBudgetDriver(t), 0
 		for round := range roundCount {
 			driver.openNextRound(1000)
@@ -76,9 +76,9 @@ func TestBudgetBoundsAMembersSlots(t *testing.T) {
 func TestLedgerForgetsMembers(t *testing.T) {
 	driver := newBudgetDriver(t)
 	driver.openNextRound(2000)
-	driver.submitSlots(1, 1, 64) // This member then stays in the foreground,
-	driver.submitSlots(2, 2, 64) // this one leaves,
-	driver.submitSlots(3, 3, 1)  // and this one never exceeds the foreground rate.
+	driver.submitSlots(1, 1, 8) // This member then stays in the foreground,
+	driver.submitSlots(2, 2, 8) // this one leaves,
+	driver.submitSlots(3, 3, 1) // and this one never exceeds the foreground rate.
 	if count := len(driver.state.ledger.budgets); count != 2 {
 		t.Fatalf("the ledger has %d members, expected 2", count)
 	}
@@ -91,20 +91,26 @@ func TestLedgerForgetsMembers(t *testing.T) {
 	}
 }
 
-func TestCatchUpsLeaveTheQuotaToOtherMembers(t *testing.T) {
-	driver, peakCount := newBudgetDriver(t), 0
+func TestSpareSlotsExcludeThoseOfTheExpectedMembers(t *testing.T) {
+	driver := newBudgetDriver(t)
+	driver.openNextRound(100)
+	for member := range byte(90) {
+		driver.submitSlots(member, member, 1)
+	}
+	driver.applyRecord(EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Seal{Seal: driver.round}}))
+	driver.openNextRound(100)
+	driver.submitSlots(1, 1, 1)
+	driver.submitSlots(2, 1, 7)
+	if count := driver.state.CountSpareSlots(driver.round); count != 3 {
+		t.Errorf("%d slots are spare, expected 3", count)
+	}
+}
+
+func TestRoundWithACatchUpOfVersion2IsNotMixedAgain(t *testing.T) {
+	driver := newBudgetDriver(t)
 	driver.openNextRound(1000)
-	for member := range byte(100) {
-		if driver.submitSlots(member, member, 64) {
-			peakCount++
-		}
-	}
-	if peakCount != 2 {
-		t.Errorf("%d of 100 catch-ups were admitted to a quota of 1000, expected 2", peakCount)
-	}
-	for member := byte(100); member < 200; member++ {
-		if !driver.submitSlots(member, member, 8) {
-			t.Fatalf("member %d was refused after the catch-ups", member)
-		}
+	driver.submitSlots(1, 1, 64)
+	if phase := driver.state.ViewRound(driver.round).Phase; phase != PhaseAbandoned {
+		t.Errorf("the round has phase %d, expected %d", phase, PhaseAbandoned)
 	}
 }

@@ -21,8 +21,6 @@ import (
 const (
 	memberKeySize = 32
 	digestSize    = len(memberlink.Digest{})
-	// Slots beyond Schedule.SlotLimit may take 1/peakQuotaDivisor of a round's quota.
-	peakQuotaDivisor = 8
 )
 
 type MemberKey = [memberKeySize]byte
@@ -70,9 +68,8 @@ type shardRound struct {
 	// lanes holds the elements of the Sealed stage, in log order.
 	lanes      [dataflow.LaneCount][][]byte
 	onionCount int // at most plan.ShardQuota
-	peakCount  int // the part of onionCount by which members exceed Schedule.SlotLimit
 	admissions map[memberlink.Digest]Admission
-	slotCounts map[MemberKey]int // each at most Schedule.PeakSlots
+	slotCounts map[MemberKey]int // each at most Schedule.SlotLimit
 }
 
 // Admission locates a saved submission. The zero value means none.
@@ -194,6 +191,10 @@ func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte, isCha
 	if round == nil {
 		return nil
 	}
+	if len(header.SlotCounts) > 0 && int(slices.Max(header.SlotCounts)) > s.schedule.SlotLimit {
+		// Only the log of version 2 has such a submission. That may have mixed the round with it, so this one must not without (I4).
+		s.closeRound(header.Round, PhaseAbandoned)
+	}
 	s.laneRounds[header.Lane] = max(s.laneRounds[header.Lane], header.Round)
 	batch := &AdmittedBatch{Plan: round.plan, Lane: header.Lane, digests: make([]memberlink.Digest, 0, len(header.SlotCounts))}
 	lane := &round.lanes[header.Lane]
@@ -205,7 +206,6 @@ func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte, isCha
 			memberSlotCount := round.slotCounts[next.Member] + next.SlotCount
 			round.slotCounts[next.Member] = memberSlotCount
 			round.onionCount += next.SlotCount
-			round.peakCount += countPeakSlots(&next, memberSlotCount, &s.schedule)
 			if isCharged {
 				s.ledger.chargeSlots(next.Member, header.Round, next.SlotCount, memberSlotCount)
 			}
@@ -215,11 +215,6 @@ func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte, isCha
 		elements = elements[size:]
 	}
 	return nil
-}
-
-// countPeakSlots returns how many of c's slots exceed schedule.SlotLimit, if its member has memberSlotCount with them.
-func countPeakSlots(c *Submission, memberSlotCount int, schedule *directory.Schedule) int {
-	return min(max(memberSlotCount-schedule.SlotLimit, 0), c.SlotCount)
 }
 
 // findOutcome holds the admission rules. It returns neither value if c can be admitted now. Each
@@ -237,10 +232,8 @@ func (r *shardRound) findOutcome(c *Submission, schedule *directory.Schedule) (A
 		return Admission{}, ErrStaleDirectory
 	case r.onionCount+c.SlotCount > int(r.plan.ShardQuota):
 		return Admission{}, ErrQuotaReached
-	case memberSlotCount > schedule.PeakSlots:
+	case memberSlotCount > schedule.SlotLimit:
 		return Admission{}, ErrSlotLimit
-	case r.peakCount+countPeakSlots(c, memberSlotCount, schedule) > int(r.plan.ShardQuota)/peakQuotaDivisor:
-		return Admission{}, ErrPeakQuotaReached
 	default:
 		return Admission{}, nil
 	}
@@ -295,6 +288,17 @@ func (s *Shard) FindOutcome(c *Submission) (Admission, *memberlink.Refusal) {
 		return round.findOutcome(c, &s.schedule)
 	}
 	return Admission{}, ErrOutcomeUnknown
+}
+
+// CountSpareSlots returns how many slots of the numbered round's quota remain if as many members submit as to a recent round.
+func (s *Shard) CountSpareSlots(number uint64) int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	round := s.rounds[number]
+	if round == nil || round.phase != PhaseOpen {
+		return 0
+	}
+	return int(round.plan.ShardQuota) - round.onionCount - max(s.getExpectedCount()-len(round.slotCounts), 0)*s.schedule.ForegroundSlots
 }
 
 // CountDeficit returns by how many members the numbered round falls short of expectedCount, that of a recent
