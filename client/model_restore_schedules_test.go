@@ -76,3 +76,12 @@ func checkScheduleInBothReadModes(t *testing.T, schedule []modelAction) {
 		testutil.RequireNoError(t, checkModelSchedule(schedule, hasLiveReads))
 	}
 }
+
+func TestReplayedChatDeletionKeepsALaterUndecryptableText(t *testing.T) {
+	const a, b = 0, 1
+	for _, hasLiveReads := range []bool{false, true} {
+		testutil.RequireNoError(t, checkModelSchedule([]modelAction{
+			{"deleteChat", a, b, 0}, {"addContact", a, b, 0}, {kind: "settle"}, {kind: "run"}, {"restoreFiles", a, b, 0}, {"send", b, a, 0},
+		}, hasLiveReads))
+	}
+}

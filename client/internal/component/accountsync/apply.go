@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/component/requests"
+	"hushmarket.example/hush/client/internal/component/resends"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/networktime"
 	"hushmarket.example/hush/client/internal/schema"
@@ -28,6 +29,7 @@ type Applier struct {
 	conversations *conversations.Table
 	messages      *messages.Table
 	requests      *requests.Table
+	resends       *resends.Table
 	readers       *readers.Table
 	links         *links.Table
 	outbox        *outbox.Outbox

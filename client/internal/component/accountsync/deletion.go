@@ -7,6 +7,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/resends"
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
@@ -113,7 +114,11 @@ func (a *Applier) applyChatDeletion(id schema.ID, record *account.Record) {
 		beginning = a.Account.Find(schema.GetMembershipID(conversation).BuildRegisterKey(account.KindMembership))
 	}
 	isReopened := beginning != nil && !beginning.IsUnapplied && beginning.Timestamp > record.Timestamp && conversation.IsListed()
-	if len(texts) == textCount && !isReopened && canEraseChat(conversation) {
+	// Copied files can read a later text before the log, and lack the keys for it. Only its record here makes them ask for it.
+	awaitsLaterText := record.IsForeign && slices.ContainsFunc(a.resends.ListUnreadable(id), func(unreadable *resends.Unreadable) bool {
+		return !deletion.CoversStoredText(unreadable.ID, unreadable.Head.Round)
+	})
+	if len(texts) == textCount && !isReopened && !awaitsLaterText && canEraseChat(conversation) {
 		a.eraseChat(conversation)
 		return
 	}

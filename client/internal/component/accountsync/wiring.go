@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/component/requests"
+	"hushmarket.example/hush/client/internal/component/resends"
 	"hushmarket.example/hush/client/internal/environment"
 )
 
@@ -23,14 +24,14 @@ type Components struct {
 // Wire connects c to its dependencies, and precedes every other use.
 func (c *Components) Wire(
 	env *environment.Environment, conversations *conversations.Components, messages *messages.Table, requests *requests.Table,
-	readers *readers.Components, links *links.Table, readpolicy *readpolicy.Components, outbox *outbox.Outbox,
+	resends *resends.Table, readers *readers.Components, links *links.Table, readpolicy *readpolicy.Components, outbox *outbox.Outbox,
 	contacts *contacts.Components, groupintents *groupintents.Components, inbox *inbox.Inbox,
 ) {
 	c.Applier = Applier{
 		Environment: env, conversations: &conversations.Table, messages: messages, requests: requests, readers: &readers.Table, links: links,
 		outbox: outbox, contacts: &contacts.Sync, blocks: &contacts.Blocks, notices: &conversations.Notices, inbox: inbox,
 		outcomes: &groupintents.Outcomes, versions: &groupintents.Versions, intents: &groupintents.Intents,
-		timeline: &conversations.Timeline, authors: &conversations.Authors, groupOrder: &readpolicy.GroupOrder,
+		timeline: &conversations.Timeline, authors: &conversations.Authors, groupOrder: &readpolicy.GroupOrder, resends: resends,
 	}
 	env.Account.ApplyRegister = c.Applier.applyRegister
 	c.Log = Log{Environment: env, conversations: &conversations.Table, readers: &readers.Table, outbox: outbox, applier: &c.Applier}
