@@ -98,7 +98,7 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 		conversation.Member, conversation.IsVerified = franking.FormatFingerprint(contact.MemberKey), contact.IsVerified
 		conversation.IsBlocked = v.Profile.IsBlocked(contact.MemberKey)
 		conversation.OwnTimerSeconds, conversation.PeerTimerSeconds = contact.OwnTimerSeconds, contact.GetPeerTimer()
-		conversation.TimerChange = contact.FindTimerChange()
+		conversation.TimerChange = findTimerChange(contact)
 	} else if g := stored.Group; stored.State == ConversationActive {
 		conversation.MemberCount, conversation.IsAdmin = len(g.State.Roster)-len(g.Departed), v.Profile.IsAdmin(stored)
 		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.State.IsAnnouncementOnly, g.MayBeStale
@@ -201,4 +201,16 @@ func (v *conversationViews) listGaps(conversationID string) ([]Gap, error) {
 	}
 	slices.SortStableFunc(gaps, func(a, b Gap) int { return a.Start.Compare(b.Start) })
 	return gaps, nil
+}
+
+// findTimerChange returns Conversation.TimerChange.
+func findTimerChange(contact *schema.Contact) Direction {
+	switch {
+	case contact.OwnTimerSeconds == contact.GetPeerTimer():
+		return ""
+	case contact.IsPeerTimerStale || contact.OwnTimerRound > contact.PeerTimerRound ||
+		contact.PeerTimerRound == 0 && contact.PeerTimerSeconds == 0:
+		return Outgoing
+	}
+	return Incoming
 }

@@ -130,7 +130,7 @@ func TestFloodOfDiscardedChangesCannotHideARemoval(t *testing.T) {
 	parent := dishonest.getGroup(id).State
 	testutil.PanicOnError(removeAuthor(id, first, dishonest))
 	s.runOnly(first, second, target)
-	for range schema.MaxDiscardedCount {
+	for range grouphistory.MaxDiscardedCount {
 		dishonest.enqueueRetransmission(id, parent, group.Retransmission{Round: s.round, Envelope: dishonest.signChange(id, parent)})
 	}
 	for _, m := range s.members {

@@ -9,7 +9,7 @@ import (
 	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/groupannounce"
-	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/component/grouprepair"
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
@@ -131,7 +131,7 @@ var groupFuzzPaths = []func(*groupFuzzCase){
 			group.Retransmission{Round: math.MaxUint64, Envelope: change}.Encode(), nil)
 	},
 	func(c *groupFuzzCase) {
-		key, payload := outbox.DeriveRetransmissionKey(group.DeriveForkKey(c.sender.getGroup(c.groupID).State.Key)),
+		key, payload := grouprepair.DeriveRetransmissionKey(group.DeriveForkKey(c.sender.getGroup(c.groupID).State.Key)),
 			c.sender.env.Profile.NewNamePayload()
 		testutil.PanicOnError(c.sender.SetAnnouncementOnly(c.groupID, false))
 		c.runUntilIdle()

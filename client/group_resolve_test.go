@@ -299,7 +299,7 @@ func TestFloodOfCertifiedChangesCannotHideAnEarlierOne(t *testing.T) {
 	testutil.PanicOnError(removeAuthor(id, honest, dishonest))
 	s.runOnly(honest)
 	testutil.PanicOnError(dishonest.env.DB.Run(func() error {
-		for range schema.MaxCopyCount {
+		for range grouphistory.MaxCopyCount {
 			change := testutil.RequireValue(state.BuildChange(nil, nil, false))
 			envelope := dishonest.signPost(id, dishonest, hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}}))
 			seed, content := state.CommitChange(envelope)

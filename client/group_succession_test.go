@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -26,7 +27,7 @@ func TestFirstMemberSucceedsTheLastAdmins(t *testing.T) {
 				loseRecords(s, backupRound)
 				testutil.PanicOnError(second.LeaveGroup(id))
 				if s.runOnly(second); isLate {
-					s.skipTime(2 * schema.RetransmissionWindow)
+					s.skipTime(2 * grouphistory.RetransmissionWindow)
 				}
 				s.runOnly(first)
 				s.runOnly(other)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
@@ -41,7 +42,7 @@ func TestAdminCannotBackdateARemovalAfterTheWindow(t *testing.T) {
 	parent, hidden := dishonest.getGroup(id).State, s.hideRemoval(id, dishonest, author)
 	post := author.sendText(id, "before the removal")
 	s.runOnly(dishonest, author)
-	s.skipTime(schema.RetransmissionWindow)
+	s.skipTime(grouphistory.RetransmissionWindow)
 	dishonest.enqueueRetransmission(id, parent, hidden)
 	s.runOnly(dishonest)
 	s.runOnly(absent)
@@ -65,7 +66,7 @@ func TestLostRemovalHoldsAfterTheWindow(t *testing.T) {
 				testutil.PanicOnError(removeAuthor(id, removed, witness))
 			}
 			s.runOnly(removed, reader)
-			s.skipTime(3 * schema.RetransmissionWindow)
+			s.skipTime(3 * grouphistory.RetransmissionWindow)
 			s.runOnly(s.members...)
 			if variant == "mutual removal" { // To the reader, this is TestRemovedAdminCannotUseATrailerOfALostRound.
 				s.expectOneGroup(id, "Reader Removed*", removed, reader)

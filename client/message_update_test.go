@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/update"
@@ -40,7 +39,7 @@ func TestDeletionAndExpiryEraseTheUpdate(t *testing.T) {
 	expectEqual(t, "tables with a text", string(bob.listTablesWith("secret")), "")
 	for _, id := range []string{groupID, contactID} {
 		expectEqual(t, "count of text updates",
-			len(environment.OpenLog(&bob.env, schema.ParseID(id)).List(update.KindText, alice.env.Profile.MemberKey)), 0)
+			len(bob.env.OpenLog(schema.ParseID(id)).List(update.KindText, alice.env.Profile.MemberKey)), 0)
 	}
 }
 
@@ -61,7 +60,7 @@ func TestContentOfAnUnknownKindIsStoredAndNotShown(t *testing.T) {
 			s.runUntilIdle()
 		}
 		s.expectTexts(bob, id, s.exchangeTexts(id, "text ", 1, alice)...)
-		stored := environment.OpenLog(&bob.env, schema.ParseID(id)).List(update.KindUnknown, alice.env.Profile.MemberKey)
+		stored := bob.env.OpenLog(schema.ParseID(id)).List(update.KindUnknown, alice.env.Profile.MemberKey)
 		expectEqual(t, "count of unknown updates", len(stored), 1)
 		expectEqual(t, "Extension", string(stored[0].Extension), string(extension))
 	}

@@ -38,7 +38,7 @@ func (p *presenter) presentListedMessage(stored *schema.Message, cache history.C
 		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds, IsCancelling: stored.IsCancelling,
 	}
 	if stored.Author != p.Profile.MemberKey {
-		log := environment.OpenLog(p.Environment, stored.ConversationID)
+		log := p.OpenLog(stored.ConversationID)
 		log.Cache = cache
 		message.Direction, message.SenderName = Incoming, p.findSenderName(stored, log)
 		message.ReportableUntil, message.IsLate = p.messages.FindReportDeadline(stored), stored.IsLate
@@ -79,7 +79,7 @@ func (p *presenter) presentParticipant(conversation *schema.Conversation, stored
 	case stored.MemberKey == p.Profile.MemberKey:
 		participant.IsSelf = true
 	case stored.Name == "":
-		participant.Name = cmp.Or(author.FirstName, environment.OpenLog(p.Environment, conversation.ID).FindAuthorName(stored.MemberKey, 0, 0))
+		participant.Name = cmp.Or(author.FirstName, p.OpenLog(conversation.ID).FindAuthorName(stored.MemberKey, 0, 0))
 	}
 	return participant
 }

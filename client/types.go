@@ -12,11 +12,11 @@ const (
 	MaxNameSize  = schema.MaxNameSize
 	MaxGroupSize = schema.MaxGroupSize
 	// MaxOutboxSize is the most unsent messages, and separately the most reports without a final answer.
-	MaxOutboxSize = schema.MaxOutboxSize
+	MaxOutboxSize = 4096
 	// MaxLinkCount is the most unrevoked links.
-	MaxLinkCount = schema.MaxLinkCount
+	MaxLinkCount = 256
 	// MaxRequestCount is the most unanswered requests. Further ones stay in their mailbox meanwhile.
-	MaxRequestCount = schema.MaxRequestCount
+	MaxRequestCount = 2000
 )
 
 // Errors that callers can test with errors.Is.
@@ -57,14 +57,14 @@ type ConversationState = schema.ConversationState
 // The states of a conversation.
 const (
 	// ConversationPending awaits the answer to our request. A direct conversation allows sending.
-	ConversationPending ConversationState = schema.ConversationPending
+	ConversationPending ConversationState = "pending"
 	// ConversationRequested awaits [Client.AcceptRequest].
-	ConversationRequested ConversationState = schema.ConversationRequested
-	ConversationActive    ConversationState = schema.ConversationActive
-	ConversationLeft      ConversationState = schema.ConversationLeft
-	ConversationRemoved   ConversationState = schema.ConversationRemoved
+	ConversationRequested ConversationState = "requested"
+	ConversationActive    ConversationState = "active"
+	ConversationLeft      ConversationState = "left"
+	ConversationRemoved   ConversationState = "removed"
 	// ConversationReturned means that the admin whom this member asked can no longer add it. Another link is needed.
-	ConversationReturned ConversationState = schema.ConversationReturned
+	ConversationReturned ConversationState = "returned"
 )
 
 // Conversation is a contact or a group. Its ID is the same for all of its members.
@@ -125,12 +125,12 @@ type GroupMember struct {
 }
 
 // Direction says who sent a message.
-type Direction = schema.Direction
+type Direction string
 
 // The directions.
 const (
-	Incoming Direction = schema.Incoming
-	Outgoing Direction = schema.Outgoing
+	Incoming Direction = "in"
+	Outgoing Direction = "out"
 )
 
 // MessageState is the progress of a message. Incoming messages are always MessageDelivered.
@@ -140,23 +140,23 @@ type MessageState = schema.MessageState
 // The states of a message, in order.
 const (
 	// MessageQueued means that the message is in the outbox.
-	MessageQueued MessageState = schema.MessageQueued
+	MessageQueued MessageState = "queued"
 	// MessageSaved means that the entry has signed a receipt for every fragment.
-	MessageSaved MessageState = schema.MessageSaved
+	MessageSaved MessageState = "saved"
 	// MessageRetrying means that the mailbox did not acknowledge a fragment within three rounds of its
 	// receipt. The client continues until it does, however long an outage lasts.
-	MessageRetrying MessageState = schema.MessageRetrying
+	MessageRetrying MessageState = "retrying"
 	// MessageDelivered means that the recipient's mailbox holds the message, with a valid trailer.
-	MessageDelivered MessageState = schema.MessageDelivered
+	MessageDelivered MessageState = "delivered"
 	// MessageFailed means that the recipient will never see the message. See [Client.RetryMessage].
-	MessageFailed MessageState = schema.MessageFailed
+	MessageFailed MessageState = "failed"
 	// MessageCancelled is MessageFailed after [Client.CancelMessage], or after blocking the recipient.
-	MessageCancelled MessageState = schema.MessageCancelled
+	MessageCancelled MessageState = "cancelled"
 	// MessageHeld means that the client has stopped sending a message that the recipient may have: it was unsent in a
 	// restored backup, or it was cancelled and no answer can prove that it was never stored. An unsent message is also
 	// held if another copy of the profile has changed its conversation's local name.
 	// [Client.RetryMessage] sends it without duplicating it, and [Client.DeleteMessage] discards it.
-	MessageHeld MessageState = schema.MessageHeld
+	MessageHeld MessageState = "held"
 )
 
 // Message is one reportable item. Its ID is the same for the sender and every recipient.

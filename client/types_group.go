@@ -11,12 +11,12 @@ type GroupChangeKind = schema.GroupChangeKind
 
 // The kinds of group change.
 const (
-	ChangeAdd                 GroupChangeKind = schema.ChangeAdd
-	ChangeRemove              GroupChangeKind = schema.ChangeRemove
-	ChangeSetAdmin            GroupChangeKind = schema.ChangeSetAdmin
-	ChangeSetAnnouncementOnly GroupChangeKind = schema.ChangeSetAnnouncementOnly
-	ChangeRename              GroupChangeKind = schema.ChangeRename
-	ChangeLeave               GroupChangeKind = schema.ChangeLeave
+	ChangeAdd                 GroupChangeKind = "add"
+	ChangeRemove              GroupChangeKind = "remove"
+	ChangeSetAdmin            GroupChangeKind = "set_admin"
+	ChangeSetAnnouncementOnly GroupChangeKind = "set_announcement_only"
+	ChangeRename              GroupChangeKind = "rename"
+	ChangeLeave               GroupChangeKind = "leave"
 )
 
 // GroupChangeState is the progress of a GroupChange.
@@ -24,10 +24,10 @@ type GroupChangeState = schema.GroupChangeState
 
 // The states of a group change.
 const (
-	ChangePending GroupChangeState = schema.ChangePending
+	ChangePending GroupChangeState = "pending"
 	// ChangeApplied means that this member has read the change from the group's channel, as every other member does.
-	ChangeApplied GroupChangeState = schema.ChangeApplied
-	ChangeFailed  GroupChangeState = schema.ChangeFailed
+	ChangeApplied GroupChangeState = "applied"
+	ChangeFailed  GroupChangeState = "failed"
 )
 
 // FailureCause explains ChangeFailed.
@@ -35,15 +35,15 @@ type FailureCause = schema.FailureCause
 
 // The causes. Each but CauseSuspended results from another member's action that came first.
 const (
-	CauseNotAdmin  FailureCause = schema.CauseNotAdmin
-	CauseOnlyAdmin FailureCause = schema.CauseOnlyAdmin
+	CauseNotAdmin  FailureCause = "not_admin"
+	CauseOnlyAdmin FailureCause = "only_admin"
 	// CauseNotMember means that GroupChange.Member is no longer in the group.
-	CauseNotMember FailureCause = schema.CauseNotMember
-	CauseGroupFull FailureCause = schema.CauseGroupFull
+	CauseNotMember FailureCause = "not_member"
+	CauseGroupFull FailureCause = "group_full"
 	// CauseWithdrawn means that GroupChange.Member has withdrawn its request.
-	CauseWithdrawn FailureCause = schema.CauseWithdrawn
+	CauseWithdrawn FailureCause = "withdrawn"
 	// CauseSuspended means that this member was suspended before the change was written.
-	CauseSuspended FailureCause = schema.CauseSuspended
+	CauseSuspended FailureCause = "suspended"
 )
 
 // GroupChange is a change that this member asked for.
@@ -63,13 +63,13 @@ type GroupChange struct {
 const (
 	// NoticeRemovalDelayed means that a removal of Notice.Time reached this member late, because the servers had lost it or it had
 	// expired. The removed member could read this member's posts in between, and its own posts of that time may be shown.
-	NoticeRemovalDelayed NoticeKind = schema.NoticeRemovalDelayed
+	NoticeRemovalDelayed NoticeKind = "removal_delayed"
 	// NoticeGroupWithoutAdmin means that the group's last admins left at the same time. Nobody can add or remove a member.
-	NoticeGroupWithoutAdmin NoticeKind = schema.NoticeGroupWithoutAdmin
+	NoticeGroupWithoutAdmin NoticeKind = "group_without_admin"
 	// NoticeGroupUnconfirmed means that this member's texts wait until an admin confirms its version of the group, because it was
 	// away for over 30 days before Notice.Time. See [Client.ConfirmGroupVersion].
-	NoticeGroupUnconfirmed NoticeKind = schema.NoticeGroupUnconfirmed
+	NoticeGroupUnconfirmed NoticeKind = "group_unconfirmed"
 )
 
 // HistoryRequestWithdrawn means that Actor has withdrawn its request to this admin.
-const HistoryRequestWithdrawn HistoryEventKind = schema.HistoryRequestWithdrawn
+const HistoryRequestWithdrawn HistoryEventKind = "request_withdrawn"

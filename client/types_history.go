@@ -12,38 +12,38 @@ type HistoryEventKind = schema.HistoryEventKind
 // The kinds of history event.
 const (
 	// HistoryRenamed means that Actor changed its display name to Text.
-	HistoryRenamed HistoryEventKind = schema.HistoryRenamed
+	HistoryRenamed HistoryEventKind = "renamed"
 	// HistoryGroupRenamed means that Actor named the group Text.
-	HistoryGroupRenamed HistoryEventKind = schema.HistoryGroupRenamed
-	HistoryAdded        HistoryEventKind = schema.HistoryAdded
+	HistoryGroupRenamed HistoryEventKind = "group_renamed"
+	HistoryAdded        HistoryEventKind = "added"
 	// HistoryKeyReplaced means that Actor gave Subject's roster entry a new author key, as when a member joins again.
-	HistoryKeyReplaced HistoryEventKind = schema.HistoryKeyReplaced
-	HistoryRemoved     HistoryEventKind = schema.HistoryRemoved
-	HistoryLeft        HistoryEventKind = schema.HistoryLeft
-	HistoryPromoted    HistoryEventKind = schema.HistoryPromoted
-	HistoryDemoted     HistoryEventKind = schema.HistoryDemoted
+	HistoryKeyReplaced HistoryEventKind = "key_replaced"
+	HistoryRemoved     HistoryEventKind = "removed"
+	HistoryLeft        HistoryEventKind = "left"
+	HistoryPromoted    HistoryEventKind = "promoted"
+	HistoryDemoted     HistoryEventKind = "demoted"
 	// HistoryRestricted and HistoryUnrestricted mean that Actor turned announcement-only on and off.
-	HistoryRestricted   HistoryEventKind = schema.HistoryRestricted
-	HistoryUnrestricted HistoryEventKind = schema.HistoryUnrestricted
+	HistoryRestricted   HistoryEventKind = "restricted"
+	HistoryUnrestricted HistoryEventKind = "unrestricted"
 	// HistoryWithheld means that posts from Actor's roster entry are not shown, because it is unauthenticated.
-	HistoryWithheld HistoryEventKind = schema.HistoryWithheld
+	HistoryWithheld HistoryEventKind = "withheld"
 	// HistoryCollapsed stands for Actor's text MessageID, which may have been written during a block. See [Client.ExpandMessage].
-	HistoryCollapsed HistoryEventKind = schema.HistoryCollapsed
+	HistoryCollapsed HistoryEventKind = "collapsed"
 	// HistoryRequestReturned means that this member stopped being an admin, and told Subject to ask another.
-	HistoryRequestReturned HistoryEventKind = schema.HistoryRequestReturned
+	HistoryRequestReturned HistoryEventKind = "request_returned"
 	// HistoryResynchronized means that this member had missed a change of the group's key. Until
 	// then it received no posts, and its own did not reach the group.
-	HistoryResynchronized HistoryEventKind = schema.HistoryResynchronized
+	HistoryResynchronized HistoryEventKind = "resynchronized"
 	// HistoryPostsMissed means that Subject may lack this member's posts from before its removal, which were written again only after that.
-	HistoryPostsMissed HistoryEventKind = schema.HistoryPostsMissed
+	HistoryPostsMissed HistoryEventKind = "posts_missed"
 	// HistoryRequested means that Actor asked for this direct conversation with the note Text.
-	HistoryRequested HistoryEventKind = schema.HistoryRequested
+	HistoryRequested HistoryEventKind = "requested"
 	// HistoryTimerAgreed means that Actor's change made new messages disappear after TimerSeconds.
-	HistoryTimerAgreed HistoryEventKind = schema.HistoryTimerAgreed
+	HistoryTimerAgreed HistoryEventKind = "timer_agreed"
 	// HistoryTimerEnded means that Actor changed an agreed timer, so messages from Time on are kept.
-	HistoryTimerEnded HistoryEventKind = schema.HistoryTimerEnded
+	HistoryTimerEnded HistoryEventKind = "timer_ended"
 	// HistoryChangeFailed means that this member's Change, of Subject if that is set, did not take effect.
-	HistoryChangeFailed HistoryEventKind = schema.HistoryChangeFailed
+	HistoryChangeFailed HistoryEventKind = "change_failed"
 )
 
 // HistoryEvent is a change in a conversation, shown between its messages. It is never unread.
@@ -77,14 +77,14 @@ type GapKind = schema.GapKind
 // The kinds of gap.
 const (
 	// GapAwaitingResend covers a contact's messages that did not decrypt. The client has asked for them.
-	GapAwaitingResend GapKind = schema.GapAwaitingResend
+	GapAwaitingResend GapKind = "awaiting_resend"
 	// GapLost covers a contact's messages that did not decrypt, and that the contact could not send again.
-	GapLost GapKind = schema.GapLost
+	GapLost GapKind = "lost"
 	// GapRestored covers a time in which another copy of the profile was in use. The history has what
 	// the mailboxes and the contact still had of it. In a group, it also covers posts that a restore of the servers kept from this member.
-	GapRestored GapKind = schema.GapRestored
+	GapRestored GapKind = "restored"
 	// GapLateWelcome covers posts from after this member's addition to a group that it lacks, because an admin's welcome was late.
-	GapLateWelcome GapKind = schema.GapLateWelcome
+	GapLateWelcome GapKind = "late_welcome"
 )
 
 // Gap is a time for which a history may lack messages.

@@ -11,10 +11,10 @@ type Category = schema.Category
 
 // The categories. The empty Category means CategoryOther.
 const (
-	CategoryOther      Category = schema.CategoryOther
-	CategorySpam       Category = schema.CategorySpam
-	CategoryHarassment Category = schema.CategoryHarassment
-	CategoryThreat     Category = schema.CategoryThreat
+	CategoryOther      Category = "other"
+	CategorySpam       Category = "spam"
+	CategoryHarassment Category = "harassment"
+	CategoryThreat     Category = "threat"
 )
 
 // ReportState is the progress of a report.

@@ -13,47 +13,47 @@ type NoticeKind = schema.NoticeKind
 const (
 	// NoticeMissedMessages means that the member was offline past retention: unread messages from
 	// before Notice.Time are lost.
-	NoticeMissedMessages NoticeKind = schema.NoticeMissedMessages
+	NoticeMissedMessages NoticeKind = "missed_messages"
 	// NoticeUndecryptable means that a contact's message of Notice.Time could not be decrypted, and that
 	// the contact no longer has it. See [GapLost].
-	NoticeUndecryptable NoticeKind = schema.NoticeUndecryptable
+	NoticeUndecryptable NoticeKind = "undecryptable"
 	// NoticeAwaitingResend means that a contact has not yet answered a request for such a message. The answer removes it.
-	NoticeAwaitingResend NoticeKind = schema.NoticeAwaitingResend
+	NoticeAwaitingResend NoticeKind = "awaiting_resend"
 	// NoticeRestored means that the profile comes from a backup of Notice.Time. See [Restore].
-	NoticeRestored NoticeKind = schema.NoticeRestored
+	NoticeRestored NoticeKind = "restored"
 	// NoticeSettingsExpired means that the profile log has expired, so a restore may lack the name, the contacts
 	// and the blocks that changed after Notice.Time.
-	NoticeSettingsExpired NoticeKind = schema.NoticeSettingsExpired
+	NoticeSettingsExpired NoticeKind = "settings_expired"
 	// NoticeGroupNotRestored means that the profile log no longer has the keys of a group that the member joined at
 	// Notice.Time, after the backup. The member needs a new link.
-	NoticeGroupNotRestored NoticeKind = schema.NoticeGroupNotRestored
+	NoticeGroupNotRestored NoticeKind = "group_not_restored"
 	// NoticeTextsReturned means that a restore has recovered disappearing texts of the conversation as unread.
 	// The member may have read them after the lost profile was last online.
-	NoticeTextsReturned NoticeKind = schema.NoticeTextsReturned
+	NoticeTextsReturned NoticeKind = "texts_returned"
 	// NoticeOutdated means that another copy of the profile went online at Notice.Time, or that this one
 	// comes from files that were copied before then. The client recovers as it does after [Restore].
-	NoticeOutdated NoticeKind = schema.NoticeOutdated
+	NoticeOutdated NoticeKind = "outdated"
 	// NoticeOtherCopy means that another copy of the profile was online at Notice.Time, during this run.
 	// The member must stop one of them.
-	NoticeOtherCopy NoticeKind = schema.NoticeOtherCopy
+	NoticeOtherCopy NoticeKind = "other_copy"
 	// NoticeRollback means that the servers have lost the records that they stored after Notice.Time.
 	// Each author's client writes its messages again, unless they were deleted meanwhile.
-	NoticeRollback NoticeKind = schema.NoticeRollback
+	NoticeRollback NoticeKind = "rollback"
 	// NoticeWarning means that a moderator warned this member at Notice.Time.
-	NoticeWarning NoticeKind = schema.NoticeWarning
+	NoticeWarning NoticeKind = "warning"
 	// NoticeRemoved means that an admin removed this member from the group.
-	NoticeRemoved NoticeKind = schema.NoticeRemoved
+	NoticeRemoved NoticeKind = "removed"
 	// NoticeChangeFailed means that a change to the group did not take effect. See [Client.ListGroupChanges].
-	NoticeChangeFailed NoticeKind = schema.NoticeChangeFailed
+	NoticeChangeFailed NoticeKind = "change_failed"
 	// NoticeRequestReturned means that an admin can no longer answer this member's request to join the group.
-	NoticeRequestReturned NoticeKind = schema.NoticeRequestReturned
+	NoticeRequestReturned NoticeKind = "request_returned"
 	// NoticeRequestUnproven means that the first release made this unanswered request, which an upgraded member ignores.
 	// It ends with an answer, or when the member asks again.
-	NoticeRequestUnproven NoticeKind = schema.NoticeRequestUnproven
+	NoticeRequestUnproven NoticeKind = "request_unproven"
 	// NoticeResynchronized accompanies HistoryResynchronized.
-	NoticeResynchronized NoticeKind = schema.NoticeResynchronized
+	NoticeResynchronized NoticeKind = "resynchronized"
 	// NoticeGroupDiverged means that this member and another have different keys for the group. [Client.JoinGroup] adopts an admin's.
-	NoticeGroupDiverged NoticeKind = schema.NoticeGroupDiverged
+	NoticeGroupDiverged NoticeKind = "group_diverged"
 )
 
 // Notice is a statement by the client itself. It stays until [Client.DismissNotice].
@@ -119,16 +119,16 @@ type EventKind = schema.EventKind
 // The kinds of event.
 const (
 	// EventMessageReceived adds the incoming Event.Message to a history.
-	EventMessageReceived EventKind = schema.EventMessageReceived
+	EventMessageReceived EventKind = "message_received"
 	// EventMessageState reports that the outgoing Event.Message is new, or has a new state.
-	EventMessageState EventKind = schema.EventMessageState
+	EventMessageState EventKind = "message_state"
 	// EventConversation means that a conversation was added or deleted, or that its properties,
 	// members, requests or existing messages changed.
-	EventConversation EventKind = schema.EventConversation
-	EventLinks        EventKind = schema.EventLinks
-	EventNotices      EventKind = schema.EventNotices
-	EventReport       EventKind = schema.EventReport
-	EventStatus       EventKind = schema.EventStatus
+	EventConversation EventKind = "conversation"
+	EventLinks        EventKind = "links"
+	EventNotices      EventKind = "notices"
+	EventReport       EventKind = "report"
+	EventStatus       EventKind = "status"
 )
 
 // Event describes a committed change. Subscribers share its pointers and must not write through them.
@@ -154,9 +154,9 @@ type DataUsage = schema.DataUsage
 // The values of DataUsage, from the most traffic to the least.
 const (
 	// DataNormal is the default.
-	DataNormal DataUsage = schema.DataNormal
+	DataNormal DataUsage = "normal"
 	// DataLow sends one record and reads up to three of one mailbox every 1.5 s, and uses about 18 MB an hour.
-	DataLow DataUsage = schema.DataLow
+	DataLow DataUsage = "low"
 	// DataSaver keeps the background schedule, and uses about 14 MB a day, or more while the network is busy.
-	DataSaver DataUsage = schema.DataSaver
+	DataSaver DataUsage = "saver"
 )

@@ -48,12 +48,12 @@ type EventSink interface {
 }
 
 // Wire follows the creation of the session.
-func (env *Environment) Wire() {
-	env.Connection = Connection{Environment: env, Status: session.Status{State: session.StateOffline}}
-	env.Account.env = env
+func (e *Environment) Wire() {
+	e.Connection = Connection{Environment: e, Status: session.Status{State: session.StateOffline}}
+	e.Account.env = e
 }
 
 // OpenLog returns the updates of a conversation.
-func OpenLog(e *Environment, conversationID schema.ID) history.Log {
+func (e *Environment) OpenLog(conversationID schema.ID) history.Log {
 	return history.Log{DB: &e.DB, Prefix: schema.TableUpdates.BuildKey(conversationID[:])}
 }

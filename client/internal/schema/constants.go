@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/franking"
 )
 
+// The limits of package client.
 const (
 	MaxTextSize     = franking.MaxTextSize
 	MaxNameSize     = franking.MaxNameSize
@@ -18,6 +19,7 @@ const (
 	MaxRequestCount = 2000
 )
 
+// The errors of package client.
 var (
 	ErrNoProfile       = store.ErrNotFound
 	ErrLocked          = store.ErrLocked
@@ -43,14 +45,6 @@ const (
 	ConversationLeft      ConversationState = "left"
 	ConversationRemoved   ConversationState = "removed"
 	ConversationReturned  ConversationState = "returned"
-)
-
-// Direction is documented as client.Direction.
-type Direction string
-
-const (
-	Incoming Direction = "in"
-	Outgoing Direction = "out"
 )
 
 // MessageState is documented as client.MessageState.

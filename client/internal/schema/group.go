@@ -145,7 +145,7 @@ func (g *Group) GetAuthorKeyPair() deniable.KeyPair {
 
 // IsPostValid reports whether the current version has the author key that signed entry. A new membership has a new key.
 func (r *Conversation) IsPostValid(entry *OutboxEntry) bool {
-	_, _, ok := r.Group.State.VerifyPost(r.ID[:], NewSentEnvelope(entry).JoinFragments())
+	_, _, ok := r.Group.State.VerifyPost(r.ID[:], entry.JoinFragments())
 	return ok
 }
 

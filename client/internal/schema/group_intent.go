@@ -3,7 +3,6 @@ package schema
 import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // IntentKind values are part of the disk format.
@@ -47,6 +46,6 @@ func (i Intent) PrecedesAddition(entry *OutboxEntry) bool {
 	if i.Sequence == 0 || entry.MessageID.IsZero() {
 		return false
 	}
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](NewSentEnvelope(entry).JoinFragments()[group.PostHeaderSize:])
+	payload := entry.ParsePost()
 	return payload.GetSequence() < i.Sequence
 }

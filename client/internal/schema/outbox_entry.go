@@ -3,6 +3,9 @@ package schema
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/franking"
 )
@@ -116,6 +119,12 @@ func (e *OutboxEntry) JoinFragments() (envelope []byte) {
 		envelope = append(envelope, fragment.Fragment.Data...)
 	}
 	return envelope
+}
+
+// ParsePost returns the payload of e, which this member has signed for a group.
+func (e *OutboxEntry) ParsePost() *hushpb.Payload {
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](e.JoinFragments()[group.PostHeaderSize:])
+	return payload
 }
 
 func (e *OutboxEntry) DeriveEnvelopeID() ID { return DeriveID(e.JoinFragments()) }

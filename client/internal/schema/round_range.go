@@ -3,9 +3,7 @@ package schema
 import "hushmarket.example/hush/client/internal/group"
 
 // RoundRange includes both of its rounds.
-type RoundRange struct{ FirstRound, LastRound uint64 }
-
-func (r RoundRange) ContainsRound(round uint64) bool { return group.RoundRange(r).ContainsRound(round) }
+type RoundRange = group.RoundRange
 
 // ReplyLog holds rounds with an authentic reply, ascending: the newest up to clock.Progress.IndexRound, and all later ones.
 type ReplyLog struct {

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"encoding/binary"
-	"time"
 )
 
 // Table is the first byte of a key in the store. The values are part of the disk format.
@@ -34,6 +33,8 @@ const (
 	TableGroupOutcomes    Table = 31 // conversation, intent kind, member key -> finished GroupChange
 	TableGroupVersions    Table = 32 // conversation, ID of a superseded key -> round of the change
 	TableGroupSuccessions Table = 36 // conversation, round, ID of the next key -> succession
+	TableGroupHistory     Table = 37 // conversation, 0 -> grouphistory.groupRoot; conversation, 1, fork key, ID of the copy -> group.Change
+	TableLosses           Table = 38 // -> group.Losses
 	TableUnreadable       Table = 40 // conversation, envelope -> resends.Unreadable
 	TableResends          Table = 41 // conversation -> resends.Request
 	TableGaps             Table = 42 // conversation, period, kind -> Gap
@@ -71,19 +72,6 @@ func (t Table) BuildKey(parts ...[]byte) []byte {
 func EncodeUint64(value uint64) []byte {
 	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), value)
 }
-
-const (
-	TableGroupHistory Table = 37 // conversation, 0 -> grouphistory.groupRoot; conversation, 1, fork key, ID of the copy -> group.Change
-	TableLosses       Table = 38 // -> group.Losses
-
-	// MaxDiscardedCount bounds the versions that each admin, or former one, can add beside the chain without a trailer of a lost round.
-	MaxDiscardedCount = 32
-	// MaxCopyCount bounds the stored copies of one version's changes. Beyond it, only a trailer of an earlier lost round counts.
-	MaxCopyCount = 64
-	// RetransmissionWindow is the time after a loss in which a retransmission gives a change the round of its trailer.
-	// A shorter one needs a witness to be online sooner, and a longer one lets an admin withhold a hidden change for longer.
-	RetransmissionWindow = 24 * time.Hour
-)
 
 // BuildScopedKey returns the key of a transient mark on id that only ownerID's channel can observe.
 func BuildScopedKey(ownerID, id ID) []byte { return TableReceived.BuildKey(ownerID[:], id[:]) }

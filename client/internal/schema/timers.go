@@ -32,17 +32,6 @@ func (r *Contact) GetAgreedTimer() uint32 {
 	return r.OwnTimerSeconds
 }
 
-// FindTimerChange returns Conversation.TimerChange.
-func (r *Contact) FindTimerChange() Direction {
-	switch {
-	case r.OwnTimerSeconds == r.GetPeerTimer():
-		return ""
-	case r.IsPeerTimerStale || r.OwnTimerRound > r.PeerTimerRound || r.PeerTimerRound == 0 && r.PeerTimerSeconds == 0:
-		return Outgoing
-	}
-	return Incoming
-}
-
 // SelectTimer returns the timer of the contact's new text.
 func (r *Contact) SelectTimer(message *Message) uint32 {
 	return projection.FindTimer(message.BuildUpdate(update.KindText), r.ListOwnTimers())

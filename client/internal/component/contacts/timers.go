@@ -7,7 +7,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/component/messages"
-	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -36,7 +35,7 @@ func (s *Sync) SendTimer(conversation *schema.Conversation) {
 
 // applyPeerTimer stores that the contact has agreed to seconds since round, by the payload with sequence.
 func (s *Sync) applyPeerTimer(conversation *schema.Conversation, seconds uint32, round, sequence uint64) {
-	contact, log, previous := conversation.Contact, environment.OpenLog(s.Environment, conversation.ID),
+	contact, log, previous := conversation.Contact, s.OpenLog(conversation.ID),
 		s.messages.ListPeerTimers(conversation)
 	change := messages.BuildTimerUpdate(contact.MemberKey, seconds, round, sequence)
 	log.Merge(previous[0], nil)

@@ -39,7 +39,7 @@ func takePosition(r *schema.Conversation, round, sequence uint64) projection.Pos
 // InsertEvent stores a group's event after the posts of round, which were written under the previous version.
 func (t *Timeline) InsertEvent(conversation *schema.Conversation, round uint64, event schema.HistoryEvent) {
 	if event.Kind == schema.HistoryAdded || event.Kind == schema.HistoryRemoved {
-		environment.OpenLog(t.Environment, conversation.ID).RecordMembership(event.Subject.MemberKey, round, event.Kind == schema.HistoryRemoved)
+		t.OpenLog(conversation.ID).RecordMembership(event.Subject.MemberKey, round, event.Kind == schema.HistoryRemoved)
 	}
 	t.PutEvent(conversation, takePosition(conversation, round, math.MaxUint64), round, event)
 }
@@ -60,7 +60,7 @@ func (t *Timeline) InsertRequestNote(conversation *schema.Conversation, request 
 		actor := schema.Participant{MemberKey: request.Author, Name: request.Content.Name}
 		event := schema.HistoryEvent{Kind: schema.HistoryRequested, Actor: actor, Text: request.Content.Text, MessageID: request.ID}
 		round := request.Round
-		if next := environment.OpenLog(t.Environment, conversation.ID).FindNext(request.BuildLogKey()); next != nil {
+		if next := t.OpenLog(conversation.ID).FindNext(request.BuildLogKey()); next != nil {
 			round = min(round, next.OrderRound)
 		}
 		if t.isEmpty(conversation) { // A request that was sealed again follows its author's texts in both round and sequence.
@@ -160,7 +160,7 @@ func (t *Timeline) InsertTimerEvent(conversation *schema.Conversation, change up
 	}
 	changeRound := min(change.StoredRound, t.Clock.GetOpenRound()) // A contact's clock may be fast.
 	round, text := changeRound, update.Update{Reference: change.Reference, Kind: update.KindText, Sequence: change.Sequence}
-	if previous := environment.OpenLog(t.Environment, conversation.ID).FindPrevious(text); previous != nil {
+	if previous := t.OpenLog(conversation.ID).FindPrevious(text); previous != nil {
 		// The event follows its author's earlier texts.
 		round = max(round, previous.OrderRound)
 	}

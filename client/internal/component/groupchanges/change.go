@@ -167,9 +167,9 @@ func (c *Changes) applyDeparture(conversation *schema.Conversation, post receive
 		if !slices.ContainsFunc(g.ListMembers(), func(member group.Member) bool { return member.IsAdmin }) {
 			c.notices.AddNotice(schema.NoticeGroupWithoutAdmin, conversation.ID, c.Network.CloseTime(post.CompletionRound))
 		}
-		repetition := outbox.NewRetransmission(c.Environment, conversation, post.forkKey,
+		retransmission := outbox.NewRetransmission(c.Environment, conversation, post.forkKey,
 			group.Retransmission{Round: post.getOriginalRound(), Envelope: post.Data})
-		c.forks.RetainRetransmission(repetition, post.CompletionRound, g.LostRounds.ContainsRound(post.CompletionRound))
+		c.forks.RetainRetransmission(retransmission, post.CompletionRound, g.LostRounds.ContainsRound(post.CompletionRound))
 		c.intents.ReconcileGroup(conversation)
 	}
 	return true

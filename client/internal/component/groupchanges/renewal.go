@@ -88,7 +88,7 @@ func (c *Changes) receiveMissedPosts(conversation *schema.Conversation, post rec
 		}
 	}
 	author.RenewedRound = max(author.RenewedRound, request.RenewalRounds.LastRound)
-	author.RenewalRequests = append(author.RenewalRequests[max(len(author.RenewalRequests)+1-maxRenewalRequestCount, 0):], request)
+	author.RenewalRequests = schema.AppendBounded(author.RenewalRequests, request, maxRenewalRequestCount)
 	c.authors.PutAuthor(conversation.ID, post.author.MemberKey, author)
 	c.outcomes.SettlePosts(conversation)
 	if c.Profile.IsRestricted(conversation.Group) {

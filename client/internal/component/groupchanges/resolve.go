@@ -84,13 +84,13 @@ func (c *Changes) AddChange(conversation *schema.Conversation, parent *group.Sta
 	if !isFirstChange && !isCertified {
 		resolution := grouphistory.ResolveGroup(c.Environment, conversation)
 		version := resolution.FindVersion(parent.Key)
-		if version == nil || resolution.CountDiscarded(version, child.Author) >= schema.MaxDiscardedCount {
+		if version == nil || resolution.CountDiscarded(version, child.Author) >= grouphistory.MaxDiscardedCount {
 			return
 		}
 	}
 	grouphistory.StoreChange(c.Environment, conversation, copied)
-	repetition := outbox.NewRetransmission(c.Environment, conversation, copied.ForkKey, record)
-	c.forks.RetainRetransmission(repetition, copied.StoredRound, g.LostRounds.ContainsRound(copied.StoredRound))
+	retransmission := outbox.NewRetransmission(c.Environment, conversation, copied.ForkKey, record)
+	c.forks.RetainRetransmission(retransmission, copied.StoredRound, g.LostRounds.ContainsRound(copied.StoredRound))
 	if isFirstChange && len(g.RetainedChannels) == 0 { // No loss affects the version, so the earlier history cannot matter.
 		c.applyVersion(conversation, child, false)
 		return
@@ -262,7 +262,7 @@ func (c *Changes) announceAbandonment(conversation *schema.Conversation, resolut
 			g.FindRetainedChannel(version.Key) == nil || slices.Contains(g.AbandonedKeyIDs, keyID) {
 			continue
 		}
-		g.AbandonedKeyIDs = append(g.AbandonedKeyIDs[max(len(g.AbandonedKeyIDs)+1-2*schema.MaxDiscardedCount, 0):], keyID)
+		g.AbandonedKeyIDs = schema.AppendBounded(g.AbandonedKeyIDs, keyID, 2*grouphistory.MaxDiscardedCount)
 		c.composer.SendAbandonment(conversation, version.Key)
 	}
 }

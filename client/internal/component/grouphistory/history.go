@@ -2,6 +2,7 @@ package grouphistory
 
 import (
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
@@ -12,6 +13,16 @@ import (
 
 // A member stores its oldest retained version of a group, and each valid change since. group.ResolveState computes the rest.
 // schema.Group.State is the tip of the resulting chain, or the version before this member's removal.
+
+const (
+	// MaxDiscardedCount bounds the versions that each admin, or former one, can add beside the chain without a trailer of a lost round.
+	MaxDiscardedCount = 32
+	// MaxCopyCount bounds the stored copies of one version's changes. Beyond it, only a trailer of an earlier lost round counts.
+	MaxCopyCount = 64
+	// RetransmissionWindow is the time after a loss in which a retransmission gives a change the round of its trailer.
+	// A shorter one needs a witness to be online sooner, and a longer one lets an admin withhold a hidden change for longer.
+	RetransmissionWindow = 24 * time.Hour
+)
 
 type groupRoot struct {
 	Snapshot []byte
@@ -56,7 +67,7 @@ func ResolveChanges(e *environment.Environment,
 	return group.ResolveState(group.History{
 		GroupID: conversation.ID[:], MemberKey: e.Profile.MemberKey, AuthorSeed: conversation.Group.AuthorSeed,
 		Root: root, RootRound: round, Changes: changes, Losses: LoadLosses(e),
-		WindowRoundCount: e.Network.CountRounds(schema.RetransmissionWindow),
+		WindowRoundCount: e.Network.CountRounds(RetransmissionWindow),
 	})
 }
 
@@ -81,7 +92,7 @@ func IsCopyRedundant(e *environment.Environment, conversation *schema.Conversati
 	precedesAll := losses.ContainsRound(copied.TrailerRound) && !slices.ContainsFunc(copies, func(stored *group.Change) bool {
 		return losses.ContainsRound(stored.TrailerRound) && stored.TrailerRound <= copied.TrailerRound
 	})
-	return len(copies) >= schema.MaxCopyCount && !precedesAll || slices.ContainsFunc(copies, func(stored *group.Change) bool {
+	return len(copies) >= MaxCopyCount && !precedesAll || slices.ContainsFunc(copies, func(stored *group.Change) bool {
 		lost, isLost := losses.FindRange(stored.StoredRound)
 		if !copied.IsRetransmitted { // Only a channel's first valid change counts, and the first after that one's loss.
 			return !stored.IsRetransmitted && (!isLost || copied.StoredRound <= lost.LastRound)

@@ -47,7 +47,7 @@ func (gi *Intents) LacksDeparture(conversation *schema.Conversation) bool {
 func (gi *Intents) recordDeparture(conversation *schema.Conversation, entry *schema.OutboxEntry) {
 	if g := conversation.Group; entry.Route.Kind == schema.RouteChange && entry.IsStored() && g.State != nil && g.State.IsGuarded() &&
 		entry.Route.Key == g.State.Key {
-		payload, _ := hushpb.Unmarshal[hushpb.Payload](schema.NewSentEnvelope(entry).JoinFragments()[group.PostHeaderSize:])
+		payload := entry.ParsePost()
 		if payload.GetGroupChange() != nil {
 			g.SuccessionRound = entry.GetCompletionRound()
 		} else {

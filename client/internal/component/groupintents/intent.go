@@ -1,14 +1,11 @@
 package groupintents
 
 import (
-	"bytes"
 	"slices"
 
-	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/component/composer"
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/groupannounce"
-	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/grouprepair"
 	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/component/outbox"
@@ -283,77 +280,4 @@ func (gi *Intents) sendRepeatedWelcomes(conversation *schema.Conversation) {
 	isDue := func(i schema.Intent) bool { return i.Kind == schema.IntentWelcome && i.RequestRound <= unreadRound }
 	gi.welcomer.SendWelcomes(conversation, func(i schema.Intent) bool { return isDue(i) && g.State.FindRole(i.Member) != group.RoleNone })
 	gi.outcomes.FinishIntents(conversation, "", isDue)
-}
-
-// VerifyDeparture returns the member of parent who has signed envelope, if that ends its membership of parent.
-// With isUnknown, the signature is valid, and the departure names a version that this member lacks.
-func VerifyDeparture(e *environment.Environment,
-	conversation *schema.Conversation, parent *group.Version, envelope []byte,
-) (author group.Member, isValid, isUnknown bool) {
-	author, encoded, isSigned := parent.VerifyPost(conversation.ID[:], envelope)
-	payload, err := hushpb.Unmarshal[hushpb.Payload](encoded)
-	if !isSigned || err != nil || !payload.GetGroupLeave() && !payload.GetHasLeft() {
-		return author, false, false
-	}
-	resolution := grouphistory.ResolveGroup(e, conversation)
-	versions := slices.Concat(resolution.Chain, resolution.Discarded)
-	index := slices.IndexFunc(versions, func(version *group.Version) bool {
-		return !version.RemovesSelf && bytes.Equal(payload.VersionId, grouphistory.DeriveVersionID(group.DeriveForkKey(version.Key)))
-	})
-	if index < 0 {
-		return author, false, true
-	}
-	named := versions[index]
-	if author.IsAdmin && !payload.GetHasLeft() && !named.IsDiscarded { // A promotion has preceded that request to leave.
-		return author, false, false
-	}
-	for version := parent; version != nil && version.FindRole(author) != group.RoleNone; version = version.Parent {
-		if version == named || version == named.FindForkPoint() {
-			return author, true, false
-		}
-	}
-	return author, false, false
-}
-
-// NeedsSuccession reports whether this member is the heir of a group without an admin, and has no unread proposal of that.
-func (gi *Intents) NeedsSuccession(conversation *schema.Conversation) bool {
-	g := conversation.Group
-	if len(g.Departed) == 0 || conversation.State != schema.ConversationActive || g.Removal != nil || !g.ProposalID.IsZero() ||
-		g.HasIntent(schema.IntentLeave) {
-		return false
-	}
-	heir, isFound := g.State.FindHeir(g.Departed)
-	return isFound && heir.MemberKey == gi.Profile.MemberKey && gi.groupOrder.HasReadChannel(conversation, g.State.Key, g.SuccessionRound)
-}
-
-// proposeSuccession does nothing unless this member retains the departures that make it the heir.
-func (gi *Intents) proposeSuccession(conversation *schema.Conversation) {
-	g := conversation.Group
-	tip := grouphistory.ResolveGroup(gi.Environment, conversation).FindVersion(g.State.Key)
-	var departedKeys [][32]byte
-	var departures [][]byte
-	for _, sent := range gi.outbox.ListSentEnvelopes(conversation) {
-		envelope, _ := sent.Value.ParseRetransmission()
-		member, isValid, _ := VerifyDeparture(gi.Environment, conversation, tip, envelope)
-		if isValid && slices.Contains(g.Departed, member.MemberKey) && !slices.Contains(departedKeys, member.MemberKey) {
-			departedKeys, departures = append(departedKeys, member.MemberKey), append(departures, envelope)
-		}
-	}
-	heir, isFound := g.State.FindHeir(departedKeys)
-	heir.IsAdmin = true
-	if !isFound || heir.MemberKey != gi.Profile.MemberKey {
-		return
-	}
-	change, err := g.State.BuildChange([]group.Member{heir}, departedKeys, g.State.IsAnnouncementOnly)
-	if err != nil { // The roster keeps its heir as an admin, so no rule can fail.
-		return
-	}
-	change.Departures = departures
-	payload := &hushpb.Payload{
-		AuthorProof: authentication.ProveAuthor(&gi.Profile, conversation), Control: &hushpb.Payload_GroupChange{GroupChange: change},
-	}
-	envelope := gi.composer.SealPayload(conversation, payload)
-	entry := gi.outbox.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteChange, Key: g.State.Key}, envelope, payload)
-	entry.Seed, entry.Content = g.State.CommitChange(envelope)
-	g.ProposalID = schema.DeriveID(envelope)
 }

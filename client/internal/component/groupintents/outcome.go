@@ -101,7 +101,7 @@ func (o *Outcomes) FailUnwrittenIntents(conversation *schema.Conversation) {
 		return
 	}
 	for _, entry := range o.outbox.ListEntries(conversation, schema.RouteChange, schema.RoutePost) {
-		id := schema.DeriveID(schema.NewSentEnvelope(entry).JoinFragments())
+		id := entry.DeriveEnvelopeID()
 		switch index := slices.IndexFunc(g.Intents, func(i schema.Intent) bool { return i.PostID == id }); {
 		case entry.IsAttempted():
 		case id == g.ProposalID:

@@ -7,7 +7,7 @@ import (
 )
 
 // A change expires like any record, and its version's channel then looks current. So members renew their group's
-// changes as retransmissions (repeat.go), which a member reads after an absence of over directory.MessageLifetime.
+// changes as retransmissions (change.go), which a member reads after an absence of over directory.MessageLifetime.
 
 // maxQueuedRenewalCount bounds the renewals in the outbox, which precede a later welcome or retransmission. The others wait in DueRenewals.
 const maxQueuedRenewalCount = 32

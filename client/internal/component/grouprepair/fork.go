@@ -41,7 +41,7 @@ type Forks struct {
 
 // RecordLoss takes a range of rounds whose records may be lost. It keeps each for as long as a retained change can be from it.
 func (f *Forks) RecordLoss(lost schema.RoundRange) {
-	losses := slices.DeleteFunc(grouphistory.LoadLosses(f.Environment).AddRange(group.RoundRange(lost)), func(other group.RoundRange) bool {
+	losses := slices.DeleteFunc(grouphistory.LoadLosses(f.Environment).AddRange(lost), func(other group.RoundRange) bool {
 		return f.Clock.IsExpired(other.LastRound + f.Network.CountRounds(directory.ReportWindow))
 	})
 	if len(losses) > maxLossCount {
@@ -147,11 +147,11 @@ func (f *Forks) ConfirmVersion(conversation *schema.Conversation) {
 }
 
 // MayHaveRefusedPost reports whether this member has posted since a loss whose changes may yet be retransmitted.
-// A brief loss is almost always an abort, so it counts only within its schema.RetransmissionWindow.
+// A brief loss is almost always an abort, so it counts only within its grouphistory.RetransmissionWindow.
 func (f *Forks) MayHaveRefusedPost(conversation *schema.Conversation) bool {
 	envelopes := f.outbox.ListSentEnvelopes(conversation)
 	return slices.ContainsFunc(f.listRecentLosses(), func(lost group.RoundRange) bool {
-		isOpen := f.isLongLoss(lost) || f.Clock.GetCurrentRound() <= lost.LastRound+f.Network.CountRounds(schema.RetransmissionWindow)
+		isOpen := f.isLongLoss(lost) || f.Clock.GetCurrentRound() <= lost.LastRound+f.Network.CountRounds(grouphistory.RetransmissionWindow)
 		return isOpen && slices.ContainsFunc(envelopes, func(sent *database.Transient[schema.SentEnvelope]) bool {
 			return sent.Value.Route.Kind == schema.RoutePost && sent.Round > lost.LastRound && f.messages.HasText(&sent.Value)
 		})

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/component/grouphistory"
-	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
@@ -36,11 +35,11 @@ func (f *Forks) MigrateGroup(conversation *schema.Conversation) {
 }
 
 // listSuccessions returns those that an earlier release stored, and then those of the chain, oldest first.
-func (f *Forks) listSuccessions(conversation *schema.Conversation) []*outbox.Succession {
-	successions := database.ListValues[outbox.Succession](&f.DB, schema.TableGroupSuccessions.BuildKey(conversation.ID[:]))
+func (f *Forks) listSuccessions(conversation *schema.Conversation) []*succession {
+	successions := database.ListValues[succession](&f.DB, schema.TableGroupSuccessions.BuildKey(conversation.ID[:]))
 	if resolution := grouphistory.ResolveGroup(f.Environment, conversation); resolution != nil {
 		for _, version := range resolution.Chain[1:] {
-			successions = append(successions, &outbox.Succession{ForkKey: group.DeriveForkKey(version.Parent.Key), Round: version.Round})
+			successions = append(successions, &succession{ForkKey: group.DeriveForkKey(version.Parent.Key), Round: version.Round})
 		}
 	}
 	return successions
@@ -49,7 +48,7 @@ func (f *Forks) listSuccessions(conversation *schema.Conversation) []*outbox.Suc
 // SweepEarlierSuccessions erases the fork keys that an earlier release stored, once the newest has expired.
 func (f *Forks) SweepEarlierSuccessions(conversation *schema.Conversation) {
 	prefix := schema.TableGroupSuccessions.BuildKey(conversation.ID[:])
-	if stored := database.ListValues[outbox.Succession](&f.DB, prefix); len(stored) > 0 && f.Clock.IsExpired(stored[len(stored)-1].Round) {
+	if stored := database.ListValues[succession](&f.DB, prefix); len(stored) > 0 && f.Clock.IsExpired(stored[len(stored)-1].Round) {
 		f.DB.DeletePrefix(prefix)
 	}
 }

@@ -9,8 +9,10 @@ import (
 // member must not read it. Its entry is therefore completed on a channel that only its author can derive, under the usual
 // rules for a text. It is then retransmitted, sealed for the members of the later text's round.
 
-// prepareOvertakenCopy takes the retained form of entry, which is stored privately, before its retransmission.
-func (re *Retransmitter) prepareOvertakenCopy(conversation *schema.Conversation, entry *schema.OutboxEntry, sent *schema.SentEnvelope) {
+// prepareOvertakenRetransmission takes the retained form of entry, which is stored privately, before its retransmission.
+func (re *Retransmitter) prepareOvertakenRetransmission(
+	conversation *schema.Conversation, entry *schema.OutboxEntry, sent *schema.SentEnvelope,
+) {
 	if round := re.outbox.FindOvertakingRound(conversation, entry, re.timeline); round != 0 {
 		sent.OriginalRound = round
 	}

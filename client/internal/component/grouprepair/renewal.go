@@ -42,7 +42,7 @@ func (re *Retransmitter) RenewTexts(
 			!request.RenewalRounds.ContainsRound(sent.FirstRound) || sent.RenewalRound >= renewalRound {
 			continue
 		}
-		sealed := history.SealForReaders(conversation.Group.State.Key, round, envelope)
+		sealed := history.sealForReaders(conversation.Group.State.Key, round, envelope)
 		re.recordRenewal(sent)
 		if sealed != nil {
 			entry, _ := re.composer.SendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})

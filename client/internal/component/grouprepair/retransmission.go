@@ -86,7 +86,7 @@ func (re *Retransmitter) FindPostChannel(conversation *schema.Conversation, entr
 	if re.outbox.FindOvertakingRound(conversation, entry, re.timeline) != 0 {
 		return g.DerivePrivateKey(), true
 	}
-	if entry.OriginalRound == 0 || entry.OriginalID != schema.DeriveID(schema.NewSentEnvelope(entry).JoinFragments()) {
+	if entry.OriginalRound == 0 || entry.OriginalID != entry.DeriveEnvelopeID() {
 		// It is new, or sealed.
 		return g.State.Key, true
 	}
@@ -177,7 +177,7 @@ func (re *Retransmitter) FinishPost(conversation *schema.Conversation, entry *sc
 		re.HoldPost(*sent)
 	} else if sent != nil {
 		if entry.AwaitsRetransmission && entry.IsStoredPrivately(conversation.Group) {
-			re.prepareOvertakenCopy(conversation, entry, sent)
+			re.prepareOvertakenRetransmission(conversation, entry, sent)
 		}
 		re.RetransmitPosts(conversation, []schema.SentEnvelope{*sent})
 	}

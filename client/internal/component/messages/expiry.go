@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/database"
-	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/networktime"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
@@ -142,7 +141,7 @@ func BuildTimerUpdate(author [32]byte, seconds uint32, round, sequence uint64) u
 // ListPeerTimers returns the contact's updates of KindTimer. The schema.Contact has the last, even after a deletion of the chat.
 func (t *Table) ListPeerTimers(conversation *schema.Conversation) []update.Update {
 	contact := conversation.Contact
-	if changes := environment.OpenLog(t.Environment, conversation.ID).List(update.KindTimer, contact.MemberKey); len(changes) > 0 {
+	if changes := t.OpenLog(conversation.ID).List(update.KindTimer, contact.MemberKey); len(changes) > 0 {
 		return changes
 	}
 	return []update.Update{BuildTimerUpdate(contact.MemberKey, contact.PeerTimerSeconds, contact.PeerTimerRound, contact.TimerSequence)}

@@ -234,41 +234,6 @@ func (t *Table) RemoveFailure(message *schema.Message) {
 	}
 }
 
-// ListHeldEntries returns the held entries of one conversation, or of all if conversationID is nil.
-func (t *Table) ListHeldEntries(conversationID []byte) []*schema.OutboxEntry {
-	return database.ListValues[schema.OutboxEntry](&t.DB, schema.TableHeld.BuildKey(conversationID))
-}
-
-// CountHeldTexts returns the number of a conversation's texts in MessageHeld.
-func (t *Table) CountHeldTexts(conversationID schema.ID) (count int) {
-	prefix := schema.TableHeld.BuildKey(conversationID[:])
-	for key := range t.DB.Scan(store.SelectPrefix(prefix)) {
-		if len(key) == len(prefix)+len(schema.ID{}) {
-			count++
-		}
-	}
-	return count
-}
-
-// TakeHeldEntry removes and returns the entry of message, or returns nil unless message is held.
-func (t *Table) TakeHeldEntry(message *schema.Message) *schema.OutboxEntry {
-	key, entry := schema.TableHeld.BuildKey(message.ConversationID[:], message.ID[:]), new(schema.OutboxEntry)
-	if message.State != schema.MessageHeld || !t.DB.LoadValue(key, entry) {
-		return nil
-	}
-	t.DB.Delete(key)
-	return entry
-}
-
-// SettleHeldMessage follows evidence that the lost profile stored message in round.
-func (t *Table) SettleHeldMessage(message *schema.Message, round uint64) {
-	if entry := t.TakeHeldEntry(message); entry != nil {
-		message.MarkDelivered(entry, round)
-		t.StartTimer(message)
-		t.SaveState(message)
-	}
-}
-
 // ListUnacceptedMessages returns what the conversation holds from members who are not, or not yet, part of it.
 func (t *Table) ListUnacceptedMessages(conversation *schema.Conversation) []*schema.Message {
 	g, id := conversation.Group, conversation.ID[:]
@@ -301,16 +266,16 @@ func (t *Table) FindReportDeadline(message *schema.Message) time.Time {
 	return time.UnixMilli(frankedMs).Add(directory.MessageLifetime)
 }
 
+// HasText reports whether sent is the envelope of a text that the history shows.
+func (t *Table) HasText(sent *schema.SentEnvelope) bool {
+	message := t.FindMessage(schema.DeriveID(sent.JoinFragments()))
+	return message != nil && message.Content.Kind == franking.KindText
+}
+
 // Wire connects t to its dependencies, and precedes every other use.
 func (t *Table) Wire(env *environment.Environment, conversations *conversations.Components) {
 	*t = Table{
 		Environment: env, conversations: &conversations.Table, authors: &conversations.Authors, timeline: &conversations.Timeline,
 		notices: &conversations.Notices,
 	}
-}
-
-// HasText reports whether sent is the envelope of a text that the history shows.
-func (t *Table) HasText(sent *schema.SentEnvelope) bool {
-	message := t.FindMessage(schema.DeriveID(sent.JoinFragments()))
-	return message != nil && message.Content.Kind == franking.KindText
 }

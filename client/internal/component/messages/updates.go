@@ -3,7 +3,6 @@ package messages
 import (
 	"cmp"
 
-	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/history"
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/schema"
@@ -75,19 +74,19 @@ func (t *Table) MovesManyRows(conversation *schema.Conversation, author [32]byte
 		Reference: update.Reference{Author: author, ID: envelope.ID}, Kind: update.KindText, Sequence: sequence,
 		StoredRound: envelope.CompletionRound,
 	}
-	return environment.OpenLog(t.Environment, conversation.ID).CountMoves(text, maxAheadMoveCount) == maxAheadMoveCount
+	return t.OpenLog(conversation.ID).CountMoves(text, maxAheadMoveCount) == maxAheadMoveCount
 }
 
 // storeText stores u, and message as its row.
 func (t *Table) storeText(conversation *schema.Conversation, message *schema.Message, u update.Update) {
-	changes := environment.OpenLog(t.Environment, conversation.ID).Merge(u, nil)
+	changes := t.OpenLog(conversation.ID).Merge(u, nil)
 	t.ApplyChanges(conversation, changes[1:])
 	t.insertRow(conversation, message, changes[0].OrderRound)
 }
 
 // MergeText takes another transmission of a text that the history shows.
 func (t *Table) MergeText(conversation *schema.Conversation, transmission *schema.Message) {
-	changes := environment.OpenLog(t.Environment, conversation.ID).Merge(transmission.BuildUpdate(update.KindText), nil)
+	changes := t.OpenLog(conversation.ID).Merge(transmission.BuildUpdate(update.KindText), nil)
 	t.ApplyChanges(conversation, changes)
 	if row := t.FindMessage(transmission.ID); row != nil {
 		row.OriginalRound = changes[0].OriginalRound
@@ -101,7 +100,7 @@ func (t *Table) MergeText(conversation *schema.Conversation, transmission *schem
 // stored stays where it ended, but after its predecessor, which it would otherwise overtake.
 // A direct text keeps the round in which it was written.
 func (t *Table) syncOwnText(message *schema.Message) {
-	conversation, log := t.conversations.ByID[message.ConversationID], environment.OpenLog(t.Environment, message.ConversationID)
+	conversation, log := t.conversations.ByID[message.ConversationID], t.OpenLog(message.ConversationID)
 	entry := log.Find(message.BuildLogKey())
 	if entry == nil || entry.HeadRound != 0 {
 		return
@@ -135,7 +134,7 @@ func (t *Table) syncNextPost(conversation *schema.Conversation, u update.Update)
 	if conversation.Group == nil || u.Reference.Author != t.Profile.MemberKey {
 		return
 	}
-	if next := environment.OpenLog(t.Environment, conversation.ID).FindNext(u); next != nil && next.HeadRound == 0 {
+	if next := t.OpenLog(conversation.ID).FindNext(u); next != nil && next.HeadRound == 0 {
 		if post := t.FindMessage(next.Reference.ID); post != nil {
 			t.syncOwnText(post)
 		}
@@ -144,7 +143,7 @@ func (t *Table) syncNextPost(conversation *schema.Conversation, u update.Update)
 
 // InsertName stores a display name or a request, which names its author. Earlier names stay reportable.
 func (t *Table) InsertName(conversation *schema.Conversation, message *schema.Message) {
-	u, log := message.BuildUpdate(update.KindName), environment.OpenLog(t.Environment, conversation.ID)
+	u, log := message.BuildUpdate(update.KindName), t.OpenLog(conversation.ID)
 	u.IsSilent = conversation.Group != nil && !conversation.Group.HasMember(message.Author)
 	t.ApplyChanges(conversation, log.Merge(u, nil))
 	t.insertRow(conversation, message, message.Round)
@@ -177,7 +176,7 @@ type GroupNameOrder struct {
 
 // InsertGroupName stores an admin's name for the group. This member's own needs no row, since it is never reported.
 func (t *Table) InsertGroupName(conversation *schema.Conversation, message *schema.Message, order GroupNameOrder) {
-	u, log := message.BuildUpdate(update.KindGroupName), environment.OpenLog(t.Environment, conversation.ID)
+	u, log := message.BuildUpdate(update.KindGroupName), t.OpenLog(conversation.ID)
 	u.OriginalRound, u.IsSilent = order.Round, message.Content.Text == conversation.DisplayName
 	if order.IsRepeated {
 		u.Kind = update.KindRepeatedGroupName
@@ -197,7 +196,7 @@ func (t *Table) InsertGroupName(conversation *schema.Conversation, message *sche
 
 // InsertMessage stores content that only has to stay reportable.
 func (t *Table) InsertMessage(conversation *schema.Conversation, message *schema.Message) {
-	environment.OpenLog(t.Environment, conversation.ID).Merge(message.BuildUpdate(update.KindInert), nil)
+	t.OpenLog(conversation.ID).Merge(message.BuildUpdate(update.KindInert), nil)
 	t.insertRow(conversation, message, message.Round)
 }
 
@@ -206,7 +205,7 @@ func (t *Table) InsertUnknown(conversation *schema.Conversation, message *schema
 	u := message.BuildUpdate(update.KindUnknown)
 	u.Body, u.Extension = message.UnknownContent, message.Extension
 	if projection.FindVisibility(u, t.Profile.GetBlocks(message.Author)) == projection.Shown {
-		environment.OpenLog(t.Environment, conversation.ID).Merge(u, message.Evidence)
+		t.OpenLog(conversation.ID).Merge(u, message.Evidence)
 	}
 }
 
@@ -237,7 +236,7 @@ func (t *Table) buildNameEvent(conversation *schema.Conversation, name history.E
 		actor := t.authors.DescribeMember(conversation, author)
 		return &schema.HistoryEvent{Kind: schema.HistoryGroupRenamed, Actor: actor, Text: projection.GetName(name.Update)}
 	}
-	if rename, isShown := environment.OpenLog(t.Environment, conversation.ID).FindRename(name); isShown {
+	if rename, isShown := t.OpenLog(conversation.ID).FindRename(name); isShown {
 		actor := schema.Participant{MemberKey: author, Name: rename.PreviousName}
 		return &schema.HistoryEvent{Kind: schema.HistoryRenamed, Actor: actor, Text: rename.Name}
 	}
@@ -248,7 +247,7 @@ func (t *Table) buildNameEvent(conversation *schema.Conversation, name history.E
 func (t *Table) eraseUpdate(message *schema.Message) {
 	if message.Content.Kind == franking.KindText {
 		conversation := t.conversations.ByID[message.ConversationID]
-		t.ApplyChanges(conversation, environment.OpenLog(t.Environment, conversation.ID).DeleteText(message.BuildLogKey()))
+		t.ApplyChanges(conversation, t.OpenLog(conversation.ID).DeleteText(message.BuildLogKey()))
 		t.syncNextPost(conversation, message.BuildLogKey())
 		t.recordTombstone(conversation, message.ID)
 	}
@@ -268,7 +267,7 @@ func (t *Table) reinsertText(message *schema.Message, u update.Update) {
 
 // LoadUpdate returns the update of a stored text.
 func (t *Table) LoadUpdate(message *schema.Message) update.Update {
-	if entry := environment.OpenLog(t.Environment, message.ConversationID).Find(message.BuildLogKey()); entry != nil {
+	if entry := t.OpenLog(message.ConversationID).Find(message.BuildLogKey()); entry != nil {
 		return entry.Update
 	}
 	return message.BuildUpdate(update.KindText) // The store has failed, and the transaction will not commit.

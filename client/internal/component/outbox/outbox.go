@@ -8,11 +8,8 @@ import (
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/environment"
-	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/internal/crypto/symmetric"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -116,87 +113,4 @@ func (o *Outbox) Wire(
 ) {
 	*o = Outbox{Environment: env, conversations: &conversations.Table, messages: messages, observer: observer}
 	o.HeldConversationIDs = map[schema.ID]bool{}
-}
-
-// Succession is a change of Round. ForkKey is that of the superseded version.
-type Succession struct {
-	ForkKey channel.Key
-	Round   uint64
-}
-
-const labelRetransmittedPost = "hush/v1/group/resent-post\x00"
-
-func DeriveRetransmissionKey(forkKey channel.Key) [32]byte {
-	return symmetric.ComputeMAC(forkKey[:], []byte(labelRetransmittedPost))
-}
-
-func sealRetransmittedPost(forkKey channel.Key, envelope []byte) []byte {
-	sealed := append(make([]byte, symmetric.Overhead), envelope...)
-	symmetric.Seal(DeriveRetransmissionKey(forkKey), nil, sealed)
-	return sealed
-}
-
-// VersionHistory tells who may read the copy of a post.
-type VersionHistory struct {
-	Network       *directory.Network
-	AdditionTimes []int64
-	Successions   []*Succession
-}
-
-func (h VersionHistory) countAdditionsBefore(round uint64) int {
-	count, _ := slices.BinarySearch(h.AdditionTimes, h.Network.CloseTime(round).UnixMilli())
-	return count
-}
-
-func (h VersionHistory) hasAdditionSince(round uint64) bool {
-	return h.countAdditionsBefore(round) < len(h.AdditionTimes)
-}
-
-// sealForVersion seals envelope for a superseded version that has no member who was added since round. It returns nil if it knows none.
-func (h VersionHistory) sealForVersion(round uint64, envelope []byte) []byte {
-	index := slices.IndexFunc(h.Successions, func(applied *Succession) bool { return applied.Round >= round })
-	if index < 0 || h.countAdditionsBefore(h.Successions[index].Round) > h.countAdditionsBefore(round) {
-		return nil
-	}
-	return sealRetransmittedPost(h.Successions[index].ForkKey, envelope)
-}
-
-// FindOvertakingRound returns the round of a later text that orders the text of entry before an addition, or 0.
-// The retry of a held text is for the members of its own time.
-func (o *Outbox) FindOvertakingRound(conversation *schema.Conversation, entry *schema.OutboxEntry, history *conversations.Timeline) uint64 {
-	message := o.FindEntryMessage(entry)
-	if message == nil || entry.WasHeld || entry.SealedRound > conversation.Group.VersionRound {
-		return 0
-	}
-	next := environment.OpenLog(o.Environment, conversation.ID).FindNext(message.BuildLogKey())
-	if next == nil || next.OrderRound > conversation.Group.VersionRound || o.Clock.IsExpired(next.OrderRound) {
-		return 0
-	}
-	versions := VersionHistory{Network: o.Network, AdditionTimes: history.ListAdditionTimes(conversation)}
-	if !versions.hasAdditionSince(next.OrderRound) {
-		return 0
-	}
-	return next.OrderRound
-}
-
-// MayBeOvertaken reports whether a later text, whose result is not yet known, may be stored under a superseded key.
-func (o *Outbox) MayBeOvertaken(conversation *schema.Conversation, entry *schema.OutboxEntry) bool {
-	g := conversation.Group
-	if entry.MessageID.IsZero() || entry.SealedRound > g.VersionRound {
-		return false
-	}
-	return slices.ContainsFunc(o.ListEntries(conversation, schema.RoutePost), func(later *schema.OutboxEntry) bool {
-		return later.Number > entry.Number && !later.MessageID.IsZero() &&
-			!slices.ContainsFunc(later.Fragments, func(fragment *schema.OutboxFragment) bool {
-				return !fragment.IsStored && fragment.AttemptRound == 0 || fragment.Mailbox.Key == g.State.Key
-			})
-	})
-}
-
-// SealForReaders is sealForVersion, but uses the version with currentKey if no member has been added since round.
-func (h VersionHistory) SealForReaders(currentKey channel.Key, round uint64, envelope []byte) []byte {
-	if h.hasAdditionSince(round) {
-		return h.sealForVersion(round, envelope)
-	}
-	return sealRetransmittedPost(group.DeriveForkKey(currentKey), envelope)
 }

@@ -20,7 +20,7 @@ func (o *Outbox) FindSentEnvelope(entry *schema.OutboxEntry) *schema.SentEnvelop
 	return database.FindTransient[schema.SentEnvelope](&o.DB, schema.BuildSentEnvelopeKey(entry.ConversationID, entry.DeriveEnvelopeID()))
 }
 
-// retainEnvelope keeps no envelope whose route holds a group's key. See grouprepair/repeat.go for changes and departures.
+// retainEnvelope keeps no envelope whose route holds a group's key. See grouprepair/change.go for changes and departures.
 func (o *Outbox) retainEnvelope(entry *schema.OutboxEntry) {
 	var sent *schema.SentEnvelope
 	if entry.IsRetransmission {
@@ -78,11 +78,11 @@ func (o *Outbox) RetransmitEnvelope(sent schema.SentEnvelope) {
 // fragments are no backlog. While a contact has over readpolicy.MaxOvertakenCount retransmissions, the entries that its ratchet may be
 // unable to skip to keep their order, and follow the others.
 func (o *Outbox) SplitBacklog() (ordered, backlog []*schema.OutboxEntry) {
-	fragmentCount, copyCounts := 0, map[schema.ID]int{}
+	fragmentCount, backlogCounts := 0, map[schema.ID]int{}
 	for _, entry := range o.Entries {
 		if entry.OriginalRound != 0 {
 			fragmentCount += len(entry.Fragments)
-			copyCounts[entry.ConversationID]++
+			backlogCounts[entry.ConversationID]++
 		}
 	}
 	if fragmentCount <= readpolicy.MaxBacklogCount {
@@ -91,7 +91,7 @@ func (o *Outbox) SplitBacklog() (ordered, backlog []*schema.OutboxEntry) {
 	var sequential []*schema.OutboxEntry
 	for _, entry := range o.Entries {
 		switch {
-		case copyCounts[entry.ConversationID] > readpolicy.MaxOvertakenCount && followsLongChain(entry):
+		case backlogCounts[entry.ConversationID] > readpolicy.MaxOvertakenCount && followsLongChain(entry):
 			sequential = append(sequential, entry)
 		case entry.OriginalRound == 0:
 			ordered = append(ordered, entry)
@@ -110,10 +110,10 @@ func followsLongChain(e *schema.OutboxEntry) bool {
 
 // EndBackloggedSession follows a loss. If new texts would wait for a contact's retransmissions, it has them start another session.
 func (o *Outbox) EndBackloggedSession(conversation *schema.Conversation) {
-	copies := slices.DeleteFunc(o.ListEntries(conversation, schema.RouteContact), func(entry *schema.OutboxEntry) bool {
+	backlog := slices.DeleteFunc(o.ListEntries(conversation, schema.RouteContact), func(entry *schema.OutboxEntry) bool {
 		return entry.OriginalRound == 0
 	})
-	if len(copies) > readpolicy.MaxOvertakenCount && followsLongChain(slices.MaxFunc(copies, compareOriginalRounds)) {
+	if len(backlog) > readpolicy.MaxOvertakenCount && followsLongChain(slices.MaxFunc(backlog, compareOriginalRounds)) {
 		conversation.Contact.Sessions = conversation.Contact.Sessions.MarkReceiveOnly()
 		o.DB.SaveRecord(conversation)
 	}

@@ -108,7 +108,7 @@ func (c *Corrector) redateHistory(correction *networktime.Correction, conversati
 		if conversation.Contact != nil && message.Round == 0 {
 			u := c.messages.LoadUpdate(message)
 			u.StoredRound = c.Clock.RedateRound(correction, u.StoredRound)
-			c.messages.ApplyChanges(conversation, environment.OpenLog(c.Environment, conversation.ID).Replace(u))
+			c.messages.ApplyChanges(conversation, c.OpenLog(conversation.ID).Replace(u))
 		}
 	}
 	for _, event := range database.ListValues[schema.HistoryEvent](&c.DB, schema.TableHistoryEvents.BuildKey(conversation.ID[:])) {

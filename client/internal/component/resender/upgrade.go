@@ -2,6 +2,8 @@ package resender
 
 import "hushmarket.example/hush/client/internal/schema"
 
+// The first opening of an earlier release's profile recovers the texts that this release would not have missed.
+
 // RereadDiscardedEnvelopes rewinds each contact's mailboxes to the envelopes that release 2 may have discarded: the
 // texts that preceded the contact's proof, and renewals, which it took for envelopes that do not decrypt.
 func (re *Resender) RereadDiscardedEnvelopes() {

@@ -2,7 +2,6 @@ package sender
 
 import (
 	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -17,7 +16,7 @@ func (s *Sender) ResealText(conversation *schema.Conversation, entry *schema.Out
 	}
 	payload := s.buildTextPayload(conversation, &message)
 	if conversation.Group != nil {
-		sealed, _ := hushpb.Unmarshal[hushpb.Payload](entry.JoinFragments()[group.PostHeaderSize:])
+		sealed := entry.ParsePost()
 		payload.AuthorProof = sealed.AuthorProof
 		if len(sealed.PairedName) > 0 {
 			entry.Name, payload.PairedName = s.Profile.Name, s.Profile.NewNamePayload().Content

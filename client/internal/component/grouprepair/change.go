@@ -13,10 +13,10 @@ import (
 // group.Retransmission on the fork channel of its version, which takes no admin.
 
 // RetainRetransmission takes a retransmission whose newest transmission is in storedRound, and writes it now if isDue.
-func (f *Forks) RetainRetransmission(repetition schema.SentEnvelope, storedRound uint64, isDue bool) {
-	database.PutTransient(&f.DB, repetition.BuildKey(), storedRound, repetition)
+func (f *Forks) RetainRetransmission(retransmission schema.SentEnvelope, storedRound uint64, isDue bool) {
+	database.PutTransient(&f.DB, retransmission.BuildKey(), storedRound, retransmission)
 	if isDue {
-		f.outbox.RetransmitEnvelope(repetition)
+		f.outbox.RetransmitEnvelope(retransmission)
 	}
 }
 
