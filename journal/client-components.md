@@ -53,3 +53,5 @@ transactions. That is now skipped unless the transaction wrote or invalidated it
 
 Two costs remain. The pointers take 3.4 kB a member, or 85 MB for 25,000. Following them misses the cache, for about 1.4 µs in a round
 that costs the generator about 400 µs. A pointer to each lower layer instead would remove most of the first, and would hide what a component uses.
+
+The components have since become [packages](client-packages.md).
