@@ -204,8 +204,17 @@ func TestReplyStartsNoTimerOfAnUnseenMessage(t *testing.T) {
 }
 
 func TestLateTextAboveTheScreenStaysUnread(t *testing.T) {
-	const messageCount = 50
+	checkLateTextsStayUnread(t, 50, ".history", "")
+}
+
+func TestLateTextAboveTheLoadedWindowStaysUnread(t *testing.T) {
+	checkLateTextsStayUnread(t, 80, ".sidebar", "if (history.has_earlier) for (const m of history.messages) delete m.timer_seconds;")
+}
+
+// checkLateTextsStayUnread runs changeScript on each loaded history.
+func checkLateTextsStayUnread(t *testing.T, messageCount int, answerSelector, changeScript string) {
 	page, steward, conversationID := openDisappearingBacklog(t, messageCount, 0)
+	newestText := fmt.Sprintf("Text %d.", messageCount-1)
 	// Each history has the newest text as read, as if the others had arrived after it.
 	evaluateScript[chromedp.Void](page, `{
 		const originalFetch = fetch;
@@ -213,15 +222,16 @@ func TestLateTextAboveTheScreenStaysUnread(t *testing.T) {
 			const response = await originalFetch(...parameters);
 			if (!String(parameters[0]).includes('getHistory') || !response.ok) return response;
 			const history = await response.json();
-			for (const message of history.messages) message.is_unread &&= message.text !== 'Text 49.';
+			for (const message of history.messages) message.is_unread &&= message.text !== '`+newestText+`';
+			`+changeScript+`
 			return Response.json(history);
 		};
 		undefined;
 	}`)
 	page.sendMessage("First answer")
-	page.waitForText(".history", "First answer")
+	page.waitForText(answerSelector, "First answer")
 	page.clickControls("Go to the newest message")
-	page.waitUntil("isMessageInView('Text 49.')")
+	page.waitUntil("isMessageInView(%q)", newestText)
 	page.sendMessage("Second answer")
 	page.waitUntil("hasText('.message:last-child', 'Second answer') && hasText('.message:last-child .metadata', 'Delivered')")
 	page.waitUntil("[...document.querySelectorAll('.message.in')].at(-2).dataset.isUnread !== 'true'")

@@ -158,9 +158,11 @@ func TestOnlyConfusableNamesHaveAnID(t *testing.T) {
 	page.waitUntil("hasText('.message:last-child', 'After') && hasText('.message:last-child .author', %q)", author.GetProfile().Member[:16])
 
 	for name, expected := range map[string]bool{
-		"maria  lima.": true, "Mаríа Limа": true, "Ｍaría 𝐋ima": true, "María L1ma": true, "María\u200b Lima": true, "МАRÍА LIМА": true,
+		"maria  lima.": true, "Mаríа Limа": true, "Ｍaría 𝐋ima": true, "María L1ma": true,
+		"María\u200b Lima": true, "МАRÍА LIМА": true,
 		"ᎷᎪᎡᏆᎪ ᏞᏆᎷᎪ": true, "\u202eamiL aíraM": true, "Reader (You)": true, "You": true, "🙂": true,
-		"Mario Lima": false, "José Ñúñez": false, "Иван Петров": false, "李明": false, "प्रिया": false, "محمد": false, "Nguyễn Đức": false,
+		"Mario Lima": false, "José Ñúñez": false, "Иван Петров": false, "李明": false, "प्रिया": false,
+		"محمد": false, "Nguyễn Đức": false,
 	} {
 		script := fmt.Sprintf(`import('/member/confusable_names.js').then(({ NameIndex }) => {
 			const index = new NameIndex();

@@ -37,6 +37,7 @@ type call struct {
 	DataUsage       client.DataUsage     `json:"data_usage"`
 	Evidence        []byte               `json:"evidence"`
 	Preview         client.ReportPreview `json:"preview"`
+	ScreenRowCount  int                  `json:"screen_row_count"`
 	PageIndex       int                  `json:"page_index"`
 	PreviousText    string               `json:"previous_text"`
 	TabID           string               `json:"tab_id"`

@@ -10,6 +10,9 @@ import (
 // pageSize is the most messages on each side of an anchor, the most search results on a page, and the most requests listed.
 const pageSize = 100
 
+// marginRowCount is the number of messages on each side of the screen. Laying out many at once makes a phone's scrolling stutter.
+const marginRowCount = 30
+
 // maxEventCount is the most events in a history's window. It covers a change of a whole roster.
 const maxEventCount = 2 * client.MaxGroupSize
 
@@ -111,7 +114,12 @@ func getHistory(c call) (any, error) {
 }
 
 func (c call) loadWindow(anchorID string) (view history, err error) {
-	messages, err := c.ListMessages(c.ConversationID, client.Page{BeforeID: anchorID, Limit: pageSize + 1})
+	// The anchor is the screen's first message. Without one, the screen shows the newest.
+	earlierCount, laterCount := marginRowCount, min(max(c.ScreenRowCount, 0)+marginRowCount, pageSize)
+	if anchorID == "" {
+		earlierCount = laterCount
+	}
+	messages, err := c.ListMessages(c.ConversationID, client.Page{BeforeID: anchorID, Limit: earlierCount + 1})
 	if err != nil {
 		return view, err
 	}
@@ -119,19 +127,19 @@ func (c call) loadWindow(anchorID string) (view history, err error) {
 		return view, err
 	}
 	eventPage := client.Page{Limit: maxEventCount}
-	if view.HasEarlier = len(messages) > pageSize; view.HasEarlier {
+	if view.HasEarlier = len(messages) > earlierCount; view.HasEarlier {
 		eventPage.AfterID, messages = messages[0].ID, messages[1:]
 	}
 	if anchorID != "" {
 		anchor, anchorErr := c.GetMessage(anchorID)
-		later, err := c.ListMessages(c.ConversationID, client.Page{AfterID: anchorID, Limit: pageSize + 1})
+		later, err := c.ListMessages(c.ConversationID, client.Page{AfterID: anchorID, Limit: laterCount + 1})
 		if err = errors.Join(anchorErr, err); err != nil {
 			return view, err
 		}
-		if view.HasLater = len(later) > pageSize; view.HasLater {
-			eventPage.BeforeID = later[pageSize].ID
+		if view.HasLater = len(later) > laterCount; view.HasLater {
+			eventPage.BeforeID = later[laterCount].ID
 		}
-		messages = slices.Concat(messages, []client.Message{anchor}, later[:min(len(later), pageSize)])
+		messages = slices.Concat(messages, []client.Message{anchor}, later[:min(len(later), laterCount)])
 	}
 	if view.Events, err = c.ListHistoryEvents(c.ConversationID, eventPage); err != nil {
 		return view, err

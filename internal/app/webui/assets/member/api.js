@@ -109,7 +109,7 @@ import { postJSON } from '../shared/rpc.js';
  *   declineRequest: [ById, null],
  *   requestGroupContact: [InConversation & {member: string, text: string}, Link],
  *   listDismissedRequests: [{}, Message[]],
- *   getHistory: [InConversation & {anchor_ids: string[]}, History],
+ *   getHistory: [InConversation & {anchor_ids: string[], screen_row_count: number}, History],
  *   searchMessages: [{text: string, page_index: number}, SearchResults],
  *   saveDraft: [InConversation & {text: string, reply_to?: string, previous_text: string}, null],
  *   listDrafts: [{}, Record<string, import('./state.js').Draft>],

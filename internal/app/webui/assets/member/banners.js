@@ -22,7 +22,8 @@ import { phoneWidthQuery } from './touch.js';
 
 export function renderBanners() {
   return h('div', { class: 'banners', role: 'status', 'aria-atomic': 'false' },
-    state.disconnection ? renderDisconnection(state.disconnection) : state.status && [renderUnsent(state.status), renderStatusBanner(state.status)],
+    state.disconnection ? renderDisconnection(state.disconnection)
+      : state.status && [renderUnsent(state.status), renderStatusBanner(state.status)],
     Boolean(state.disconnection) && renderOtherUnsentTexts(),
     phoneWidthQuery.matches && state.view !== 'home' ? renderNoticeSummary() : renderNotices(),
     state.isLoaded && state.view === 'home' && renderReminders());

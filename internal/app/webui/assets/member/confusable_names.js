@@ -46,7 +46,8 @@ export class NameIndex {
     const skeleton = getSkeleton(name), folded = foldText(name.normalize('NFKC'));
     const members = (this.#membersBySkeleton.get(skeleton) ?? new Set()).add(member);
     this.#membersBySkeleton.set(skeleton, members);
-    const isSuspicious = suspiciousPattern.test(folded) || suspiciousPattern.test(name.replace(/\p{L}/gu, '')) || mixedScriptPattern.test(folded);
+    const isSuspicious = suspiciousPattern.test(folded) || suspiciousPattern.test(name.replace(/\p{L}/gu, '')) ||
+      mixedScriptPattern.test(folded);
     if (isSuspicious || reservedSkeletons.includes(skeleton)) this.confusableMembers.add(member);
     if (members.size > 1) members.forEach((other) => this.confusableMembers.add(other));
   }

@@ -32,7 +32,8 @@ export function renderConversation() {
         h('small', { class: 'truncate' }, renderContactId(conversation), ' ', describeConversation(conversation))),
       conversation.is_admin && renderButton(strings.invite, () => openNewLinkDialog(chat.id), { class: 'button small' }),
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
-    h('div', { role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation), renderBacklog(conversation)),
+    h('div', { role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation),
+      renderBacklog(conversation)),
     isAwaitingAdmin(conversation) && chat.history.messages.length === 0 ? renderPendingRequest() : renderHistory(chat, conversation),
     renderUnsentTexts(listUnsentTexts(chat.id, !conversation.can_send)),
     conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
@@ -64,9 +65,11 @@ function renderConversationBanner(conversation) {
   const matchTimer = () => applyChange('setTimer', { conversation_id: id, seconds: peer_timer_seconds ?? 0 });
   const renderMatchButton = (/** @type {string} */ label) => renderButton(label, matchTimer, { class: 'button small' });
   if (timer_change === 'in') {
-    return renderBanner('neutral', peer_timer_seconds ? strings.timerProposed(formatDuration(peer_timer_seconds)) : strings.timerEndedByContact, renderMatchButton(strings.agree));
+    const text = peer_timer_seconds ? strings.timerProposed(formatDuration(peer_timer_seconds)) : strings.timerEndedByContact;
+    return renderBanner('neutral', text, renderMatchButton(strings.agree));
   }
-  return renderBanner('neutral', own_timer_seconds ? strings.timerAwaited(formatDuration(own_timer_seconds)) : strings.timerEndedByYou, renderMatchButton(strings.withdraw));
+  return renderBanner('neutral', own_timer_seconds ? strings.timerAwaited(formatDuration(own_timer_seconds)) : strings.timerEndedByYou,
+    renderMatchButton(strings.withdraw));
 }
 
 /** @param {Conversation} conversation */
@@ -74,7 +77,8 @@ function renderBacklog({ is_behind }) {
   const canBoost = state.status?.state === 'online' && !state.status.is_boosted && !state.status.is_budget_spent;
   const confirmBoost = () => openFormDialog(strings.boost, { submitLabel: strings.speedUp, onSubmit: () => callMethod('boost', {}) },
     h('p', {}, strings.boostHint));
-  return is_behind && renderBanner('neutral', strings.readingOlder, canBoost && renderButton(strings.speedUp, confirmBoost, { class: 'button small' }));
+  return is_behind && renderBanner('neutral', strings.readingOlder,
+    canBoost && renderButton(strings.speedUp, confirmBoost, { class: 'button small' }));
 }
 
 /** @param {Conversation} conversation */
@@ -82,7 +86,8 @@ function renderUnsharedNameBanner({ id, display_name, is_name_unshared, pending_
   if (!is_name_unshared || pending_change_count) return null;
   if (!display_name) return renderBanner('neutral', strings.missingGroupName);
   const adoptName = () => applyChange('renameGroup', { conversation_id: id, name: display_name });
-  return renderBanner('neutral', strings.unsharedGroupName(isolateText(display_name)), renderButton(strings.adoptGroupName, adoptName, { class: 'button small' }));
+  return renderBanner('neutral', strings.unsharedGroupName(isolateText(display_name)),
+    renderButton(strings.adoptGroupName, adoptName, { class: 'button small' }));
 }
 
 /** @param {Conversation} conversation */
@@ -108,7 +113,8 @@ function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) 
 /** No chat can be opened without the hush process, so this shows the other chats' texts that only this tab has. */
 export function renderOtherUnsentTexts() {
   const conversationIds = new Set([...state.pendingSends.map(({ conversationId }) => conversationId), ...Object.keys(state.drafts)]);
-  return renderUnsentTexts([...conversationIds].filter((id) => id !== state.chat?.id).flatMap((id) => listUnsentTexts(id, isDraftUnsaved(id))));
+  return renderUnsentTexts([...conversationIds].filter((id) => id !== state.chat?.id).flatMap((id) =>
+    listUnsentTexts(id, isDraftUnsaved(id))));
 }
 
 /**

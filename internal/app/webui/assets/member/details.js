@@ -1,6 +1,8 @@
 // The settings of one contact or group.
 
-import { confirmAction, getInputValue, renderBadge, renderBanner, renderButton, renderField, renderSelect, renderSwitch } from '../shared/controls.js';
+import {
+  confirmAction, getInputValue, renderBadge, renderBanner, renderButton, renderField, renderSelect, renderSwitch,
+} from '../shared/controls.js';
 import { formatDuration } from '../shared/locale.js';
 import { openDialog, renderPage } from '../shared/page.js';
 import { renderFingerprint, renderText } from '../shared/text.js';
@@ -34,12 +36,14 @@ export async function openDetailsDialog(chat) {
     const { details } = chat;
     return conversation && details && h('div', { class: 'details' },
       h('section', { class: 'stack' },
-        renderNameForm(strings.nickname, { defaultValue: conversation.name }, (name) => applyChange('setLocalName', { conversation_id, name })),
+        renderNameForm(strings.nickname, { defaultValue: conversation.name },
+          (name) => applyChange('setLocalName', { conversation_id, name })),
         renderSwitch(strings.pinChat, conversation.is_pinned, (is_enabled) => applyChange('setPinned', { conversation_id, is_enabled }))),
       conversation.is_admin && renderAdminSection(conversation, details.changes ?? []),
       details.members && renderMembers(conversation, details.members),
       details.safety_number && renderContactSections(conversation, details.safety_number),
-      details.names.length > 0 && h('details', {}, h('summary', {}, strings.reportName), h('ul', { class: 'stack compact' }, details.names.toReversed().map(renderName))),
+      details.names.length > 0 && h('details', {}, h('summary', {}, strings.reportName),
+        h('ul', { class: 'stack compact' }, details.names.toReversed().map(renderName))),
       renderDestructiveActions(conversation, closeDialog));
   });
   chat.details = undefined;
@@ -73,7 +77,8 @@ function renderContactSections({ id: conversation_id, can_send, is_verified, mem
 function renderAdminSection({ id: conversation_id, display_name, is_announcement_only, pending_change_count }, changes) {
   const pending = changes.find(({ kind, state }) => kind === 'set_announcement_only' && state === 'pending');
   return h('section', { class: 'stack' },
-    renderNameForm(strings.groupName, { defaultValue: display_name, required: true }, (name) => applyChange('renameGroup', { conversation_id, name })),
+    renderNameForm(strings.groupName, { defaultValue: display_name, required: true },
+      (name) => applyChange('renameGroup', { conversation_id, name })),
     renderSwitch(strings.announcementsOnly, pending ? pending.is_enabled : is_announcement_only,
       (is_enabled) => applyChange('setAnnouncementOnly', { conversation_id, is_enabled }), strings.readOnlyCauses.active),
     pending_change_count ? renderBanner('neutral', strings.applyingChanges) : null);
@@ -84,7 +89,8 @@ function renderAdminSection({ id: conversation_id, display_name, is_announcement
  * @param {GroupMember[]} members
  */
 function renderMembers(group, members) {
-  const matches = members.filter(({ display_name, member }) => matchesQuery(display_name, memberQuery) || matchesQuery(member, memberQuery.replaceAll(' ', '')));
+  const matches = members.filter(({ display_name, member }) => matchesQuery(display_name, memberQuery) ||
+    matchesQuery(member, memberQuery.replaceAll(' ', '')));
   /** @param {Event} event */
   const onInput = (event) => {
     memberQuery = getInputValue(event);
@@ -106,12 +112,14 @@ function renderMember(group, { member, display_name, is_admin, is_self, is_block
   const showsId = needsId(group.id, member, is_unauthenticated ? '' : display_name);
   const target = { conversation_id: group.id, member };
   const toggleAdmin = () => applyChange('setGroupAdmin', { ...target, is_enabled: !is_admin });
-  const removeMember = () => confirmAction(strings.removeMember, strings.removeMemberHint(describeMember(name, member)), () => applyChange('removeGroupMember', target));
+  const removeMember = () => confirmAction(strings.removeMember, strings.removeMemberHint(describeMember(name, member)),
+    () => applyChange('removeGroupMember', target));
   return h('li', { key: member }, h('details', { class: 'member' },
     h('summary', { class: 'row' },
       renderAvatar(member, name),
       h('span', { class: 'grow' }, h('span', { class: 'truncate' }, renderText(name)), showsId && renderShortId(member)),
-      is_self && renderBadge(strings.you), is_admin && renderBadge(strings.admin, 'success'), is_blocked && renderBadge(strings.blocked, 'danger')),
+      is_self && renderBadge(strings.you), is_admin && renderBadge(strings.admin, 'success'),
+      is_blocked && renderBadge(strings.blocked, 'danger')),
     h('div', { class: 'stack compact' },
       renderFingerprint(member),
       is_unauthenticated && h('small', {}, strings.unconfirmedMemberHint),
@@ -130,7 +138,8 @@ function renderName({ id, kind, sender, sender_name, text }) {
     h('div', { class: 'grow' },
       h('span', { class: 'truncate' }, kind === 'contact_request' && [renderText(sender_name), text && ': '], renderText(text)),
       h('small', {}, strings.kinds[kind], ' · ', renderShortId(sender))),
-    isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' }));
+    isReported(id) ? renderBadge(strings.reported)
+      : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' }));
 }
 
 /**
@@ -145,5 +154,6 @@ function renderDestructiveActions({ id: conversation_id, is_group, state, member
       : /** @type {const} */ (['deleteConversation', strings.deleteChat, strings.deleteChatHint]);
   return h('div', { class: 'row wrap' },
     member && renderBlockButton(member),
-    renderButton(label, () => confirmAction(label, hint, () => applyChange(method, { conversation_id }).then(closeDialog)), { class: 'button danger' }));
+    renderButton(label, () => confirmAction(label, hint, () => applyChange(method, { conversation_id }).then(closeDialog)),
+      { class: 'button danger' }));
 }

@@ -27,5 +27,6 @@ export function renderDirectChatButton(groupId, member) {
     renderField(strings.requestNote, { name: 'note', rows: 2, autofocus: true }, strings.requestNoteHint));
     if (link) showToast(strings.chatRequested);
   };
-  return renderButton(existing ? strings.openDirectChat : strings.askForChat, existing ? () => openChat(existing.id) : askForChat, { class: 'button small' });
+  return renderButton(existing ? strings.openDirectChat : strings.askForChat, existing ? () => openChat(existing.id) : askForChat,
+    { class: 'button small' });
 }

@@ -35,9 +35,8 @@ export async function loadSession() {
   applySession(session);
   if (session.phase === 'screen_locked') void followEvents();
   if (session.phase !== 'open' || wasOpen) return;
-  await Promise.all([loadDrafts(), refreshState()]);
+  await Promise.all([loadDrafts(), refreshState()]).finally(() => void followEvents()); // After a failure, the stream says why.
   void saveDrafts();
-  void followEvents();
   if (history.state) await restoreRoute().catch(ignoreCallError); // The event stream reports a lost connection.
   showOpenedLink();
 }

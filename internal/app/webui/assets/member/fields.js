@@ -41,6 +41,7 @@ export function renderLanguageSelect() {
  */
 export function renderNameForm(label, attributes, saveName) {
   return renderForm(
-    { submitLabel: strings.save, isInline: true, resetsAfterSubmit: true, onSubmit: (values) => saveName(values.getText('name')).then(() => showToast(strings.changeSaved)) },
+    { submitLabel: strings.save, isInline: true, resetsAfterSubmit: true,
+      onSubmit: (values) => saveName(values.getText('name')).then(() => showToast(strings.changeSaved)) },
     renderField(label, { ...nameAttributes, ...attributes }));
 }

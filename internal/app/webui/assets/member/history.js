@@ -30,7 +30,8 @@ export function renderHistory(chat, conversation) {
     const scroller = /** @type {Element} */ (event.target);
     const distanceToTop = scroller.scrollHeight - scroller.clientHeight + scroller.scrollTop;
     scroller.toggleAttribute('data-scrolled', !isScrolledToNewest());
-    if ((has_earlier && distanceToTop < loadMarginPixels) || (has_later && -scroller.scrollTop < loadMarginPixels)) void refreshState({ history: true });
+    const isNearEdge = (has_earlier && distanceToTop < loadMarginPixels) || (has_later && -scroller.scrollTop < loadMarginPixels);
+    if (isNearEdge) void refreshState({ history: true });
     void markVisibleRead();
   };
   const gapsByIndex = groupGaps(chat.history), eventsByMessage = Map.groupBy(events, ({ before_id }) => before_id);
@@ -43,7 +44,8 @@ export function renderHistory(chat, conversation) {
     return [
       ...gapsByIndex.get(index)?.map(renderGap) ?? [],
       ...eventRows,
-      startsDay && h('li', { key: `day-${message.id}`, class: 'divider' }, isSameDay(message.time, Date.now()) ? strings.today : formatTime(message.time, 'date')),
+      startsDay && h('li', { key: `day-${message.id}`, class: 'divider' },
+        isSameDay(message.time, Date.now()) ? strings.today : formatTime(message.time, 'date')),
       isFirstUnread && h('li', { key: 'unread', class: 'divider unread' }, strings.newMessages),
       h(MessageRow, {
         key: message.id, message, startsRun, isGroup: conversation.is_group, canSend: conversation.can_send, language: getLanguage(),
@@ -57,7 +59,8 @@ export function renderHistory(chat, conversation) {
   const emptyText = conversation.is_admin && conversation.member_count === 1 ? strings.emptyGroup : strings.noMessages;
   return h('div', { class: 'history-frame' },
     h('div', { class: 'history', 'data-has-later': has_later || undefined, onScroll },
-      rows.length ? h('ol', { 'aria-label': strings.messageList, onKeyDown: moveFocus }, rows) : h('div', { class: 'empty' }, renderIcon('shield'), emptyText)),
+      rows.length ? h('ol', { 'aria-label': strings.messageList, onKeyDown: moveFocus }, rows)
+        : h('div', { class: 'empty' }, renderIcon('shield'), emptyText)),
     renderIconButton('down', strings.jumpToNewest, () => openConversation(chat.id, ''), { class: 'icon-button jump' }));
 }
 

@@ -19,7 +19,8 @@ function describeParticipant({ id }, participant) {
   if (!participant) return strings.anAdmin;
   const name = participant.is_unauthenticated ? strings.unconfirmedMember : participant.name || strings.unnamedMember;
   if (participant.is_self) return `${isolateText(name)} (${strings.you})`;
-  return describeMember(name, needsId(id, participant.member, participant.is_unauthenticated ? '' : participant.name) ? participant.member : '');
+  return describeMember(name,
+    needsId(id, participant.member, participant.is_unauthenticated ? '' : participant.name) ? participant.member : '');
 }
 
 /**
@@ -32,7 +33,8 @@ function describeEvent(conversation, { kind, actor, subject, text = '', timer_se
     text: isolateText(text), duration: timer_seconds ? formatDuration(timer_seconds) : '',
   };
   if (kind === 'demoted' && actor?.member === subject?.member) return strings.selfDemotion(words);
-  return change ? `${strings.failedChanges[change.kind](words)} ${strings.failureCauses[change.cause ?? 'not_admin']}` : strings.historyEvents[kind](words);
+  return change ? `${strings.failedChanges[change.kind](words)} ${strings.failureCauses[change.cause ?? 'not_admin']}`
+    : strings.historyEvents[kind](words);
 }
 
 /**
@@ -40,13 +42,16 @@ function describeEvent(conversation, { kind, actor, subject, text = '', timer_se
  * @param {HistoryEvent[]} events Those between two consecutive messages.
  */
 export function renderEvents(conversation, events = []) {
-  return events.map((event, index) => h('li', { key: `event-${event.before_id}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` },
+  return events.map((event, index) =>
+    h('li', { key: `event-${event.before_id}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` },
     describeEvent(conversation, event), renderMessageButton(event)));
 }
 
 /** @param {HistoryEvent} event */
 function renderMessageButton({ kind, message_id }) {
   if (!message_id) return null;
-  if (kind === 'collapsed') return renderButton(strings.expandMessage, () => applyChange('expandMessage', { id: message_id }), { class: 'link-button' });
-  return isReported(message_id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(message_id), { class: 'link-button' });
+  if (kind === 'collapsed') return renderButton(strings.expandMessage, () => applyChange('expandMessage', { id: message_id }),
+    { class: 'link-button' });
+  return isReported(message_id) ? renderBadge(strings.reported)
+    : renderButton(strings.report, () => openReportDialog(message_id), { class: 'link-button' });
 }

@@ -72,7 +72,8 @@ export async function openRequestDialog(defaultValue = '') {
   const { conversation, unsentRequest } = result;
   await openConversation(conversation.id);
   if (!unsentRequest) return;
-  await openFormDialog(strings.alreadyContactTitle, { submitLabel: strings.askAgain, onSubmit: () => applyChange('sendRequest', unsentRequest) },
+  await openFormDialog(strings.alreadyContactTitle,
+    { submitLabel: strings.askAgain, onSubmit: () => applyChange('sendRequest', unsentRequest) },
     h('p', {}, strings.alreadyContact(isolateText(getConversationName(conversation)))));
 }
 

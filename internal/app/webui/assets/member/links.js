@@ -1,6 +1,8 @@
 // Contact links and group links: creating, showing and revoking them.
 
-import { confirmAction, openFormDialog, renderBadge, renderButton, renderCheckbox, renderCopyableCode, renderField } from '../shared/controls.js';
+import {
+  confirmAction, openFormDialog, renderBadge, renderButton, renderCheckbox, renderCopyableCode, renderField,
+} from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
@@ -24,7 +26,8 @@ export function renderLinks() {
   const { links } = state.overview;
   return renderPane(strings.links, renderButton(strings.newLink, () => openNewLinkDialog(), { class: 'button primary' }),
     h('p', { class: 'hint' }, strings.linksHint),
-    links.length ? h('ul', { class: 'stack' }, links.toReversed().map(renderLink)) : h('div', { class: 'empty' }, renderIcon('link'), strings.noLinks));
+    links.length ? h('ul', { class: 'stack' }, links.toReversed().map(renderLink))
+      : h('div', { class: 'empty' }, renderIcon('link'), strings.noLinks));
 }
 
 /** @param {Link} link */
@@ -39,12 +42,14 @@ function renderLink(link) {
   }
   return h('li', { key: link.id, class: 'card stack compact' },
     h('div', { class: 'row' },
-      h('h2', { class: 'grow truncate' }, link.group_id ? [strings.groupLink, ': ', renderText(getConversationName(findConversation(link.group_id)))] : strings.contactLink),
+      h('h2', { class: 'grow truncate' },
+        link.group_id ? [strings.groupLink, ': ', renderText(getConversationName(findConversation(link.group_id)))] : strings.contactLink),
       link.is_paused && renderBadge(strings.linkPaused),
       renderBadge(link.is_single_use ? strings.singleUse : strings.reusable)),
     link.label && h('p', {}, renderText(link.label)),
     h('small', {}, `${formatTime(link.created_at)} · ${strings.requestCount(link.request_count)}`),
-    h('div', { class: 'row wrap' }, renderButton(strings.showLink, () => showLink(link)), renderButton(strings.revoke, revokeLink, { class: 'button danger' })));
+    h('div', { class: 'row wrap' }, renderButton(strings.showLink, () => showLink(link)),
+      renderButton(strings.revoke, revokeLink, { class: 'button danger' })));
 }
 
 /** @param {string} [groupId] Without it, the link is a contact link. */
@@ -52,7 +57,8 @@ export async function openNewLinkDialog(groupId) {
   const link = await openFormDialog(groupId ? strings.invitePeople : strings.shareLink, {
     submitLabel: strings.createLink,
     takesFocus: true,
-    onSubmit: (values) => applyChange('createLink', { group_id: groupId, label: values.getText('name'), is_single_use: values.has('single') }),
+    onSubmit: (values) => applyChange('createLink',
+      { group_id: groupId, label: values.getText('name'), is_single_use: values.has('single') }),
   },
   renderField(strings.linkLabel, { ...nameAttributes, autofocus: true }, strings.onlyYouSeeThis),
   renderCheckbox(strings.singleUse, { name: 'single' }, strings.singleUseHint));
@@ -74,7 +80,8 @@ async function openJoinLinkDialog(link) {
   });
   const code = await openFormDialog(strings.makeJoinLink, { submitLabel: strings.createLink, takesFocus: true, onSubmit },
     renderCodeField(strings.inviteCode, { name: 'invite', autofocus: true, placeholder: 'hush-invite-…' }, strings.joinLinkInviteHint),
-    !isClientInPage && renderField(strings.appAddress, { name: 'app', inputMode: 'url', placeholder: 'https://…' }, strings.appAddressHint));
+    !isClientInPage && renderField(strings.appAddress, { name: 'app', inputMode: 'url', placeholder: 'https://…' },
+      strings.appAddressHint));
   if (code) await showCode(strings.joinLink, strings.joinLinkHint, code);
 }
 

@@ -23,7 +23,10 @@ import { handleTraversal, markVisibleRead } from './store.js';
 import { describeError, strings } from './strings/index.js';
 import { phoneWidthQuery, touchQuery, watchKeyboard, watchTouches } from './touch.js';
 
-const views = { home: renderHome, conversation: renderConversation, requests: renderRequests, links: renderLinks, reports: renderReports, settings: renderSettings };
+const views = {
+  home: renderHome, conversation: renderConversation, requests: renderRequests, links: renderLinks, reports: renderReports,
+  settings: renderSettings,
+};
 
 function renderContent() {
   const { session, overview, view } = state;
@@ -32,7 +35,8 @@ function renderContent() {
   if (session && !state.disconnection && (session.phase !== 'open' || state.newPassphrase)) return renderSetup(session);
   return h('div', { class: 'application', 'data-view': view },
     renderBanners(),
-    !state.isLoaded && !state.disconnection && h('div', { class: 'splash' }, renderBrand('Hush'), h('progress', { 'aria-label': strings.loading })),
+    !state.isLoaded && !state.disconnection &&
+      h('div', { class: 'splash' }, renderBrand('Hush'), h('progress', { 'aria-label': strings.loading })),
     state.isLoaded && [renderSidebar(), h('main', { key: state.chat?.id ?? view }, views[view]())]);
 }
 

@@ -26,7 +26,8 @@ export function listMessageActions({ message, canSend, isReported }) {
   const isFinal = state === 'delivered' || isUnsent(state);
   /** @type {(MenuAction & {isAvailable: boolean})[]} */
   const actions = [
-    { name: 'report', icon: 'flag', label: strings.report, isAvailable: direction === 'in' && !isReported, run: () => openReportDialog(id) },
+    { name: 'report', icon: 'flag', label: strings.report, isAvailable: direction === 'in' && !isReported,
+      run: () => openReportDialog(id) },
     { name: 'reply', icon: 'reply', label: strings.reply, isAvailable: canSend && !isUnsent(state), run: () => startReply(message) },
     {
       name: 'cancel', icon: 'close', label: strings.cancelMessage, isAvailable: !isFinal && !message.is_cancelling,

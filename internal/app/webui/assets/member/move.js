@@ -37,7 +37,10 @@ async function readMovedBackup() {
   return (await postRequest('readMovedBackup', '')).blob();
 }
 
-/** @param {string} label @param {string} consequence */
+/**
+ * @param {string} label
+ * @param {string} consequence
+ */
 export function renderEraseButton(label, consequence) {
   const eraseProfile = () => callMethod('eraseProfile', {}).then(leaveProfile);
   return renderButton(label, () => confirmAction(label, consequence, eraseProfile), { class: 'button danger' });

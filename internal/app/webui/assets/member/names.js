@@ -14,7 +14,8 @@ const shortIdLength = 16;
 /** @param {Conversation | undefined} conversation */
 export function getConversationName(conversation) {
   const groupLabel = conversation?.state === 'pending' ? strings.requestedGroup : strings.unnamedGroup;
-  return conversation?.name || conversation?.display_name || (conversation?.is_group ? `${groupLabel} ${conversation.id.slice(0, 4)}` : strings.unnamedContact);
+  return conversation?.name || conversation?.display_name ||
+    (conversation?.is_group ? `${groupLabel} ${conversation.id.slice(0, 4)}` : strings.unnamedContact);
 }
 
 /** @param {Message} message */

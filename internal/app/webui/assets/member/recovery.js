@@ -14,7 +14,8 @@ import { strings } from './strings/index.js';
 
 export function renderRestoreBanner() {
   const { profile, links } = state.overview;
-  return profile.restored_from && renderBanner('warning', strings.confirmRestoreHint(isolateText(profile.name), links.filter((link) => link.is_paused).length),
+  return profile.restored_from &&
+    renderBanner('warning', strings.confirmRestoreHint(isolateText(profile.name), links.filter((link) => link.is_paused).length),
     renderButton(strings.confirmRestore, () => applyChange('confirmRestore', {}), { class: 'button small' }));
 }
 
@@ -37,7 +38,8 @@ export function renderGap({ kind, start, end }) {
 export async function openPassphraseDialog() {
   await openFormDialog(strings.changePassphrase, {
     submitLabel: strings.save,
-    onSubmit: (values) => callMethod('changePassphrase', { passphrase: values.getText('current'), new_passphrase: readNewPassphrase(values) })
+    onSubmit: (values) => callMethod('changePassphrase',
+      { passphrase: values.getText('current'), new_passphrase: readNewPassphrase(values) })
       .then(() => showToast(strings.changeSaved)),
   },
   h('p', {}, strings.changePassphraseHint),

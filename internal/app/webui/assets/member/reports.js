@@ -16,7 +16,8 @@ import { strings } from './strings/index.js';
 /** @import { Report } from './api.js' */
 
 /** @type {Record<Report['state'], Tone>} */
-const stateTones = { queued: 'neutral', submitted: 'neutral', verified: 'warning', overdue: 'danger', resolved: 'success', rejected: 'danger', expired: 'danger' };
+const stateTones = { queued: 'neutral', submitted: 'neutral', verified: 'warning', overdue: 'danger', resolved: 'success',
+  rejected: 'danger', expired: 'danger' };
 
 /** @type {Report['category'][]} The most urgent is first. */
 const categories = ['threat', 'harassment', 'spam', 'other'];
@@ -25,7 +26,8 @@ const categories = ['threat', 'harassment', 'spam', 'other'];
 function renderCategories(choices) {
   return h('fieldset', { class: 'categories' },
     h('legend', {}, strings.category),
-    choices.map((value) => renderCheckbox(strings.categories[value], { type: 'radio', name: 'category', value, defaultChecked: value === choices.at(-1) })));
+    choices.map((value) => renderCheckbox(strings.categories[value],
+      { type: 'radio', name: 'category', value, defaultChecked: value === choices.at(-1) })));
 }
 
 /** @param {string} messageId */
@@ -65,32 +67,38 @@ function renderRepeatButton({ id, message_id, category, state: reportState }) {
   const choices = categories.slice(0, categories.indexOf(category) + (reportState === 'rejected' ? 1 : 0));
   /** @param {FormValues} values */
   const onSubmit = (values) => applyChange('submitReport', { id, category: values.getText('category') });
-  const openDialog = () => openFormDialog(strings.reportAgain, { submitLabel: strings.sendReport, isDestructive: true, onSubmit }, renderCategories(choices));
+  const openDialog = () => openFormDialog(strings.reportAgain, { submitLabel: strings.sendReport, isDestructive: true, onSubmit },
+    renderCategories(choices));
   return id === message_id && reportState !== 'expired' && choices.length > 0 && renderButton(strings.reportAgain, openDialog);
 }
 
 export function renderReports() {
   const { reports } = state.overview;
-  const refreshReports = () => applyChange('refreshReports', {}).then(({ is_complete }) => showToast(is_complete ? strings.reportsRefreshed : strings.reportsRefreshing));
+  const refreshReports = () => applyChange('refreshReports', {})
+    .then(({ is_complete }) => showToast(is_complete ? strings.reportsRefreshed : strings.reportsRefreshing));
   const hasOpenCase = reports.some((report) => report.state === 'verified' || report.state === 'overdue');
   const isRecovering = Boolean(state.status?.is_recovering_reports);
-  return renderPane(strings.reports, (hasOpenCase || isRecovering) && !state.status?.is_suspended && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
+  return renderPane(strings.reports, (hasOpenCase || isRecovering) && !state.status?.is_suspended &&
+    renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
     h('p', { class: 'hint' }, strings.reportsHint),
     isRecovering && h('p', {}, strings.recoveringReports),
-    reports.length ? h('ul', { class: 'stack' }, reports.map(renderReport)) : !isRecovering && h('div', { class: 'empty' }, renderIcon('flag'), strings.noReports),
+    reports.length ? h('ul', { class: 'stack' }, reports.map(renderReport))
+      : !isRecovering && h('div', { class: 'empty' }, renderIcon('flag'), strings.noReports),
     renderDismissedRequestsButton());
 }
 
 /** @param {Report} report */
 function renderReport(report) {
   const { id, preview, resolution, due_at } = report;
-  const explanation = report.state === 'queued' && state.status?.is_suspended ? strings.reportHeld : strings.reportExplanations[report.state];
+  const explanation = report.state === 'queued' && state.status?.is_suspended ? strings.reportHeld
+    : strings.reportExplanations[report.state];
   const saveProof = async () => {
     downloadFile('hush-report-proof.json', new Blob([JSON.stringify(await callMethod('getReportProof', { id }))]));
     showToast(strings.proofSaved);
   };
   return h('li', { key: id, class: 'card stack report-card' },
-    h('div', { class: 'row' }, h('h2', { class: 'grow' }, strings.categories[report.category]), renderBadge(strings.reportStates[report.state], stateTones[report.state])),
+    h('div', { class: 'row' }, h('h2', { class: 'grow' }, strings.categories[report.category]),
+      renderBadge(strings.reportStates[report.state], stateTones[report.state])),
     preview && h('p', { class: 'evidence' }, preview.name && renderText(preview.name), renderText(preview.text)),
     h('p', {}, resolution ? strings.resolutions[resolution] : explanation, report.verdict === 'entry_fault' && ` ${strings.entryFault}`),
     renderDefinitions([

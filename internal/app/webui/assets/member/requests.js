@@ -21,7 +21,8 @@ export function renderRequests() {
   return renderPane(strings.requests, null,
     h('p', { class: 'hint' }, strings.requestsHint),
     renderAcceptAllButtons(requests),
-    requests.length ? h('ul', { class: 'stack' }, requests.map(renderRequest)) : h('div', { class: 'empty' }, renderIcon('inbox'), strings.noRequests),
+    requests.length ? h('ul', { class: 'stack' }, requests.map(renderRequest))
+      : h('div', { class: 'empty' }, renderIcon('inbox'), strings.noRequests),
     request_count > requests.length && h('p', { class: 'hint' }, strings.moreRequests(request_count - requests.length)),
     renderDismissedRequestsButton());
 }
@@ -32,7 +33,8 @@ function renderAcceptAllButtons(requests) {
   return [...new Set(eligible.map(({ conversation_id }) => conversation_id))].map((groupId) => {
     const ids = eligible.filter(({ conversation_id }) => conversation_id === groupId).map(({ id }) => id);
     const label = strings.acceptAll(ids.length, isolateText(getConversationName(findConversation(groupId))));
-    return ids.length > 1 && h('div', { key: groupId, class: 'row' }, renderButton(label, () => applyChange('acceptRequests', { message_ids: ids })));
+    return ids.length > 1 && h('div', { key: groupId, class: 'row' },
+      renderButton(label, () => applyChange('acceptRequests', { message_ids: ids })));
   });
 }
 
@@ -40,7 +42,8 @@ function renderAcceptAllButtons(requests) {
 function renderRemovalWarning(groupId) {
   const links = state.overview.links.filter(({ group_id }) => group_id === groupId);
   const revokeLinks = () => Promise.all(links.map(({ id }) => applyChange('revokeLink', { id })));
-  return renderBanner('warning', strings.requesterWasRemoved, links.length > 0 && renderButton(strings.revokeGroupLinks, revokeLinks, { class: 'button small' }));
+  return renderBanner('warning', strings.requesterWasRemoved,
+    links.length > 0 && renderButton(strings.revokeGroupLinks, revokeLinks, { class: 'button small' }));
 }
 
 export function renderDismissedRequestsButton() {
@@ -61,7 +64,8 @@ function renderPastRequest({ id, sender, sender_name, text, time }) {
       h('div', { class: 'grow' },
         h('strong', { class: 'truncate' }, renderText(sender_name || strings.unnamedMember)),
         h('small', {}, `${formatTime(time)} · `, renderFingerprint(sender))),
-      isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' })),
+      isReported(id) ? renderBadge(strings.reported)
+        : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' })),
     text && h('p', { class: 'evidence' }, renderText(text)));
 }
 
@@ -72,11 +76,13 @@ function renderRequest({ id, conversation_id, is_group, member, name, note, time
     const conversation = await applyChange('acceptRequest', { id });
     if (!hasNavigated() && state.overview.request_count === 0) await openConversation(conversation.id);
   };
-  const purpose = is_group ? strings.asksToJoin(isolateText(getConversationName(findConversation(conversation_id)))) : strings.asksToConnect;
+  const purpose = is_group ? strings.asksToJoin(isolateText(getConversationName(findConversation(conversation_id))))
+    : strings.asksToConnect;
   return h('li', { key: id, class: 'card stack' },
     h('div', { class: 'row' },
       renderAvatar(member, name),
-      h('div', { class: 'grow' }, h('h2', { class: 'truncate' }, renderText(name || strings.unnamedMember)), h('small', {}, `${purpose} · ${formatTime(time)}`))),
+      h('div', { class: 'grow' }, h('h2', { class: 'truncate' }, renderText(name || strings.unnamedMember)),
+        h('small', {}, `${purpose} · ${formatTime(time)}`))),
     was_removed && renderRemovalWarning(conversation_id),
     note && h('p', { class: 'evidence' }, renderText(note)),
     h('small', {}, `${strings.memberId}: `, renderFingerprint(member)),

@@ -110,7 +110,8 @@ function Scanner({ onResult }) {
   };
   return [
     hasCamera
-      ? [h('video', { ref, class: 'camera', autoplay: true, muted: true, playsInline: true, 'aria-hidden': true }), h('p', {}, strings.scanHint)]
+      ? [h('video', { ref, class: 'camera', autoplay: true, muted: true, playsInline: true, 'aria-hidden': true }),
+        h('p', {}, strings.scanHint)]
       : renderBanner('neutral', strings.noCamera),
     h('div', { role: 'alert' }, warning && renderBanner('warning', warning)),
     renderField(strings.choosePicture, { type: 'file', accept: 'image/*', onChange: scanPicture }),

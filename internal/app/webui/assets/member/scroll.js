@@ -53,7 +53,8 @@ export function listVisibleMessageIds() {
 
 /** Returns a function that puts the visible messages back at their offsets, after a render. If all are gone, it shows the first unread one. */
 export function captureScroll() {
-  const anchors = isFollowingNewest() ? [] : listVisibleMessages().map((element) => ({ element, top: element.getBoundingClientRect().top }));
+  const anchors = isFollowingNewest() ? []
+    : listVisibleMessages().map((element) => ({ element, top: element.getBoundingClientRect().top }));
   return () => {
     const anchor = anchors.find(({ element }) => element.isConnected);
     const distance = anchor ? anchor.element.getBoundingClientRect().top - anchor.top : 0;

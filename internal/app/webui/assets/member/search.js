@@ -49,7 +49,8 @@ export function renderSearchPager({ messages, page_index, first_index, total_cou
   };
   return h('div', { class: 'row search-pager' },
     page_index > 0 && renderButton(strings.newerResults, () => openPage(page_index - 1), { class: 'button small' }),
-    first_index + messages.length < total_count && renderButton(strings.olderResults, () => openPage(page_index + 1), { class: 'button small' }));
+    first_index + messages.length < total_count &&
+      renderButton(strings.olderResults, () => openPage(page_index + 1), { class: 'button small' }));
 }
 
 /** @param {string} text It is shortened to the surroundings of its first match of state.query. */
@@ -60,7 +61,9 @@ export function renderMatch(text) {
   const sourceIndexes = folded.flatMap((part, index) => Array(part.length).fill(index));
   const offset = folded.join('').indexOf(query);
   const [start, end] = offset < 0 ? [0, 0] : [sourceIndexes[offset], sourceIndexes[offset + query.length] ?? characters.length];
-  const renderRange = (/** @type {number} */ from, /** @type {number} */ to) => renderText(characters.slice(Math.max(from, 0), to).join(''));
+  const renderRange = (/** @type {number} */ from, /** @type {number} */ to) =>
+    renderText(characters.slice(Math.max(from, 0), to).join(''));
   return h('span', { dir: 'auto' },
-    start > leadingLength && '…', renderRange(start - leadingLength, start), h('mark', {}, renderRange(start, end)), renderRange(end, end + trailingLength));
+    start > leadingLength && '…', renderRange(start - leadingLength, start), h('mark', {}, renderRange(start, end)),
+    renderRange(end, end + trailingLength));
 }

@@ -40,8 +40,10 @@ export function renderSettings() {
     renderSection(strings.preferences,
       h('div', { class: 'columns' },
         renderLanguageSelect(),
-        renderSelect(strings.theme, session?.preferences.theme || 'system', Object.entries(strings.themes), (theme) => savePreferences({ theme }))),
-      supportsNotifications() && renderSwitch(strings.notifications, areNotificationsEnabled(), setNotifications, strings.notificationsHint)),
+        renderSelect(strings.theme, session?.preferences.theme || 'system', Object.entries(strings.themes),
+          (theme) => savePreferences({ theme }))),
+      supportsNotifications() &&
+        renderSwitch(strings.notifications, areNotificationsEnabled(), setNotifications, strings.notificationsHint)),
     renderSection(strings.privacy,
       listDisclosures().map((text) => h('p', {}, text)),
       renderSelect(strings.screenLock, String(session?.preferences.lock_seconds ?? 0),
@@ -55,14 +57,17 @@ export function renderSettings() {
         renderButton(strings.moveProfile, openMoveDialog))),
     renderSection(strings.speedAndData,
       h('p', {}, strings.coverTrafficHint),
-      renderSelect(strings.dataUsage, status?.data_usage ?? 'normal', Object.entries(strings.dataUsages), (data_usage) => callMethod('setDataUsage', { data_usage })),
+      renderSelect(strings.dataUsage, status?.data_usage ?? 'normal', Object.entries(strings.dataUsages),
+        (data_usage) => callMethod('setDataUsage', { data_usage })),
       h('small', {}, strings.dataUsageHint),
-      h('div', {}, renderButton(status?.is_boosted ? strings.boosted : strings.boost, () => callMethod('boost', {}), { disabled: status?.is_boosted || status?.is_budget_spent })),
+      h('div', {}, renderButton(status?.is_boosted ? strings.boosted : strings.boost, () => callMethod('boost', {}),
+        { disabled: status?.is_boosted || status?.is_budget_spent })),
       h('small', {}, status?.is_budget_spent ? strings.boostSpentHint : strings.boostHint)),
     isClientInPage && renderSection(strings.thisApp,
       h('p', {}, platform.isStoragePersistent ? strings.storagePersistent : strings.storageEvictable),
       h('div', { class: 'row wrap' }, renderInstallButton(), renderUpdateButton())),
-    renderSection(strings.blockedMembers, blocked.length ? h('ul', { class: 'stack compact' }, blocked.map(renderBlockedMember)) : h('small', {}, strings.nobodyBlocked)));
+    renderSection(strings.blockedMembers,
+      blocked.length ? h('ul', { class: 'stack compact' }, blocked.map(renderBlockedMember)) : h('small', {}, strings.nobodyBlocked)));
 }
 
 /**
@@ -77,7 +82,8 @@ function renderSection(title, ...content) {
 function renderBlockedMember(member) {
   const contact = state.overview.conversations.find((conversation) => conversation.member === member);
   return h('li', { key: member, class: 'row' },
-    h('div', { class: 'grow' }, contact && h('strong', { class: 'truncate' }, renderText(getConversationName(contact))), renderFingerprint(member)),
+    h('div', { class: 'grow' }, contact && h('strong', { class: 'truncate' }, renderText(getConversationName(contact))),
+      renderFingerprint(member)),
     renderBlockButton(member, 'button small'));
 }
 

@@ -34,10 +34,12 @@ export function renderSidebar() {
       renderIconButton('plus', strings.newChat, () => openDialog(strings.newChat, renderStartOptions), { class: 'icon-button primary' })),
     h('div', { class: 'search', role: 'search' },
       renderIcon('search'),
-      h('input', { type: 'search', 'aria-label': strings.search, placeholder: strings.search, autocomplete: 'off', spellcheck: false, onInput })),
+      h('input', { type: 'search', 'aria-label': strings.search, placeholder: strings.search, autocomplete: 'off', spellcheck: false,
+        onInput })),
     h('div', { class: 'sidebar-list' },
       request_count > 0 && renderViewButton('requests', 'list-row', [
-        h('span', { class: 'avatar color-0' }, renderIcon('inbox')), h('strong', { class: 'grow' }, strings.requests), h('span', { class: 'count' }, String(request_count)),
+        h('span', { class: 'avatar color-0' }, renderIcon('inbox')), h('strong', { class: 'grow' }, strings.requests),
+        h('span', { class: 'count' }, String(request_count)),
       ]),
       state.query ? renderSearchResults() : h('ul', {}, conversations.map((conversation) => renderRow(conversation))),
       !state.query && conversations.length === 0 && [
@@ -55,7 +57,8 @@ export function renderSidebar() {
  * @param {Content} label
  */
 function renderViewButton(view, className, label) {
-  return renderButton(label, () => openView(view), { class: className, 'data-target': view, 'aria-current': state.view === view || undefined });
+  return renderButton(label, () => openView(view),
+    { class: className, 'data-target': view, 'aria-current': state.view === view || undefined });
 }
 
 /**
@@ -68,7 +71,8 @@ function renderRow(conversation, match) {
   const hasAuthor = conversation.is_group || message?.direction === 'out';
   const excerpt = message
     ? [['queued', 'retrying', 'cancelled'].includes(message.state) && `${strings.messageStates[message.state]} · `,
-      hasAuthor && [showsSenderId(message) && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
+      hasAuthor && [showsSenderId(message) && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '],
+      match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
     : describeConversation(conversation);
   return h('li', { key: match?.id ?? id }, renderButton([
     renderConversationAvatar(conversation),
@@ -80,9 +84,12 @@ function renderRow(conversation, match) {
         message && h('small', {}, formatTime(message.time, isSameDay(message.time, Date.now()) ? 'time' : 'shortDate'))),
       h('span', { class: 'row' },
         h('small', { class: match ? 'grow excerpt' : 'grow truncate' }, excerpt),
-        !match && conversation.failed_count ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
-        !match && conversation.held_count ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.heldCount(conversation.held_count)) : null,
-        !match && unread_count > 0 && h('span', { class: 'count' }, String(unread_count), h('span', { class: 'visually-hidden' }, ` ${strings.unread}`)))),
+        !match && conversation.failed_count
+          ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
+        !match && conversation.held_count
+          ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.heldCount(conversation.held_count)) : null,
+        !match && unread_count > 0 &&
+          h('span', { class: 'count' }, String(unread_count), h('span', { class: 'visually-hidden' }, ` ${strings.unread}`)))),
   ], () => openConversation(id, match?.id), {
     class: 'list-row', 'data-target': id, 'aria-current': (!match && state.chat?.id === id) || undefined,
     ...createLongPressHandlers(() => openChatMenu(conversation)),
@@ -105,7 +112,8 @@ function renderSearchResults() {
   const conversations = state.overview.conversations.filter((conversation) => matchesQuery(getConversationName(conversation), query));
   return [
     h('ul', {}, conversations.map((conversation) => renderRow(conversation))),
-    h('p', { class: 'hint list-heading', role: 'status' }, searchResults ? strings.searchResultRange(searchResults.first_index + 1, searchResults.first_index + searchResults.messages.length, searchResults.total_count) : strings.searching),
+    h('p', { class: 'hint list-heading', role: 'status' }, searchResults ? strings.searchResultRange(searchResults.first_index + 1,
+      searchResults.first_index + searchResults.messages.length, searchResults.total_count) : strings.searching),
     h('ul', { class: 'search-results' }, searchResults?.messages.map((message) => {
       const conversation = findConversation(message.conversation_id);
       return conversation && renderRow(conversation, message);

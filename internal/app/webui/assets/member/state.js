@@ -17,7 +17,8 @@
 
 /** @returns {Overview} */
 export function createEmptyOverview() {
-  return { profile: { member: '', name: '' }, conversations: [], requests: [], request_count: 0, notices: [], links: [], reports: [], blocked: [] };
+  return { profile: { member: '', name: '' }, conversations: [], requests: [], request_count: 0, notices: [], links: [], reports: [],
+    blocked: [] };
 }
 
 export const state = {

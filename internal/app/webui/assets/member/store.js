@@ -14,6 +14,7 @@ import { phoneWidthQuery, touchQuery } from './touch.js';
 /** @import { Chat, View } from './state.js' */
 
 const refreshIntervalMs = 80;
+const minRowHeightPixels = 30;
 
 /** Counts navigations, so that a slow one cannot replace a later one. */
 let navigationCount = 0;
@@ -110,10 +111,17 @@ function describeNames({ conversations, blocked }) {
   return JSON.stringify([contacts.sort(), blocked]);
 }
 
+/**
+ * @param {string} conversation_id
+ * @param {string[]} anchor_ids
+ */
+function fetchHistory(conversation_id, anchor_ids) {
+  return callMethod('getHistory', { conversation_id, anchor_ids, screen_row_count: Math.ceil(innerHeight / minRowHeightPixels) });
+}
+
 /** @param {Chat} chat An unchanged message keeps its identity, so that its row is not rendered again. */
 async function loadHistory(chat) {
-  const anchor_ids = isFollowingNewest() ? [] : listVisibleMessageIds();
-  const history = await callMethod('getHistory', { conversation_id: chat.id, anchor_ids });
+  const history = await fetchHistory(chat.id, isFollowingNewest() ? [] : listVisibleMessageIds());
   const previous = new Map(chat.history.messages.map((message) => [JSON.stringify(message), message]));
   chat.history = { ...history, messages: history.messages.map((message) => previous.get(JSON.stringify(message)) ?? message) };
 }
@@ -151,19 +159,24 @@ export const applyChange = async (method, parameters) => {
 /** Marking starts disappearing-message timers, so it needs a message on the screen of an active member. */
 export const markVisibleRead = coalesceCalls(async () => {
   const { chat } = state;
-  if (!chat || !findConversation(chat.id)?.unread_count || !isMemberActive()) return;
+  const conversation = findConversation(chat?.id);
+  if (!chat || !conversation?.unread_count || !isMemberActive()) return;
   const { messages } = chat.history;
   const visibleIds = listVisibleMessageIds(), lastVisibleId = visibleIds.at(-1);
   const firstVisibleIndex = messages.findIndex(({ id }) => id === visibleIds[0]);
   // A late disappearing text can be inserted above the screen, before texts that are read. Marking would start its timer.
   const firstTimedIndex = messages.findIndex(({ is_unread, timer_seconds }) => is_unread && timer_seconds);
   const lastReadIndex = messages.findLastIndex(({ direction, is_unread }) => direction === 'in' && !is_unread);
-  const hasLateText = firstTimedIndex >= 0 && firstTimedIndex < Math.min(lastReadIndex, firstVisibleIndex);
+  // The timer of one above the loaded window is unknown.
+  const hasUnloadedLateText = !conversation.is_group && lastReadIndex >= 0 &&
+    messages.every(({ id }) => id !== conversation.first_unread_id);
+  const hasLateText = hasUnloadedLateText || (firstTimedIndex >= 0 && firstTimedIndex < Math.min(lastReadIndex, firstVisibleIndex));
   const firstUnreadIndex = messages.findIndex(({ is_unread, timer_seconds }, index) =>
     is_unread && !(hasLateText && timer_seconds && index < firstVisibleIndex));
   if (lastVisibleId && firstUnreadIndex >= 0 && firstUnreadIndex <= messages.findIndex(({ id }) => id === lastVisibleId)) {
     // It fails if that message has just disappeared. The next refresh then repeats it.
-    await callMethod('markRead', { conversation_id: chat.id, id: lastVisibleId, first_id: hasLateText ? visibleIds[0] : '' }).catch(() => {});
+    await callMethod('markRead',
+      { conversation_id: chat.id, id: lastVisibleId, first_id: hasLateText ? visibleIds[0] : '' }).catch(() => {});
   }
 }, 250);
 
@@ -231,7 +244,7 @@ export async function openConversation(id, messageId) {
   const conversation = findConversation(id), firstUnreadId = conversation?.first_unread_id;
   const targetId = messageId ?? firstUnreadId;
   const [history] = await Promise.all([
-    callMethod('getHistory', { conversation_id: id, anchor_ids: targetId ? [targetId] : [] }),
+    fetchHistory(id, targetId ? [targetId] : []),
     conversation?.is_group && state.chat?.id !== id && loadGroupNames(conversation),
   ]);
   if (navigation !== navigationCount) return;

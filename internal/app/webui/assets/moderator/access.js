@@ -18,8 +18,10 @@ export const moderatorsView = {
   title: 'Moderators',
   icon: 'group',
   loadData: async () => ({ moderators } = await callMethod('listModerators', {})),
-  renderControls: () => [renderButton('Contact for members', editContact), renderButton('Add moderator', addModerator, { class: 'button primary' })],
-  renderContent: () => renderTable('Moderator credentials', ['Name', 'Role', 'Own member ID', 'Action'], moderators?.map(({ name, senior, member }) => [
+  renderControls: () => [renderButton('Contact for members', editContact),
+    renderButton('Add moderator', addModerator, { class: 'button primary' })],
+  renderContent: () => renderTable('Moderator credentials', ['Name', 'Role', 'Own member ID', 'Action'],
+    moderators?.map(({ name, senior, member }) => [
     name, name, senior ? 'Senior moderator' : 'Moderator', member ? renderFingerprint(member) : 'Not a member',
     renderButton('Revoke', () => confirmRevocation(name), { class: 'button small danger' }),
   ])),
@@ -40,7 +42,8 @@ export function showSecret(title, instruction, code) {
 }
 
 async function editContact() {
-  await openFormDialog('Contact for members', { submitLabel: 'Save', onSubmit: (values) => applyChange('setContact', { text: values.getText('text') }) },
+  await openFormDialog('Contact for members',
+    { submitLabel: 'Save', onSubmit: (values) => applyChange('setContact', { text: values.getText('text') }) },
     renderField('Whom to ask', { name: 'text', defaultValue: state.summary?.contact, autofocus: true },
       'Warned and suspended members see it. Give an email address, a phone number or an office: a suspended member cannot use Hush.'));
 }
@@ -48,10 +51,13 @@ async function editContact() {
 async function addModerator() {
   const added = await openFormDialog('Add moderator', {
     submitLabel: 'Add',
-    onSubmit: (values) => applyChange('addModerator', { name: values.getText('name'), member: values.getText('member'), senior: values.has('senior') }),
+    onSubmit: (values) => applyChange('addModerator',
+      { name: values.getText('name'), member: values.getText('member'), senior: values.has('senior') }),
   },
-  renderField('Name', { name: 'name', required: true, autofocus: true }, 'Letters, digits, dots, underscores and hyphens. It appears in the audit log.'),
+  renderField('Name', { name: 'name', required: true, autofocus: true },
+    'Letters, digits, dots, underscores and hyphens. It appears in the audit log.'),
   renderField('Own member ID', { name: 'member' }, 'Enter it if they are a member. It hides the cases about them.'),
   renderCheckbox('Senior moderator', { name: 'senior' }, 'Can close escalated cases.'));
-  if (added) await showSecret('Moderator credential', 'The moderator saves it in a file, and runs “hush mod ui --credential FILE”.', added.credential);
+  if (added) await showSecret('Moderator credential', 'The moderator saves it in a file, and runs “hush mod ui --credential FILE”.',
+    added.credential);
 }

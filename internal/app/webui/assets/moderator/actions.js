@@ -71,7 +71,8 @@ export function renderSuspendByIdButton() {
 
 /** @param {boolean} autofocus */
 function renderNoteField(autofocus, defaultValue = '') {
-  return renderField('Note (optional)', { name: 'note', rows: 2, autofocus, defaultValue }, 'It goes into the audit log. Members never see it.');
+  return renderField('Note (optional)', { name: 'note', rows: 2, autofocus, defaultValue },
+    'It goes into the audit log. Members never see it.');
 }
 
 /** The reporter's category is not preselected: it could tell the sender which message was reported. */
@@ -80,7 +81,8 @@ function renderReasonField() {
     h('span', {}, 'Reason that the member sees'),
     h('select', { name: 'reason' }, Object.entries(reasonLabels).map(([value, label]) => h('option', { value }, label))),
     h('small', {}, 'Keep the general reason if a specific one would point to one message, and so to its reporter. ',
-      state.summary?.contact ? ['They are told to ask: ', renderText(state.summary.contact)] : 'The administrator has set no contact, so they are told to ask whoever invited them.'));
+      state.summary?.contact ? ['They are told to ask: ', renderText(state.summary.contact)]
+        : 'The administrator has set no contact, so they are told to ask whoever invited them.'));
 }
 
 /**
@@ -90,7 +92,8 @@ function renderReasonField() {
 function describeCases(shownCases) {
   return {
     case_ids: shownCases.map(({ id }) => id),
-    expected_cases: shownCases.map((shown) => ({ id: shown.id, state: shown.state, category: shown.category, priority: shown.priority, reopen_count: shown.reopen_count })),
+    expected_cases: shownCases.map((shown) =>
+      ({ id: shown.id, state: shown.state, category: shown.category, priority: shown.priority, reopen_count: shown.reopen_count })),
   };
 }
 
@@ -137,8 +140,9 @@ async function openActionDialog(action, target, findTarget) {
     refused = { member, note: values.getText('note') };
     await refreshState();
     const current = findTarget();
+    const hasChanged = JSON.stringify(current) !== JSON.stringify(target);
     if (!current) changeText = 'This action no longer applies. Your note is kept for your next action on this member.';
-    else if (JSON.stringify(current) !== JSON.stringify(target)) changeText = 'The data has changed. This dialog now shows the current state.';
+    else if (hasChanged) changeText = 'The data has changed. This dialog now shows the current state.';
     target = current ?? target;
     renderPage();
     throw error;
@@ -149,7 +153,8 @@ async function openActionDialog(action, target, findTarget) {
     () => [changeText && renderBanner('warning', changeText), renderTarget(target)],
     (action === 'warn' || action === 'suspend') && renderReasonField(),
     renderNoteField(true, refused.member === member ? refused.note : ''),
-    () => [action === 'suspend' && renderRevocationCheckbox(target.invite), renderCandidates(listCandidates(action, target), initialCandidates)]);
+    () => [action === 'suspend' && renderRevocationCheckbox(target.invite),
+      renderCandidates(listCandidates(action, target), initialCandidates)]);
   if (!result) return;
   refused = { member: '', note: '' };
   showToast('Done, and recorded in the audit log.');

@@ -11,7 +11,10 @@ import { canActOnCase, isSenior, renderActionButton } from './actions.js';
 import { callMethod } from './api.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
 import { renderAdmittingInvite } from './invites.js';
-import { formatAction, formatCount, formatTimeDistance, isClosed, kindLabels, reasonLabels, renderCaseBadges, renderExcerpt, renderSender, renderStanding } from './labels.js';
+import {
+  formatAction, formatCount, formatTimeDistance, isClosed, kindLabels, reasonLabels, renderCaseBadges, renderExcerpt, renderSender,
+  renderStanding,
+} from './labels.js';
 import { Pager } from './pager.js';
 import { Resource } from './resource.js';
 import { navigateTo, replaceRoute, state } from './store.js';
@@ -59,13 +62,15 @@ export async function loadSelectedCase(listRows) {
 /** @param {Case[] | undefined} rows */
 export function renderSelectedCase(rows) {
   const detail = findListedDetail(rows);
-  if (!detail) return h('div', { class: 'card' }, h('div', { class: 'empty' }, renderIcon('shield'), 'The selected case and its proof appear here.'));
+  if (!detail) return h('div', { class: 'card' },
+    h('div', { class: 'empty' }, renderIcon('shield'), 'The selected case and its proof appear here.'));
   const { case: selected, commitments, standing, history, invite } = detail;
   const { message } = selected;
   const others = senderCases.items?.filter(({ id }) => id !== selected.id) ?? [];
   const pagerControls = senderCases.renderControls();
   return h('article', { key: selected.id, class: 'card stack case' },
-    h('div', { class: 'row wrap' }, h('h2', { class: 'grow', tabIndex: -1 }, `Reported ${kindLabels[message.kind]?.toLowerCase()}`), renderCaseBadges(selected)),
+    h('div', { class: 'row wrap' }, h('h2', { class: 'grow', tabIndex: -1 }, `Reported ${kindLabels[message.kind]?.toLowerCase()}`),
+      renderCaseBadges(selected)),
     h('div', { class: 'stack compact case-actions' },
       renderDefinitions([['Sender', [renderSender(message), ' ', renderStanding(standing)]]]),
       renderActions(detail)),
@@ -84,7 +89,8 @@ export function renderSelectedCase(rows) {
     (others.length > 0 || pagerControls) && h('section', { class: 'stack compact' },
       h('h3', {}, 'Other cases against this sender'),
       h('ul', {}, others.map((other) => h('li', { key: other.id },
-        renderButton([h('span', { class: 'grow truncate' }, renderExcerpt(other.message)), renderCaseBadges(other)], () => selectCase(other.id), { class: 'row related-case' })))),
+        renderButton([h('span', { class: 'grow truncate' }, renderExcerpt(other.message)), renderCaseBadges(other)],
+          () => selectCase(other.id), { class: 'row related-case' })))),
       pagerControls));
 }
 
@@ -95,7 +101,8 @@ export function renderSelectedCase(rows) {
 function renderHistoryEntry({ action, moderator, unix_ms, note, target, reason }, selected) {
   const scope = target && target !== selected.id ? ' (in another case)' : '';
   const reasonText = reason > 1 ? ` · ${reasonLabels[reason]}` : '';
-  return h('li', {}, h('small', {}, `${formatAction(action)}${scope}${reasonText} · ${moderator} · ${formatTime(Number(unix_ms))}`), renderText(note));
+  return h('li', {}, h('small', {}, `${formatAction(action)}${scope}${reasonText} · ${moderator} · ${formatTime(Number(unix_ms))}`),
+    renderText(note));
 }
 
 /** @param {CaseDetail} detail */
@@ -116,7 +123,8 @@ function findTarget(action, caseId, isOnMember) {
   const target = { member: selected.message.sender, standing, invite };
   if (isOnMember) return action === getMemberAction(detail) ? { ...target, closedCaseId: caseId } : undefined;
   // Closing a batch of open cases must not include an escalated one.
-  const otherCases = senderCases.items?.filter(({ id, state }) => id !== caseId && (state === 'CASE_STATE_OPEN' || state === selected.state));
+  const otherCases = senderCases.items?.filter(({ id, state }) => id !== caseId &&
+    (state === 'CASE_STATE_OPEN' || state === selected.state));
   return canActOnCase(action, selected) ? { ...target, selectedCase: selected, otherCases } : undefined;
 }
 

@@ -22,7 +22,8 @@ export function renderCommitments({ sender, round }, commitments) {
   const renderBytes = (/** @type {string} */ base64) => h('code', {}, formatBytes(base64));
   return h('section', { class: 'stack compact' },
     h('h3', {}, 'Proof'),
-    h('ol', { class: 'row wrap commitments' }, commitments.map((_, index) => h('li', {}, renderBadge([renderIcon('check', 'Verified'), `Hop ${index + 1}`], 'success')))),
+    h('ol', { class: 'row wrap commitments' },
+      commitments.map((_, index) => h('li', {}, renderBadge([renderIcon('check', 'Verified'), `Hop ${index + 1}`], 'success')))),
     h('small', {}, sender
       ? `The sender and all five hops signed this exact text in round ${round}. The reporter is anonymous.`
       : `All five hops signed this text in round ${round}, but the entry recorded no valid sender. This is evidence against the entry’s operator.`),

@@ -26,7 +26,8 @@ export const intakeView = {
   icon: 'chart',
   pollData: async () => {
     const chart = await callMethod('getIntakeChart', ranges[rangeName]);
-    intervals = chart.intervals.map(({ start_unix_ms, counts }) => ({ label: formatTime(Number(start_unix_ms)), counts: counts.map(Number) }));
+    intervals = chart.intervals.map(({ start_unix_ms, counts }) =>
+      ({ label: formatTime(Number(start_unix_ms)), counts: counts.map(Number) }));
   },
   renderControls: () => renderSelect('Period', rangeName, Object.keys(ranges).map((name) => [name, name]), (name) => {
     rangeName = /** @type {keyof typeof ranges} */ (name);
@@ -57,7 +58,8 @@ function renderChart() {
     h('h2', {}, formatCount(sumCounts(totals), 'report')),
     h('div', { class: 'chart' },
       h('div', { class: 'y-axis' }, [axisMaximum, axisMaximum / 2, 0].map((value) => h('small', {}, value.toLocaleString('en')))),
-      h('svg', { role: 'img', 'aria-label': 'Reports over time. The table below has the numbers.', viewBox: `0 0 ${intervals.length} ${axisMaximum}`, preserveAspectRatio: 'none' }, bars),
+      h('svg', { role: 'img', 'aria-label': 'Reports over time. The table below has the numbers.',
+        viewBox: `0 0 ${intervals.length} ${axisMaximum}`, preserveAspectRatio: 'none' }, bars),
       h('div', { class: 'x-axis' }, h('small', {}, intervals[0]?.label), h('small', {}, 'Now'))),
     h('ul', { class: 'legend' }, verdictLabels.map((label, verdict) => h('li', { class: `verdict-${verdict}` },
       `${label} `, h('strong', {}, sumCounts(intervals.map(({ counts }) => counts[verdict] ?? 0)).toLocaleString('en'))))));

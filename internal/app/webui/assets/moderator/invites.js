@@ -22,7 +22,8 @@ export const invitesView = {
   title: 'Invites',
   icon: 'link',
   pollData: () => invites.loadPage(),
-  renderControls: () => [h('small', {}, formatCount(state.summary?.member_count ?? 0, 'member')), renderButton('New invite', createInvite, { class: 'button primary' })],
+  renderControls: () => [h('small', {}, formatCount(state.summary?.member_count ?? 0, 'member')),
+    renderButton('New invite', createInvite, { class: 'button primary' })],
   renderContent: () => [
     renderFilters('Label, creator or invite ID', ['All', 'Active']),
     renderTable('Invite codes', ['Invite', 'State', 'Used', 'Created', 'Expires', 'Action'], invites.items?.map((invite) => [
@@ -68,7 +69,8 @@ function renderInviteState(invite) {
 /** @param {Invite | null} invite */
 export function renderAdmittingInvite(invite) {
   if (!invite) return h('small', {}, 'Not on record');
-  return [renderInviteName(invite), h('span', { class: 'row wrap' }, renderInviteState(invite), `${formatUses(invite)} used`, renderRevokeButton(invite, 'Revoke invite'))];
+  return [renderInviteName(invite), h('span', { class: 'row wrap' }, renderInviteState(invite), `${formatUses(invite)} used`,
+    renderRevokeButton(invite, 'Revoke invite'))];
 }
 
 /**
@@ -91,11 +93,13 @@ async function createInvite() {
   const created = await openFormDialog('New invite', {
     submitLabel: 'Create',
     onSubmit: (values) => applyChange('createInvite', {
-      label: values.getText('label'), use_limit: Number(values.getText('uses')), lifetime_seconds: Number(values.getText('days')) * secondsPerDay,
+      label: values.getText('label'), use_limit: Number(values.getText('uses')),
+      lifetime_seconds: Number(values.getText('days')) * secondsPerDay,
     }),
   },
   renderField('Label (optional)', { name: 'label', autofocus: true }, 'Only moderators see it.'),
   renderField('Number of people', { name: 'uses', type: 'number', min: 1, max: 1_000_000, defaultValue: 1, required: true }),
-  renderField('Days until it expires', { name: 'days', type: 'number', min: 1, max: 365, defaultValue: 7, required: true }, 'From 1 to 365.'));
+  renderField('Days until it expires', { name: 'days', type: 'number', min: 1, max: 365, defaultValue: 7, required: true },
+    'From 1 to 365.'));
   if (created) await showSecret('Invite code', 'A new member runs “hush ui” and pastes it.', created.code);
 }

@@ -53,7 +53,8 @@ export function renderCaseBadges(listed) {
       listed.reopen_count > 0 && renderBadge(`Reopened · was: ${resolutionLabels[listed.previous_resolution]}`),
     ],
     listed.state === 'CASE_STATE_ESCALATED' && renderBadge('Escalated', 'warning'),
-    isClosed(listed) ? renderBadge(resolutionLabels[listed.resolution], 'success') : Number(listed.due_unix_ms) < getCurrentTime() && renderBadge('Overdue', 'danger'),
+    isClosed(listed) ? renderBadge(resolutionLabels[listed.resolution], 'success')
+      : Number(listed.due_unix_ms) < getCurrentTime() && renderBadge('Overdue', 'danger'),
   ];
 }
 
@@ -68,7 +69,8 @@ export function renderHigherCategory(listed, highestCategory) {
 
 /** @param {Standing | undefined} standing */
 export function renderStanding(standing) {
-  return standing?.suspended ? renderBadge('Suspended', 'danger') : Number(standing?.warned_unix_ms) > 0 && renderBadge('Warned', 'warning');
+  return standing?.suspended ? renderBadge('Suspended', 'danger')
+    : Number(standing?.warned_unix_ms) > 0 && renderBadge('Warned', 'warning');
 }
 
 /** @param {{sender: string}} message */

@@ -7,7 +7,9 @@ import { h } from '../shared/vendor/preact.js';
 import { isSenior } from './actions.js';
 import { callMethod } from './api.js';
 import { getSelectedCase, loadSelectedCase, renderSelectedCase, selectCase } from './case.js';
-import { formatCount, formatTimeDistance, isClosed, renderCaseBadges, renderExcerpt, renderHigherCategory, renderSender, renderStanding } from './labels.js';
+import {
+  formatCount, formatTimeDistance, isClosed, renderCaseBadges, renderExcerpt, renderHigherCategory, renderSender, renderStanding,
+} from './labels.js';
 import { describeLoading, Pager, renderFilters } from './pager.js';
 import { openView, state } from './store.js';
 /** @import { Content } from '../shared/vendor/preact.js' */
@@ -36,7 +38,8 @@ export const queueView = {
   icon: 'inbox',
   pollData: () => queue.loadPage().then(() => loadSelectedCase(listQueueRows)),
   renderControls: () => h('small', {}, 'One row for each sender, most urgent first.'),
-  renderContent: () => [renderTotals(), renderColumns(listQueueRows(), 'No case is waiting.', queue.renderControls({ caseId: undefined }), queue.items)],
+  renderContent: () => [renderTotals(),
+    renderColumns(listQueueRows(), 'No case is waiting.', queue.renderControls({ caseId: undefined }), queue.items)],
 };
 
 /** @type {View} A search can scan every case, so it is repeated only on request. */
@@ -79,7 +82,8 @@ function renderTotals() {
   const { open_count, escalated_count, overdue_count, closed_count } = state.summary;
   const totals = { Open: open_count, Escalated: escalated_count, Overdue: overdue_count, Closed: closed_count };
   return h('div', { class: 'totals' }, Object.entries(totals).map(([name, count]) =>
-    renderButton([h('small', {}, name), h('strong', {}, Number(count).toLocaleString('en'))], () => openFilteredCases(name), { class: 'card' })));
+    renderButton([h('small', {}, name), h('strong', {}, Number(count).toLocaleString('en'))], () => openFilteredCases(name),
+      { class: 'card' })));
 }
 
 /**
@@ -110,6 +114,7 @@ function renderRow(listed, group) {
       h('span', { class: 'grow' }), group && h('small', {}, formatCount(group.unresolved_count, 'case'))),
     h('strong', { class: 'truncate' }, renderExcerpt(listed.message)),
     h('small', { class: 'truncate' }, renderSender(listed.message)),
-    h('small', {}, `${formatTimeDistance(listed.reported_unix_ms)} ago`, !isClosed(listed) && ` · due ${formatTime(Number(listed.due_unix_ms))}`),
+    h('small', {}, `${formatTimeDistance(listed.reported_unix_ms)} ago`,
+      !isClosed(listed) && ` · due ${formatTime(Number(listed.due_unix_ms))}`),
   ], () => selectCase(listed.id), { class: 'case-row', 'aria-current': isCurrent || undefined }));
 }

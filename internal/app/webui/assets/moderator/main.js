@@ -28,22 +28,26 @@ function renderContent() {
     h('header', {},
       renderBrand('Hush moderation'),
       h('nav', { 'aria-label': 'Console' },
-        views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView({ viewTitle: item.title }), { class: 'row', 'aria-current': item === view || undefined }))),
+        views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView({ viewTitle: item.title }),
+          { class: 'row', 'aria-current': item === view || undefined }))),
       summary && h('small', {}, 'Signed in as ', h('strong', {}, summary.moderator.name))),
     view && h('main', { key: state.visitCount, class: 'stack' },
       h('div', { class: 'row wrap title-row' }, h('h1', { class: 'grow', tabIndex: -1 }, view.title), summary && view.renderControls?.()),
-      h('div', { class: 'alerts stack compact', role: 'alert' }, failure && renderBanner('danger', failure), summary && renderAlerts(summary)),
+      h('div', { class: 'alerts stack compact', role: 'alert' }, failure && renderBanner('danger', failure),
+        summary && renderAlerts(summary)),
       summary && view.renderContent()));
 }
 
 /** @param {Summary} summary */
 function renderAlerts({ overdue_count, intake_unix_ms, lacks_witness }) {
   return [
-    Number(overdue_count) > 0 && renderBanner('danger', `${formatCount(overdue_count, 'overdue case')}. Reporters can prove that a due date was missed.`,
+    Number(overdue_count) > 0 &&
+      renderBanner('danger', `${formatCount(overdue_count, 'overdue case')}. Reporters can prove that a due date was missed.`,
       renderButton('Show', () => openFilteredCases('Overdue'), { class: 'button small' })),
     Number(intake_unix_ms) > 0 && getCurrentTime() - Number(intake_unix_ms) > intakeLagAlertMs &&
       renderBanner('warning', `Report intake is ${formatTimeDistance(intake_unix_ms)} behind. Tell the operator.`),
-    lacks_witness && renderBanner('warning', 'Recent sanctions are not confirmed, because moderation cannot reach the network. Tell the operator.'),
+    lacks_witness && renderBanner('warning',
+      'Recent sanctions are not confirmed, because moderation cannot reach the network. Tell the operator.'),
   ];
 }
 

@@ -101,7 +101,8 @@ export function renderFilters(queryLabel, filterNames) {
   return h('div', { class: 'filters', role: 'search' },
     renderForm({ submitLabel: 'Search', isInline: true, onSubmit: () => applyFilter({}) },
       renderField(queryLabel, { name: 'query', type: 'search', defaultValue: state.route.query ?? '' })),
-    filterNames && renderSelect('State', state.route.filterName ?? 'All', filterNames.map((name) => [name, name]), (filterName) => applyFilter({ filterName })));
+    filterNames && renderSelect('State', state.route.filterName ?? 'All', filterNames.map((name) => [name, name]),
+      (filterName) => applyFilter({ filterName })));
 }
 
 /** Returns the text of a list that has no response. */

@@ -22,13 +22,15 @@ export const suspendedView = {
   renderControls: renderSuspendByIdButton,
   renderContent: () => [
     renderFilters('Member ID'),
-    renderTable('Suspended members', ['Member', 'Since', 'Note', 'Admitted by', 'Action'], members.items?.map(({ member, standing, suspension, invite, senior_ruling }) => [
+    renderTable('Suspended members', ['Member', 'Since', 'Note', 'Admitted by', 'Action'],
+      members.items?.map(({ member, standing, suspension, invite, senior_ruling }) => [
       member,
       renderMemberLink(member),
       [formatTime(Number(standing?.changed_unix_ms)), h('small', {}, suspension?.moderator)],
       renderText(suspension?.note ?? ''),
       renderAdmittingInvite(invite),
-      senior_ruling && !isSenior() ? h('small', {}, 'Senior moderators only') : renderActionButton('reinstate', () => members.items?.find((row) => row.member === member)),
+      senior_ruling && !isSenior() ? h('small', {}, 'Senior moderators only')
+        : renderActionButton('reinstate', () => members.items?.find((row) => row.member === member)),
     ])),
     members.renderControls(),
   ],

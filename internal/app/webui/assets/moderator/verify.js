@@ -32,7 +32,8 @@ export const verifyView = {
   icon: 'shield',
   renderContent: () => h('div', { class: 'case-columns' },
     h('div', { class: 'card' }, renderForm({ submitLabel: 'Verify', onSubmit: submitFile },
-      renderField('Proof or exported report', { name: 'report', type: 'file', required: true, onChange: recordChoice, onCancel: recordChoice },
+      renderField('Proof or exported report',
+        { name: 'report', type: 'file', required: true, onChange: recordChoice, onCancel: recordChoice },
         'A member creates it with “Save proof”, or with “hush report ID” and --proof or --export. Verifying opens no case, and revealing a sender is audited.'))),
     h('div', { role: 'status' }, renderChosenVerification())),
 };
@@ -65,7 +66,8 @@ function renderVerification({ verdict, message, commitments }) {
     h('h2', {}, `Verdict: ${verdictLabels[verdict]}`),
     message ? [
       renderReportedText(message),
-      renderDefinitions([['Sender', renderSender(message)], ['Sent', formatTime(Number(message.sent_unix_ms))], ['Type', kindLabels[message.kind]]]),
+      renderDefinitions([['Sender', renderSender(message)], ['Sent', formatTime(Number(message.sent_unix_ms))],
+        ['Type', kindLabels[message.kind]]]),
       renderCommitments(message, commitments),
     ] : h('p', {}, explanations[verdict]));
 }

@@ -13,7 +13,8 @@ let previousControl = null;
 /** Runs before a render. Its result runs after it, and records the controls of lists that have moved or gone. */
 export function captureControlPositions() {
   const areas = [...document.querySelectorAll(`:is(${listSelector}) :is(${controlSelector})`)].map((control) => ({
-    control: /** @type {HTMLElement} */ (control), list: /** @type {Element} */ (control.closest(listSelector)), bounds: control.getBoundingClientRect(),
+    control: /** @type {HTMLElement} */ (control), list: /** @type {Element} */ (control.closest(listSelector)),
+    bounds: control.getBoundingClientRect(),
   }));
   return () => {
     const moved = areas.filter(({ control, bounds }) => !control.isConnected || control.getBoundingClientRect().top !== bounds.top);

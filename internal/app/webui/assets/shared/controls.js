@@ -11,7 +11,8 @@ import { h } from './vendor/preact.js';
 
 /**
  * @typedef {{
- *   type?: 'radio', role?: 'switch', name?: string, value?: string, checked?: boolean, defaultChecked?: boolean, onChange?: (event: Event) => unknown,
+ *   type?: 'radio', role?: 'switch', name?: string, value?: string, checked?: boolean, defaultChecked?: boolean,
+ *   onChange?: (event: Event) => unknown,
  * }} CheckboxAttributes
  */
 
@@ -90,7 +91,8 @@ export function renderField(label, attributes, hint) {
  * @param {string} [hint]
  */
 export function renderCheckbox(label, attributes, hint) {
-  return h('label', { class: 'checkbox' }, h('input', /** @type {Attributes<'input'>} */ ({ type: 'checkbox', ...attributes })), h('span', {}, label, hint && h('small', {}, hint)));
+  return h('label', { class: 'checkbox' }, h('input', /** @type {Attributes<'input'>} */ ({ type: 'checkbox', ...attributes })),
+    h('span', {}, label, hint && h('small', {}, hint)));
 }
 
 /**
@@ -273,7 +275,8 @@ export function renderBadge(label, tone = 'neutral') {
  * @param {Content} [control]
  */
 export function renderBanner(tone, text, control) {
-  return h('div', { class: `banner ${tone}` }, renderIcon(tone === 'warning' || tone === 'danger' ? 'alert' : 'info'), h('p', { class: 'grow' }, text), control);
+  return h('div', { class: `banner ${tone}` }, renderIcon(tone === 'warning' || tone === 'danger' ? 'alert' : 'info'),
+    h('p', { class: 'grow' }, text), control);
 }
 
 /** @param {[term: string, definition: Content][]} rows Those with an empty definition are omitted. */

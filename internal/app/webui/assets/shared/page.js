@@ -101,7 +101,8 @@ function Dialog({ dialog: { id, title, renderBody, onClose }, isTop }) {
   const titleId = `dialog-title-${id}`;
   const closeDialog = () => ref.current?.close();
   // Only the backdrop has the dialog as its target. A stray tap must not discard input, or a code that is shown once.
-  const onPointerDown = (/** @type {Event} */ { target }) => target === ref.current && !ref.current?.querySelector('form, textarea') && closeDialog();
+  const onPointerDown = (/** @type {Event} */ { target }) => target === ref.current && !ref.current?.querySelector('form, textarea') &&
+    closeDialog();
   return h('dialog', { ref, 'aria-labelledby': titleId, onClose, onPointerDown },
     h('div', { class: 'dialog-header' },
       h('h2', { id: titleId, tabIndex: -1 }, title),

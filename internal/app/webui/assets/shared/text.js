@@ -88,7 +88,8 @@ export function renderEvidence(base64, label) {
   return [
     length > maxUnlabelledLength && h('small', {}, sharedStrings.longText(length)),
     // In a dialog it can scroll, for which a keyboard needs the focus.
-    h('p', { class: 'evidence', tabIndex: length > maxUnlabelledLength ? 0 : undefined }, label && h('small', {}, label), renderEncodedText(base64)),
+    h('p', { class: 'evidence', tabIndex: length > maxUnlabelledLength ? 0 : undefined }, label && h('small', {}, label),
+      renderEncodedText(base64)),
     isConcealing && h('details', { class: 'exact-text' },
       h('summary', {}, sharedStrings.exactCharacters),
       h('p', { class: 'evidence' }, renderIsolate(runs.map(({ text, invalidByte }) =>
