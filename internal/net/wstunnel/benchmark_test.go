@@ -106,7 +106,7 @@ func runPhones(b *testing.B, url string, frameCount int) {
 		if url[:3] == "tcp" {
 			conns[index] = testutil.RequireValue(net.Dial("tcp", url[len("tcp://"):]))
 		} else {
-			socket, _, err := websocket.Dial(b.Context(), url, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // The library closes it.
+			socket, _, err := websocket.Dial(b.Context(), url, &websocket.DialOptions{HTTPClient: client})
 			testutil.RequireNoError(b, err)
 			conns[index] = websocket.NetConn(b.Context(), socket, websocket.MessageBinary)
 		}
