@@ -12,14 +12,17 @@ const (
 	absenceExponent = 0.6
 	minCatchUpPages = 12
 	maxCatchUpPages = 512
-	// A wave has two thirds of the remaining pages, or all of the last minWavePages. With maxWavePages, its frame still
-	// fits TCP's initial window, and so does not miss its round on a connection that was idle.
+	// The first wave has two thirds of the pages, and the second the rest. No wave exceeds maxWavePages, so its frame fits TCP's
+	// initial window, and does not miss its round on a connection that was idle. Refusals halve that, down to minWavePages.
 	minWavePages = 8
 	maxWavePages = 40
 	// A wave leaves at least waveDelay after the frame that the Handler needs to fill it, and dayIndexDelay more for
 	// each day of digests. These are fixed: the Handler's running time must move no send (I10).
 	waveDelay     = 100 * time.Millisecond
 	dayIndexDelay = 100 * time.Millisecond
+	// With low data, waves are at least lowDataWaveGap apart. A phone cannot build and verify one in each round, and
+	// the slots that its Handler is too slow to fill are lost.
+	lowDataWaveGap = 900 * time.Millisecond
 	// A wave is prepared before that frame has arrived if it is due from minWaveWait to maxWaveWait after the request.
 	minWaveWait = 600 * time.Millisecond
 	maxWaveWait = 1100 * time.Millisecond
@@ -33,8 +36,8 @@ func countCatchUpPages(absence time.Duration) int {
 // catchUp divides the read slots that follow an absence into waves, each of which is one round's. It changes only with what the
 // entry knows: when the member was online, when the entry sent indexes and pages, and how many slots it accepted (I10).
 //
-// The first wave waits for the indexes, without which the member does not know what to read. Each later one waits for the
-// pages of the previous one, which have the mailboxes' sizes, except that a full wave follows a full wave at once.
+// The first wave waits for the indexes, without which the member does not know what to read. The second waits for the
+// first one's pages, which have the mailboxes' sizes. Further ones follow on a timer, for as long as each is answered whole.
 type catchUp struct {
 	// pageCount slots have not been sent, or were not answered.
 	pageCount int
@@ -52,6 +55,9 @@ type catchUp struct {
 	waveLimit int
 	// isStreaming is true from a wave that was answered whole until one that is not.
 	isStreaming bool
+	// hasSentWave is false until the first wave. waveGap is the least time between two.
+	hasSentWave bool
+	waveGap     time.Duration
 }
 
 // start takes a member who comes online at now, after absence, and lacks indexDuration of indexes up to syncRound.
@@ -71,18 +77,16 @@ func (c *catchUp) recordIndex(now instant, lastRound uint64) {
 }
 
 func (c *catchUp) countWavePages() int {
-	if c.pageCount <= minWavePages {
-		return c.pageCount
+	pageCount := c.pageCount
+	if !c.hasSentWave {
+		pageCount = (2*pageCount + 2) / 3
 	}
-	return min(max((2*c.pageCount+2)/3, minWavePages), max(c.waveLimit, minWavePages))
+	return min(pageCount, max(c.waveLimit, minWavePages))
 }
 
 // isWaveReady reports whether the next wave may leave at sendAt.
 func (c *catchUp) isWaveReady(sendAt instant) bool {
-	if c.isStreaming && c.countWavePages() == maxWavePages {
-		return true
-	}
-	return !c.awaitsIndex && c.pendingCount == 0 && c.readyAt <= sendAt
+	return !c.awaitsIndex && (c.pendingCount == 0 || c.isStreaming) && c.readyAt <= sendAt
 }
 
 // planWave returns the size of the wave to prepare for sendAt, or 0. isWaveReady then decides whether it leaves.
@@ -96,13 +100,17 @@ func (c *catchUp) planWave(sendAt instant) int {
 // recordWave takes the sending of a wave.
 func (c *catchUp) recordWave(now instant, pageCount int) {
 	c.pageCount, c.pendingCount, c.requestedAt = max(c.pageCount-pageCount, 0), c.pendingCount+1, now
+	c.hasSentWave, c.readyAt = true, now+c.waveGap
 }
 
 // finishWave takes the outcome of a wave. The slots that the entry refused, or whose round failed, are sent again, cover included.
 func (c *catchUp) finishWave(now instant, pageCount, answeredCount int) {
 	c.pageCount, c.pendingCount = min(c.pageCount+pageCount-answeredCount, maxCatchUpPages), c.pendingCount-1
+	if !c.isStreaming {
+		c.readyAt = max(c.readyAt, now+waveDelay)
+	}
 	if c.isStreaming = answeredCount == pageCount; c.isStreaming {
-		c.readyAt, c.waveLimit = max(c.readyAt, now+waveDelay), min(2*c.waveLimit, maxWavePages)
+		c.waveLimit = min(2*c.waveLimit, maxWavePages)
 	} else {
 		c.readyAt, c.waveLimit = max(c.readyAt, now+minWaveWait), max(pageCount/2, answeredCount, minWavePages)
 	}

@@ -18,9 +18,10 @@ func TestCatchUpFollowsTheTimeOffline(t *testing.T) {
 }
 
 // runCatchUp returns each round's wave. The indexes arrive in indexRound, and each wave's outcome 1.5 rounds after it.
-func runCatchUp(absence time.Duration, indexRound int, countAnswers func(pageCount int) int) (waves []int) {
+func runCatchUp(absence, waveGap time.Duration, indexRound int, countAnswers func(pageCount int) int) (waves []int) {
 	var tested catchUp
 	tested.start(0, absence, time.Second, 1)
+	tested.waveGap = waveGap
 	for round := 0; (tested.pageCount > 0 || tested.pendingCount > 0) && round < 100; round++ {
 		sendAt := time.Duration(round) * testRoundInterval
 		pageCount := tested.planWave(sendAt)
@@ -43,9 +44,10 @@ func runCatchUp(absence time.Duration, indexRound int, countAnswers func(pageCou
 func TestWavesWaitForTheIndexesAndForEarlierPages(t *testing.T) {
 	answerAll := func(pageCount int) int { return pageCount }
 	for name, test := range map[string]struct{ actual, expected []int }{
-		"an hour":      {runCatchUp(time.Hour, 1, answerAll), []int{0, 20, 0, 8, 0, 2, 0, 0}},
-		"late indexes": {runCatchUp(0, 3, answerAll), []int{0, 0, 0, 0, 8, 0, 4, 0, 0}},
-		"a day":        {runCatchUp(24*time.Hour, 1, answerAll), []int{0, 40, 0, 40, 40, 40, 0, 28, 0, 10, 0, 4, 0, 0}},
+		"an hour":      {runCatchUp(time.Hour, 0, 1, answerAll), []int{0, 20, 0, 10, 0, 0}},
+		"late indexes": {runCatchUp(0, 0, 3, answerAll), []int{0, 0, 0, 0, 8, 0, 4, 0, 0}},
+		"a day":        {runCatchUp(24*time.Hour, 0, 1, answerAll), []int{0, 40, 0, 40, 40, 40, 40, 2, 0, 0}},
+		"a day on low": {runCatchUp(24*time.Hour, lowDataWaveGap, 1, answerAll), []int{0, 40, 0, 40, 0, 40, 0, 40, 0, 40, 0, 2, 0, 0}},
 	} {
 		if !slices.Equal(test.actual, test.expected) {
 			t.Errorf("%s: the waves are %v, expected %v", name, test.actual, test.expected)
@@ -56,7 +58,7 @@ func TestWavesWaitForTheIndexesAndForEarlierPages(t *testing.T) {
 func TestCappedCatchUpKeepsItsPagesAndSlowsDown(t *testing.T) {
 	const maxAnswerCount = 5
 	var sentCount, answeredCount int
-	for _, pageCount := range runCatchUp(8*time.Hour, 1, func(pageCount int) int { return min(pageCount, maxAnswerCount) }) {
+	for _, pageCount := range runCatchUp(8*time.Hour, 0, 1, func(pageCount int) int { return min(pageCount, maxAnswerCount) }) {
 		sentCount, answeredCount = sentCount+pageCount, answeredCount+min(pageCount, maxAnswerCount)
 	}
 	if answeredCount != 104 || sentCount > 3*answeredCount {

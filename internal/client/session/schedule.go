@@ -60,7 +60,14 @@ func (s *schedule) startCatchUp(now instant, nextIndexRound, decidedRound uint64
 	}
 	// An interrupted download of the indexes earns nothing twice within a session.
 	absence := max(measureFrom(max(nextIndexRound, s.catchUp.syncRound+1)), s.minAbsence)
-	s.catchUp.start(now, absence, min(measureFrom(nextIndexRound), directory.MessageLifetime), decidedRound)
+	indexDuration := measureFrom(nextIndexRound)
+	if indexDuration > 0 {
+		indexDuration = max(indexDuration, s.minAbsence)
+	}
+	s.catchUp.start(now, absence, min(indexDuration, directory.MessageLifetime), decidedRound)
+	if s.isLowData || s.isBackground {
+		s.catchUp.waveGap = lowDataWaveGap
+	}
 	s.catchUpRoundsLeft, s.onlineAt, s.hasRamp, s.minAbsence = s.CatchUpRounds, now, s.isBackground, 0
 }
 
