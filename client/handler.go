@@ -44,8 +44,35 @@ func (h sessionHandler) HandleOverdue(round uint64) error {
 	})
 }
 
+// runWithRecords is DB.Run for a change that can leave records unprocessed. Further transactions take those, and yield to the fills.
+func (h sessionHandler) runWithRecords(change func() error) error {
+	var isRunning, needsContinuation bool
+	consumer := &h.receive.Consumer
+	err := h.env.DB.Run(func() error {
+		err := change()
+		isRunning, needsContinuation = h.env.Connection.CancelRun != nil, consumer.HasUnprocessedRecords && !consumer.HasContinuation
+		consumer.HasContinuation = consumer.HasContinuation || needsContinuation
+		return err
+	})
+	if err != nil || !needsContinuation {
+		return err
+	}
+	processRecords := func() error {
+		return h.runWithRecords(func() error {
+			consumer.HasContinuation = false
+			consumer.ProcessBufferedRecords()
+			return nil
+		})
+	}
+	if !isRunning {
+		return processRecords()
+	}
+	h.session.EnqueueBulkCall(processRecords)
+	return nil
+}
+
 func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
-	return h.env.DB.Run(func() error {
+	return h.runWithRecords(func() error {
 		isWrite, traceOutcome := outcome.Class == onion.ClassWrite, h.trace.Pages
 		if isWrite {
 			traceOutcome = h.trace.Outcome
@@ -71,7 +98,7 @@ func (h sessionHandler) HandleDecision(decision *hushpb.Decision) error {
 }
 
 func (h sessionHandler) HandleIndex(index session.Index) error {
-	return h.env.DB.Run(func() error {
+	return h.runWithRecords(func() error {
 		for _, next := range h.receive.Index.TakeBatch(index) {
 			h.applyIndex(next)
 		}

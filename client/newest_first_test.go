@@ -192,3 +192,20 @@ func TestRestoreReadsOnlyTheLinksThatHaveRequests(t *testing.T) {
 		return r.Kind == schema.ChannelLink
 	}), false)
 }
+
+func TestWaveIsShownInShortTransactions(t *testing.T) {
+	s, alice, bob, _, groupID := newSingleSlotPair(t)
+	bob.isOffline = true
+	s.sendBacklog(alice, groupID, 200)
+	s.returnOnLowData(bob, time.Hour, 40)
+	var longestCount, previousCount int
+	bob.trace.Record = func(uint64, bool, []Event) {
+		if publishedCount := bob.countReceivedEvents(groupID); publishedCount > previousCount {
+			longestCount, previousCount = max(longestCount, publishedCount-previousCount), publishedCount
+		}
+	}
+	s.runRound()
+	if shownCount := len(bob.listTexts(groupID)); shownCount < 100 || longestCount == 0 || longestCount > 24 {
+		t.Fatalf("%d texts were shown, up to %d in a transaction, expected at least 100, and from 1 to 24", shownCount, longestCount)
+	}
+}

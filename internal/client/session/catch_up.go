@@ -115,3 +115,6 @@ func (c *catchUp) finishWave(now instant, pageCount, answeredCount int) {
 		c.readyAt, c.waveLimit = max(c.readyAt, now+minWaveWait), max(pageCount/2, answeredCount, minWavePages)
 	}
 }
+
+// EnqueueBulkCall runs call as it would a method of the Handler, once no other call waits. Only the Handler may use it.
+func (s *Session) EnqueueBulkCall(call func() error) { s.dispatcher.enqueueBulkCall(call, true) }

@@ -15,13 +15,28 @@ import (
 // A backlog is fetched newest first, and consumed in order. A text whose acceptance cannot depend on the earlier records
 // is shown when it arrives. Every other envelope, such as a rename, a departure or a new ratchet session, waits for its turn.
 
+// maxEnvelopesPerCall bounds a transaction. On a phone, a wave's 120 would delay the filling of the next wave, whose slots are then lost.
+const maxEnvelopesPerCall = 24
+
 // ProcessBufferedRecords shows the texts that have overtaken a backlog, and stores the records that await their turn.
-// It follows each group of results, so that those which complete a backlog are shown in order.
+// It follows each group of results, so that those which complete a backlog are shown in order. If it sets
+// HasUnprocessedRecords, another transaction must call it again.
 func (c *RecordConsumer) ProcessBufferedRecords() {
+	envelopeCount := 0
+	c.HasUnprocessedRecords = false
 	for _, r := range slices.Clone(c.readers.Pending) { // A text can change the table.
 		if r.CountBuffered() > 0 && c.canShowAhead(r) {
-			for _, cursor := range slices.Clone(r.Cursors) {
-				cursor.ProcessAhead(r.BuildMailbox(cursor.Period), func(envelope channel.Envelope) channel.Verdict { return c.showAhead(r, envelope) })
+			for _, cursor := range slices.Backward(slices.Clone(r.Cursors)) {
+				cursor.ProcessAhead(r.BuildMailbox(cursor.Period), func(envelope channel.Envelope) channel.Verdict {
+					if c.mustPostpone(r, envelope) {
+						return channel.VerdictPostponed
+					}
+					if envelopeCount++; envelopeCount > maxEnvelopesPerCall {
+						c.HasUnprocessedRecords = true
+						return channel.VerdictPostponed
+					}
+					return c.showAhead(r, envelope)
+				})
 			}
 		}
 		c.readers.StoreBufferedRecords(r)
@@ -60,9 +75,6 @@ func (c *RecordConsumer) mustPostpone(r *readers.Reader, buffered channel.Envelo
 }
 
 func (c *RecordConsumer) showAhead(r *readers.Reader, buffered channel.Envelope) channel.Verdict {
-	if c.mustPostpone(r, buffered) {
-		return channel.VerdictPostponed
-	}
 	record, round := buffered.HeadRecord, buffered.CompletionRound
 	conversation, eventCount := c.conversations.ByID[r.OwnerID], c.Events.CountEvents()
 	envelope := &schema.ReceivedEnvelope{

@@ -28,6 +28,8 @@ type RecordConsumer struct {
 
 	// ReadCount is the number of records since the session's state last changed.
 	ReadCount uint64
+	// HasUnprocessedRecords is set by ProcessBufferedRecords. HasContinuation is true while the call that takes them is queued.
+	HasUnprocessedRecords, HasContinuation bool
 }
 
 // ConsumeChannel is consumeRecords for r, and for the readers of its group that waited for r.
