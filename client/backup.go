@@ -28,7 +28,7 @@ var backupTimeKey = schema.TableDocuments.BuildKey([]byte("backup-time"))
 
 // WriteBackup writes the whole profile, keys and evidence included, encrypted under passphrase.
 func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
-	recipient, err := age.NewScryptRecipient(store.NormalizePassphrase(passphrase))
+	recipient, err := store.NewBackupPassphrase(passphrase)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
@@ -94,13 +94,15 @@ func Restore(options Options, backup io.Reader, backupPassphrase string) (*Clien
 
 // readBackup authenticates all of backup, so a damaged one changes no directory.
 func readBackup(backup io.Reader, passphrase string) (items []backupItem, _ error) {
-	identity, err := age.NewScryptIdentity(store.NormalizePassphrase(passphrase))
+	identity, err := store.NewBackupPassphrase(passphrase)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	decrypted, err := age.Decrypt(bufio.NewReader(backup), identity)
 	if _, isWrongPassphrase := errors.AsType[*age.NoIdentityMatchError](err); isWrongPassphrase {
 		return nil, ErrWrongPassphrase
+	} else if errors.Is(err, store.ErrKeyDerivation) {
+		return nil, err
 	}
 	for decoder := cbor.NewDecoder(decrypted); err == nil; {
 		var item backupItem

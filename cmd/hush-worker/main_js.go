@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/webui/apicall"
 	"hushmarket.example/hush/internal/app/webui/memberapi"
+	"hushmarket.example/hush/internal/base/isolate"
 )
 
 // profileDirectory is in the origin private file system.
@@ -28,6 +29,9 @@ func postError(kind string, callID int, err error) {
 }
 
 func main() {
+	if isolate.ServeJob() {
+		return
+	}
 	ctx, api := context.Background(), memberapi.New(profileDirectory, nil)
 	js.Global().Set("onmessage", js.FuncOf(func(_ js.Value, events []js.Value) any {
 		request := events[0].Get("data")

@@ -121,15 +121,20 @@ func (f *File) openOrCreate(directory, passphrase string, mode Mode) (err error)
 			return err
 		}
 	}
-	if f.isNew, err = createFiles(directory, passphrase); err != nil {
+	key := generateDatabaseKey()
+	if f.isNew, err = createFiles(directory, passphrase, key); err != nil {
 		return err
 	}
-	f.sqliteStore, err = openDatabase(directory, passphrase, false)
+	if f.isNew {
+		f.sqliteStore, err = openDatabaseWithKey(directory, key, false)
+	} else {
+		f.sqliteStore, err = openDatabase(directory, passphrase, false)
+	}
 	return err
 }
 
 // createFiles makes the key file durable before the database exists. isNew is false if the files come from an archive.
-func createFiles(directory, passphrase string) (isNew bool, err error) {
+func createFiles(directory, passphrase string, key [32]byte) (isNew bool, err error) {
 	if err := removeFiles(directory, databaseFileName, journalFileName, damagedFileName); err != nil {
 		return false, err
 	}
@@ -139,7 +144,7 @@ func createFiles(directory, passphrase string) (isNew bool, err error) {
 	if isRestored, err := restoreArchive(directory, passphrase); isRestored || err != nil {
 		return false, err
 	}
-	if err := writeKeyFile(filepath.Join(directory, keyFileName), passphrase, generateDatabaseKey()); err != nil {
+	if err := writeKeyFile(filepath.Join(directory, keyFileName), passphrase, key); err != nil {
 		return false, err
 	}
 	return true, durable.WriteFile(filepath.Join(directory, databaseFileName), nil) // SQLite would create it world-readable.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/base/isolate"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
@@ -35,8 +36,14 @@ const (
 // NormalizePassphrase makes a passphrase independent of how a keyboard composes accented letters.
 func NormalizePassphrase(passphrase string) string { return norm.NFC.String(passphrase) }
 
-func deriveWrappingKey(passphrase string, header []byte) [32]byte {
-	return [32]byte(argon2.IDKey([]byte(NormalizePassphrase(passphrase)), header[1:], argonPassCount, argonMemoryKiB, argonLaneCount, 32))
+type keyRequest struct{ Passphrase, Salt []byte }
+
+var runArgon = isolate.Register("Argon2id", func(request keyRequest) [32]byte {
+	return [32]byte(argon2.IDKey(request.Passphrase, request.Salt, argonPassCount, argonMemoryKiB, argonLaneCount, 32))
+})
+
+func deriveWrappingKey(passphrase string, header []byte) ([32]byte, error) {
+	return runArgon(keyRequest{[]byte(NormalizePassphrase(passphrase)), header[1:]})
 }
 
 func generateDatabaseKey() (key [32]byte) {
@@ -47,7 +54,11 @@ func generateDatabaseKey() (key [32]byte) {
 func writeKeyFile(path, passphrase string, databaseKey [32]byte) error {
 	header := make([]byte, keyFileHeaderSize)
 	rand.Read(header)
-	return durable.WriteSecretFile(path, encodeKeyFile(header[1:], deriveWrappingKey(passphrase, header), databaseKey))
+	wrappingKey, err := deriveWrappingKey(passphrase, header)
+	if err != nil {
+		return err
+	}
+	return durable.WriteSecretFile(path, encodeKeyFile(header[1:], wrappingKey, databaseKey))
 }
 
 func encodeKeyFile(salt []byte, wrappingKey, databaseKey [32]byte) []byte {
@@ -75,7 +86,10 @@ func readKeyFile(directory, passphrase string) (databaseKey [32]byte, err error)
 		return databaseKey, fmt.Errorf("key file has version %d, expected %d", contents[0], keyFileVersion)
 	}
 	header := contents[:keyFileHeaderSize]
-	wrappingKey := deriveWrappingKey(passphrase, header)
+	wrappingKey, err := deriveWrappingKey(passphrase, header)
+	if err != nil {
+		return databaseKey, err
+	}
 	plaintext, ok := symmetric.Open(wrappingKey, header, slices.Clone(contents[keyFileHeaderSize:keyFileBodySize]))
 	if !ok {
 		return databaseKey, ErrWrongPassphrase

@@ -39,7 +39,8 @@ func TestRestoreMovesADamagedKeyFileAndNoIntactOne(t *testing.T) {
 func TestKeyFileOfVersion1GetsAChecksum(t *testing.T) {
 	directory, databaseKey := t.TempDir(), generateDatabaseKey()
 	contents := slices.Concat([]byte{1}, make([]byte, 16+symmetric.Overhead), databaseKey[:])
-	symmetric.Seal(deriveWrappingKey("passphrase", contents[:keyFileHeaderSize]), contents[:keyFileHeaderSize], contents[keyFileHeaderSize:])
+	wrappingKey := testutil.RequireValue(deriveWrappingKey("passphrase", contents[:keyFileHeaderSize]))
+	symmetric.Seal(wrappingKey, contents[:keyFileHeaderSize], contents[keyFileHeaderSize:])
 	path := filepath.Join(directory, keyFileName)
 	testutil.PanicOnError(os.WriteFile(path, contents, 0o600))
 	for range 2 {

@@ -37,6 +37,10 @@ func openDatabase(directory, passphrase string, isChecked bool) (*sqliteStore, e
 	if err != nil {
 		return nil, err
 	}
+	return openDatabaseWithKey(directory, key, isChecked)
+}
+
+func openDatabaseWithKey(directory string, key [32]byte, isChecked bool) (*sqliteStore, error) {
 	s := &sqliteStore{directory: directory, idleStatements: map[string]*sqlite3.Stmt{}}
 	if s.err = s.classifyError(s.openConnection(key)); isChecked {
 		s.executeQuery("PRAGMA quick_check(1)", func(row *sqlite3.Stmt) bool {

@@ -38,7 +38,7 @@ var (
 	screenshotDirectory = flag.String("screenshots", "", "save screenshots in this `directory`")
 	axePath             = flag.String("axe", "", "check accessibility with this axe.min.js `file`")
 
-	refusalPattern = regexp.MustCompile(`status of (401|422)|^Banner not shown`)
+	refusalPattern = regexp.MustCompile(`status of (401|422)|^Banner not shown|closed before the connection is established`)
 
 	//go:embed testdata/locate.js
 	locateScript string
@@ -107,7 +107,7 @@ func startBrowser(t testing.TB, url string, serve func(context.Context) error, e
 	messages := chromedp.Console(ctx)
 	background.Go(func() {
 		for message, err := range messages {
-			// Chromium logs each refusal of the API, which the page handles, and that the page has deferred the offer to install.
+			// Chromium logs each refusal of the API, which the page handles, a deferred offer to install, and a cancelled dial.
 			if err == nil && ctx.Err() == nil && message.Type != chromedp.ConsoleDebug && !refusalPattern.MatchString(message.Text) {
 				t.Errorf("console: %v", message)
 			}

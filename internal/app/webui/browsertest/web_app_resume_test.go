@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/shirou/gopsutil/v4/process"
 
+	"hushmarket.example/hush/internal/net/wstunnel"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -36,7 +37,11 @@ func (p *phone) relayEntry(cluster *nodetest.Cluster, forwardConnection func(bro
 			relay.acceptedAt.Store(new(time.Now()))
 			go func() {
 				defer browser.Close()
-				if !relay.isRefusing.Load() {
+				if relay.isRefusing.Load() { // The upgrade succeeds, because the browser would log its failure.
+					tunnel := wstunnel.NewServerConn(browser, nil)
+					_, _ = tunnel.Read(make([]byte, 4096))
+					tunnel.Close()
+				} else {
 					forwardConnection(browser, entry)
 				}
 			}()

@@ -19,9 +19,20 @@ function reportFailure(code, cause) {
 /** @param {string} name A script in this directory. */
 function startWorker(name) {
   const url = new URL(name, import.meta.url).href;
-  const worker = new Worker(scriptPolicy?.createScriptURL(url) ?? url, { type: 'module' });
-  worker.onerror = (event) => reportFailure('stopped', event.message ?? `${name} did not load`);
-  return worker;
+  return new Worker(scriptPolicy?.createScriptURL(url) ?? url, { type: 'module' });
+}
+
+/**
+ * @param {import('./job.js').IsolatedCall | 'compile'} job
+ * @returns {Promise<unknown>} It is null after a failure.
+ */
+function runJob(job) {
+  const worker = startWorker('job.js');
+  worker.postMessage(job);
+  return new Promise((resolve) => {
+    worker.onmessage = ({ data }) => resolve(data);
+    worker.onerror = () => resolve(null);
+  }).finally(() => worker.terminate());
 }
 
 /** Private browsing can refuse the file system. */
@@ -32,7 +43,7 @@ async function hasFileSystem() {
 
 async function runModule() {
   const socketWorker = startWorker('sockets.js');
-  Object.assign(globalThis, { socketWorker });
+  socketWorker.onerror = (event) => reportFailure('stopped', event.message ?? 'the socket worker did not load');
   // The module handles the page's calls, which have no kind.
   addEventListener('message', async ({ data }) => {
     if (!data.kind) return;
@@ -40,7 +51,13 @@ async function runModule() {
     if (await hasDeletedFile()) reportFailure('storage_deleted', "the browser has deleted the profile's files");
   });
   const go = new Go();
-  const { instance } = await WebAssembly.instantiateStreaming(fetch(new URL('client.wasm', import.meta.url)), go.importObject);
+  // Compiling leaves a second copy of the module until a major garbage collection, which this worker rarely has.
+  const module = await runJob('compile');
+  if (!(module instanceof WebAssembly.Module)) throw new Error('the module did not load');
+  const instance = await WebAssembly.instantiate(module, go.importObject);
+  /** @type {(name: string, input: Uint8Array) => Promise<unknown>} */
+  const runIsolatedCall = (name, input) => runJob({ module, name, input });
+  Object.assign(globalThis, { socketWorker, runIsolatedCall });
   await go.run(instance);
   throw new Error('the module has exited');
 }
