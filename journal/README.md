@@ -88,7 +88,8 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [floods](floods.md) | Changes, departures and requests that no flooder can delay, and approving many requests |
 | [send-timing](send-timing.md) | An AUC of 0.515, the part that a shared poller explains, and a real leak through Go's millisecond timers |
 | [session-timing](session-timing.md) | When a client submits, and when it fails over |
-| [web-pages](web-pages.md) | Two live pages without a framework |
+| [web-pages](web-pages.md) | Two live pages on Preact, with no build step |
+| [phone-page](phone-page.md) | The join link, confusable names, the screen lock and moving a profile |
 | [console-safety](console-safety.md) | Keeping the console on the right member and the right text |
 | [history-projection](history-projection.md) | Computing the history from stored updates |
 | [group-resolution](group-resolution.md) | Resolving a group's versions |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two live pages, with no build step and no framework, that show hostile text, keep the focus and the scroll position during updates, stay quick
+Two live pages, with no build step, that show hostile text, keep the focus and the scroll position during updates, stay quick
 with 100,000 messages, and leak nothing that the protocol hides.
 
 ## Rendering
@@ -11,14 +11,32 @@ with 100,000 messages, and leak nothing that the protocol hides.
 | --- | --- |
 | Replace a subtree on each event (on paper) | Loses the focus, the selection and half-typed input |
 | Update code for each event kind (on paper) | A second copy of the client's rules for ordering, expiry and unread counts |
-| **Describe the page as a function of the state, and patch by key** | About 100 lines in `dom.js`. An event only causes a coalesced reload. No code parses markup, and Trusted Types enforces that |
+| A hand-written reconciler (`dom.js`, until release 53978871) | 100 lines, with unchecked attributes and no components. So forms and switches kept their state in the document and in global maps, and every row was diffed at each event |
+| Preact with JSX and a bundler (on paper) | A committed bundle that nobody can review, or Node.js in every Go build |
+| Preact with htm (on paper) | TypeScript cannot check a template string |
+| **Preact's `h`, with the package's own files copied into the assets** | 16 KB. `npm run check` compares the copies with the pinned packages. No code parses markup, and Trusted Types enforces that |
+
+Preact's type of `h` accepts any attribute, so `vendor/preact.d.ts` narrows it. That matters because `spellcheck: 'false'` and `translate: 'no'`
+become true as properties, which would upload text, and `false` in a `data-` attribute becomes the string "false".
+
+The page still never edits its copy of the profile. An event names a conversation or a list, and only that is loaded again. A change of a contact's
+name or of a block reloads everything, because it shows in conversations that get no event.
 
 ## Long histories
 
-The page holds at most 201 messages: 100 on each side of the first visible one. Scrolling, search results, quotes and the first unread message all
+The page holds a screen of messages, and 30 more on each side. Scrolling, search results, quotes and the first unread message all
 use that one query. A list that only grows (on paper) cannot jump to an old search result. The client gained `Page.AfterID` for this.
 
-Measured in headless Chromium 156, from the input to the text in the document, with an encrypted profile of 120 conversations, one of which had
+`BenchmarkLongChat` scrolls through 10,000 messages at 390 × 844, and then types. The machine's load average was 10 to 140.
+
+| Window, with memoized rows | Longest task | The same with `-slowdown 4` |
+| --- | --- | --- |
+| 100 on each side of the first visible message | 70 ms, and 16 tasks over 50 ms (1 run) | 542 ms, and 261 tasks over 100 ms (1 run) |
+| **30 on each side of the screen** | No task over 50 ms (3 runs) | 146 ms, and 49 tasks over 100 ms (1 run) |
+
+The smaller window exposed an old gap: a late disappearing text above it was marked as read. An unloaded first unread message now counts as one.
+
+The next table is from the window of 201 messages and `dom.js`. It was measured in headless Chromium 156, from the input to the text in the document, with an encrypted profile of 120 conversations, one of which had
 100,000 unread messages with evidence. Other work overloaded the 32-core machine in both series, so these are upper bounds. The harness was temporary.
 
 | Step | Load average 420 to 780 | Load average about 600, with the other browser tests running too |
@@ -60,4 +78,5 @@ Members lost drafts on a reload, could not open a second tab, and saw groups cal
 ## Checks
 
 axe-core ran on 23 screens, each at two widths and in both themes. It found one fault, now fixed: the phone's chat list had no main landmark.
+It ran again on every screen of the browser tests after the move to Preact, and found a scrolling text without a tab stop, which now has one.
 Nobody has tried the pages with a real screen reader, and the Spanish is model-written.
