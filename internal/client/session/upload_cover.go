@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// meanCoverDelay is the mean time in the foreground from a due time to its cover upload. Without it,
 	// the cover of a member who is mostly offline would always leave on connecting, unlike a file.
 	meanCoverDelay = time.Minute
+	// maxCoverGap is the longest time between two due times, as a multiple of the mean.
+	maxCoverGap = 16
 	// maxUploadDuration ends a cover upload that makes no progress, as a member would end a file's.
 	maxUploadDuration = 2 * time.Minute
 )
@@ -26,32 +29,45 @@ type CoverSchedule struct {
 	// TakeReplacement, if set, may return an upload to send instead of the cover, such as a reporter's copy of a file.
 	// It learns the outcome through its SaveProgress.
 	TakeReplacement func() (_ Upload, found bool)
+
+	// meanDelay replaces meanCoverDelay in tests.
+	meanDelay time.Duration
 }
 
 // SendCoverUploads sends uploads that store nothing until ctx ends or SaveDueTime fails. Their times depend only on
 // randomness, and on when the session is online in the foreground (I10). A failed one is not repeated.
 func (s *Session) SendCoverUploads(ctx context.Context, schedule CoverSchedule) error {
-	for notify.Sleep(ctx, drawExponential(meanCoverDelay)) == nil {
+	for notify.Sleep(ctx, drawExponential(cmp.Or(schedule.meanDelay, meanCoverDelay))) == nil {
 		now, interval, isActive := s.findCoverInterval()
-		if !isActive || schedule.DueTime.After(now) && schedule.DueTime.Before(now.Add(16*interval)) {
+		if !isActive {
 			continue
 		}
-		isDue := !schedule.DueTime.IsZero() && !schedule.DueTime.After(now)
-		// The wait for the foreground does not lower the rate, and a long absence earns at most a day of uploads.
-		if start := now.Add(-24 * time.Hour); !isDue {
-			schedule.DueTime = now
-		} else if schedule.DueTime.Before(start) {
-			schedule.DueTime = start
+		dueTime, isDue := advanceDueTime(schedule.DueTime, now, interval, rand.ExpFloat64())
+		if !dueTime.Equal(schedule.DueTime) {
+			if err := schedule.SaveDueTime(dueTime); err != nil {
+				return err
+			}
 		}
-		schedule.DueTime = schedule.DueTime.Add(drawExponential(interval))
-		if err := schedule.SaveDueTime(schedule.DueTime); err != nil {
-			return err
-		}
-		if isDue {
+		if schedule.DueTime = dueTime; isDue {
 			s.sendCoverUpload(ctx, schedule)
 		}
 	}
 	return ctx.Err()
+}
+
+// advanceDueTime follows a Poisson process, in which the wait for the foreground does not lower the rate.
+// A long absence earns at most a day of uploads. exponential is a random value with mean 1.
+func advanceDueTime(dueTime, now time.Time, interval time.Duration, exponential float64) (next time.Time, isDue bool) {
+	gap := time.Duration(min(exponential, maxCoverGap) * float64(interval))
+	switch earliest := now.Add(-24 * time.Hour); {
+	case dueTime.IsZero(), dueTime.After(now.Add(maxCoverGap * interval)): // A wrong clock has set it.
+		return now.Add(gap), false
+	case dueTime.After(now):
+		return dueTime, false
+	case dueTime.Before(earliest):
+		return earliest.Add(gap), true
+	}
+	return dueTime.Add(gap), true
 }
 
 func (s *Session) sendCoverUpload(ctx context.Context, schedule CoverSchedule) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"hushmarket.example/hush/internal/base/durable"
@@ -97,7 +98,8 @@ func bootstrapGroups(topology *directory.Topology, nodeName, dataDirectory strin
 			continue
 		}
 		if options.DiscardState {
-			if err := os.RemoveAll(filepath.Join(dataDirectory, group.Name)); err != nil {
+			// A chunk store's mount point is emptied, and remains.
+			if err := os.RemoveAll(filepath.Join(dataDirectory, group.Name)); err != nil && !errors.Is(err, syscall.EBUSY) {
 				return err
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"net"
+	"os/exec"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ var (
 	clusterDirectory = flag.String("cluster", "", "`directory` of a running local network")
 	roundTrip        = flag.Duration("round-trip", 90*time.Millisecond, "round trip of the member's link, in BenchmarkPhoto")
 	killedNode       = flag.String("kill", "", "`node` that BenchmarkPhoto kills after the first acknowledgement of each upload")
+	hushPath         = flag.String("hush", "hush", "`path` of the command that restarts that node")
 	chunkRate        = flag.Int("chunk-rate", 250, "chunks a second, in BenchmarkWritesBesideUploads")
 	writerCount      = flag.Int("writers", 300, "members who write in every round, in BenchmarkWritesBesideUploads")
 	phaseDuration    = flag.Duration("phase", 20*time.Second, "duration of each phase of BenchmarkWritesBesideUploads")
@@ -59,7 +61,7 @@ func (l *durationList) reportPercentiles(b *testing.B, name string) {
 
 // BenchmarkPhoto uploads a photo, and downloads it with both data settings, after the recipients' catch-ups have ended.
 func BenchmarkPhoto(b *testing.B) {
-	cluster, inviteCode := openCluster(b, 3)
+	cluster, inviteCode := openCluster(b, 4)
 	shared := session.NewShared()
 	dial := shared.Dial
 	shared.Dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -87,11 +89,15 @@ func BenchmarkPhoto(b *testing.B) {
 			return cluster.KillNode(*killedNode)
 		}))
 		if uploads.addSince(start); *killedNode != "" {
-			testutil.RequireNoError(b, cluster.StartNode(*killedNode))
-			testutil.RequireNoError(b, cluster.WaitReady(b.Context()))
+			testutil.RequireNoError(b, exec.Command(*hushPath, "cluster", "up", "--detach", "--dir", *clusterDirectory).Run())
 		}
 		file.messageRound = sender.sendMessage()
 		time.Sleep(rand.N(sender.Store().Network.RoundInterval)) // For another phase of the round.
+	}
+	uploads.reportPercentiles(b, "upload")
+	if *killedNode != "" {
+		joinMember().requireDownload(file)
+		return
 	}
 	var downloads sync.WaitGroup
 	for recipient, durations := range map[*testMember]*durationList{normal: &normalDownloads, low: &lowDownloads} {
@@ -103,7 +109,6 @@ func BenchmarkPhoto(b *testing.B) {
 		})
 	}
 	downloads.Wait()
-	uploads.reportPercentiles(b, "upload")
 	b.ReportMetric(normalDownloads.values[0].Seconds(), "normal-s")
 	b.ReportMetric(lowDownloads.values[0].Seconds(), "low-s")
 }

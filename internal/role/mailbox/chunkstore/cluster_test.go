@@ -93,6 +93,35 @@ func TestChunksAreImmutableAndGuarded(t *testing.T) {
 	_, err := member.UploadChunks(member.ctx, session.Upload{Operations: rendition.ListCoverSlots(0)})
 	testutil.RequireNoError(t, err)
 	waitForChunkCount(t, cluster, 2, "mailbox-1")
+
+	const slotCount = 50_000_000/onion.ChunkSize - 1 // A full budget would cover them.
+	progress, err := member.UploadChunks(member.ctx, session.Upload{Operations: make([]onion.Operation, slotCount)})
+	if refusal, isRefusal := errors.AsType[*session.UploadBudgetError](err); !isRefusal || progress.CountRemaining() != slotCount {
+		t.Errorf("an upload over the budget got %v, expected an UploadBudgetError before its first slot", err)
+	} else if wait := time.Until(refusal.RetryTime); wait < 10*time.Minute {
+		t.Errorf("the budget covers the upload after %v, expected over 10 minutes", wait)
+	}
+}
+
+func TestSurvivorRestoresTheChunksOfAMajority(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, replicatedMailbox)
+	joinCluster(t, cluster).sendFile(100)
+	nodeNames := cluster.ListNodes(directory.Mailbox)
+	waitForChunkCount(t, cluster, 1, nodeNames...)
+	for index, name := range nodeNames {
+		cluster.StopNode(name)
+		options := daemon.BootstrapOptions{RaftGroups: []string{role.ShardGroup(1).Name}, Incarnation: 2}
+		options.KeepState, options.DiscardState = index == 2, index != 2
+		testutil.RequireNoError(t, daemon.Bootstrap(cluster.Store.Topology(directory.Mailbox), name, cluster.GetDataDirectory(name), options))
+	}
+	for _, name := range nodeNames {
+		cluster.StartNode(name)
+	}
+	waitForChunkCount(t, cluster, 1, nodeNames...)
+	nodetest.WaitUntil(t, "the new incarnation lists a possible loss", func() bool {
+		return cluster.GetMetric(nodeNames[0], "hush_chunk_store_losses", "") == 1
+	})
 }
 
 func TestDownloadResumesWithItsSavedPages(t *testing.T) {
