@@ -25,10 +25,14 @@ func bootstrapChunkGroups(topology *directory.Topology, nodeName, dataDirectory 
 		}
 		groupDirectory := filepath.Join(dataDirectory, group.Name)
 		incarnationID, err := replica.ReadIncarnationID(groupDirectory)
-		switch {
-		case options.KeepState && incarnationID != 0 && chunkstore.HasMarker(groupDirectory):
-			return group.BootstrapSurvivor(topology, nodeName, dataDirectory, options.Incarnation)
-		case options.DiscardState, options.KeepState && err == nil:
+		if options.KeepState {
+			// A surviving shard may have no chunk store, or one that has never run. It then starts empty.
+			mayStartEmpty := err == nil && options.SelectsGroup(shard) && (incarnationID == 0 || !chunkstore.HasMarker(groupDirectory))
+			if err := group.BootstrapSurvivor(topology, nodeName, dataDirectory, options.Incarnation); err == nil || !mayStartEmpty {
+				return err
+			}
+		}
+		if options.DiscardState || options.KeepState {
 			err = chunkstore.DiscardReplica(groupDirectory)
 		}
 		if err == nil {

@@ -124,6 +124,22 @@ func TestSurvivorRestoresTheChunksOfAMajority(t *testing.T) {
 	})
 }
 
+func TestSurvivorWithoutAMarkerKeepsItsChunks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, nodetest.Options{IsUnreplicated: true})
+	joinCluster(t, cluster).sendFile(100)
+	cluster.StopNode("mailbox-1")
+	testutil.RequireNoError(t, os.Remove(getChunkDirectory(cluster, "mailbox-1")+".marker"))
+	options := daemon.BootstrapOptions{RaftGroups: []string{role.ChunkGroup(1).Name}, Incarnation: 2, KeepState: true}
+	topology := cluster.Store.Topology(directory.Mailbox)
+	testutil.RequireNoError(t, daemon.Bootstrap(topology, "mailbox-1", cluster.GetDataDirectory("mailbox-1"), options))
+	if _, err := os.Stat(filepath.Join(getChunkDirectory(cluster, "mailbox-1"), "state")); err != nil {
+		t.Fatalf("the bootstrap has discarded the survivor's state: %v", err)
+	}
+	cluster.StartNode("mailbox-1")
+	waitForChunkCount(t, cluster, 1, "mailbox-1")
+}
+
 func TestDownloadResumesWithItsSavedPages(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, nodetest.Options{IsUnreplicated: true})
