@@ -25,10 +25,6 @@ var unreplicated = nodetest.Options{IsUnreplicated: true}
 
 // startNetwork runs the real servers.
 func startNetwork(t testing.TB, options nodetest.Options) (cluster *nodetest.Cluster, moderator *modclient.Client, inviteCode string) {
-	// The race tests pass -short, and need the networks. An example cannot be skipped.
-	if _, isTest := t.(*testing.T); isTest && testing.Short() && !testutil.IsRaceEnabled() {
-		t.Skip("starts a network")
-	}
 	options.BuildRoles = server.BuildRoles
 	cluster = nodetest.Start(t, options)
 	cluster.WaitReady()

@@ -25,6 +25,7 @@ func evaluateCondition(name string) (bool, error) {
 }
 
 func TestScripts(t *testing.T) {
+	testutil.SkipInQuickTier(t, "the scripts start networks")
 	testscript.Run(t, testscript.Params{Dir: "testdata", Condition: evaluateCondition, Setup: func(env *testscript.Env) error {
 		env.Defer(testutil.AcquireClusterSlots(testutil.ClusterLarge))
 		workloads, err := filepath.Abs("../../workloads")

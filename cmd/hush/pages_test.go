@@ -27,7 +27,7 @@ func TestCommandsServePages(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name == "demo" {
-				t.Cleanup(testutil.AcquireClusterSlots(testutil.ClusterLarge))
+				testutil.ReserveCluster(t, testutil.ClusterLarge)
 			}
 			command := exec.CommandContext(t.Context(), "hush", "--home", t.TempDir(), name)
 			command.Stderr = os.Stderr

@@ -22,7 +22,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestNoSingleOperatorFindsThePairs(t *testing.T) {
-	t.Cleanup(testutil.AcquireClusterSlots(testutil.ClusterLarge))
+	testutil.ReserveCluster(t, testutil.ClusterLarge)
 	// With a shorter RoundInterval, these members overload two cores, and the rounds have no onions to analyze.
 	options := Options{MemberCount: 128, PairCount: 32, BucketCount: 16, RoundCount: 56, SessionRounds: 20, ReportCount: 60, RoundInterval: time.Second, Seed: 1}
 	testutil.RequireNoError(t, options.Validate())

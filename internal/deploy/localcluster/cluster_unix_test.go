@@ -50,7 +50,7 @@ func TestMain(m *testing.M) {
 
 func createCluster(t *testing.T) *localcluster.Cluster {
 	t.Parallel()
-	t.Cleanup(testutil.AcquireClusterSlots(testutil.ClusterLarge))
+	testutil.ReserveCluster(t, testutil.ClusterLarge)
 	cluster, err := localcluster.Create(t.TempDir(), provision.TestNetwork{}, localcluster.Options{Attached: true})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, cluster.Stop()) })
@@ -71,7 +71,7 @@ func expectState(t *testing.T, cluster *localcluster.Cluster, nodeName string, e
 
 func TestLifecycleFromMovedDirectory(t *testing.T) {
 	t.Parallel()
-	t.Cleanup(testutil.AcquireClusterSlots(testutil.ClusterLarge))
+	testutil.ReserveCluster(t, testutil.ClusterLarge)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	original, moved := filepath.Join(t.TempDir(), "original"), filepath.Join(t.TempDir(), "moved")

@@ -61,7 +61,7 @@ func TestFirstStartRepeatsAfterAKillDuringTheStart(t *testing.T) {
 
 func checkKilledFirstStart(t *testing.T, lockName string, isBlocked func(*localcluster.Cluster) bool) {
 	t.Parallel()
-	t.Cleanup(testutil.AcquireClusterSlots(testutil.ClusterLarge))
+	testutil.ReserveCluster(t, testutil.ClusterLarge)
 	root := t.TempDir()
 	testutil.RequireNoError(t, provision.Deployment(root).CreateTestNetwork(provision.TestNetwork{}))
 	cluster := testutil.RequireValue(localcluster.Open(root, localcluster.Options{}))

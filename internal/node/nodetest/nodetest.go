@@ -76,6 +76,7 @@ type runningNode struct {
 // Start creates a network and starts its nodes, without waiting for them. The test's cleanup stops them.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	testutil.SkipInQuickTier(t, "it starts a network")
 	t.Cleanup(options.acquireSlots())
 	if options.Parameters == nil {
 		options.Parameters = directory.NewDefaultParameters()

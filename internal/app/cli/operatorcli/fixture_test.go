@@ -34,7 +34,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) fixture {
 	t.Parallel()
-	t.Cleanup(testutil.AcquireClusterSlots(testutil.ClusterLarge))
+	testutil.ReserveCluster(t, testutil.ClusterLarge)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return fixture{t, ctx}

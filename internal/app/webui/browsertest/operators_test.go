@@ -17,7 +17,7 @@ func TestPagesWithSeparateOperators(t *testing.T) {
 	const threat = "Withdraw the petition, or else."
 	findBrowser(t)
 	t.Parallel()
-	t.Cleanup(testutil.AcquireClusterSlots(testutil.ClusterLarge))
+	testutil.ReserveCluster(t, testutil.ClusterLarge)
 	network := operatortest.CreateNetwork(t)
 	for _, group := range network.Groups {
 		for number := 1; number <= 3; number++ {
