@@ -100,6 +100,8 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [phone-schedule](phone-schedule.md) | The slot schedule of phones |
 | [web-transport](web-transport.md) | The browser's transport and store |
 | [client-suspected-faults](client-suspected-faults.md) | Suspected faults of the client |
+| [client-packages](client-packages.md) | Turning the components into packages, with the API and the stored keys unchanged |
+| [group-finality](group-finality.md) | Why a lost change keeps its place for one day, and why no rule is right in both cases |
 
 ## Performance
 
@@ -122,6 +124,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [slot-schedule](slot-schedule.md) | Why slot queueing sets the p99, the parameters that trade it for bytes, and the verdict's tail |
 | [catch-up](catch-up.md) | The credit of a returning member, the daily slot budget, Data saver, and a full mailbox disk |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since the second release cost on the main path |
+| [server-cost](server-cost.md) | The servers' CPU time with traffic classes: the rooflines, and each change's gain |
 
 ## Operations and testing
 

@@ -51,6 +51,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [Short runs logged no checkpoint, so a restore lost a group](short-runs-log-no-checkpoint.md)
 - [Copied files missed a text that was sent right after a restore of the servers](text-before-repeated-log-entry.md)
 - [A restore lost texts that arrived during the replay, and a former contact’s](texts-during-replay.md)
+- [A replayed deletion of a chat dropped a later text](replayed-deletion-drops-later-text.md)
 
 ## State that was updated in order of arrival
 
@@ -394,6 +395,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [An idle mailbox node's memory seemed to grow without end (no leak found)](idle-mailbox-memory.md)
 - [`TestScripts/sites` sometimes had a gap of 3 to 11 s (reproduced only by a lack of CPU)](site-outage-gap.md)
 - [After a reconnect storm, the entry refused messages for minutes](storm-refuses-messages.md)
+- [One failed entry replica failed a read round for every member](lost-lane-fails-round.md)
 
 ## Moderation's rules and server clocks
 
