@@ -270,6 +270,7 @@ func TestRestartOfAWholeHopAbortsRoundsBeforeTheirTimeout(t *testing.T) {
 }
 
 func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
+	testutil.SkipInQuickTier(t, "it starts networks")
 	t.Parallel()
 	// The entry must stop before the round closes. A machine that is too slow for one interval gets a longer one.
 	for roundInterval := 2 * time.Second; roundInterval < time.Minute; roundInterval *= 2 {
