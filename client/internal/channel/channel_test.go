@@ -12,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -62,10 +63,10 @@ func TestHintsCountWrites(t *testing.T) {
 		matcher.AppendKey(Key{2}.DeriveHintKey())
 		matcher.AppendKey(Key{3}.DeriveHintKey())
 		matcher.AppendKey(key)
-		matcher.Match(round, nil, nil)
+		matcher.Match(directory.RoundHints{Round: round}, nil)
 		matcher.DeleteKey(0)
-		matcher.Match(round+windowRounds-rapid.Uint64Max(3*windowRounds).Draw(t, "offset"), nil, nil)
-		matcher.Match(round, slices.Concat(slices.CompactFunc(hints, bytes.Equal)...), func(keyIndex int, isDaily bool) {
+		matcher.Match(directory.RoundHints{Round: round + windowRounds - rapid.Uint64Max(3*windowRounds).Draw(t, "offset")}, nil)
+		matcher.Match(directory.RoundHints{Round: round, Hints: slices.Concat(slices.CompactFunc(hints, bytes.Equal)...)}, func(keyIndex int, isDaily bool) {
 			if expected[isDaily]--; keyIndex != 1 {
 				t.Fatalf("the key index is %d, expected 1", keyIndex)
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/onion"
 )
 
@@ -80,9 +81,9 @@ func (m *Matcher) DeleteKey(index int) {
 }
 
 // Match calls handleMatch for each of round's sorted, concatenated hints that belongs to a channel. A
-// foreign hint matches a given channel with probability 2^-29.
-func (m *Matcher) Match(round uint64, hints []byte, handleMatch func(keyIndex int, isDaily bool)) {
-	keyCount := len(m.keys)
+// foreign hint matches a given channel with probability 2^-29. A hint with dropped bits is a daily mailbox's, and matches more often.
+func (m *Matcher) Match(index directory.RoundHints, handleMatch func(keyIndex int, isDaily bool)) {
+	round, hints, keyCount := index.Round, index.Hints, len(m.keys)
 	if keyCount == 0 {
 		return
 	}
@@ -109,7 +110,7 @@ func (m *Matcher) Match(round uint64, hints []byte, handleMatch func(keyIndex in
 	streams := m.streams[int(round-m.firstRound)*keyCount:][:keyCount]
 	for keyIndex := range streams {
 		if stream := &streams[keyIndex]; !isFiltered || filter.mayMatch(stream) {
-			stream.findHints(hints, func(isDaily bool) { handleMatch(keyIndex, isDaily) })
+			stream.findHints(hints, index.DroppedBits, func(isDaily bool) { handleMatch(keyIndex, isDaily) })
 		}
 	}
 }
@@ -127,15 +128,16 @@ func (f *hintFilter) mayMatch(s *keystream) bool {
 	return (f[s[0]%64]>>(s[1]%64)|f[s[4]%64]>>(s[5]%64)|f[s[8]%64]>>(s[9]%64)|f[s[12]%64]>>(s[13]%64))&1 != 0
 }
 
-func (s *keystream) findHints(hints []byte, handleMatch func(isDaily bool)) {
+func (s *keystream) findHints(hints []byte, droppedBits uint8, handleMatch func(isDaily bool)) {
+	ignoredBits := (uint32(1)<<droppedBits - 1) | dailyFlag
 	for offset := 0; offset < len(s); offset += onion.HintSize {
 		expected := binary.BigEndian.Uint32(s[offset:])
-		for rest := skipLesserHints(hints, expected&^dailyFlag); len(rest) > 0; rest = rest[onion.HintSize:] {
+		for rest := skipLesserHints(hints, expected&^ignoredBits); len(rest) > 0; rest = rest[onion.HintSize:] {
 			difference := binary.BigEndian.Uint32(rest) ^ expected
-			if difference > dailyFlag {
+			if difference > ignoredBits {
 				break
 			}
-			handleMatch(difference == dailyFlag)
+			handleMatch(difference == dailyFlag || droppedBits > 0)
 		}
 	}
 }

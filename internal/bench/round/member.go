@@ -121,9 +121,9 @@ func (m *member) readUntil(isDone func() bool) error {
 			m.receipt = frame.Receipt
 		case frame.Replies != nil:
 			m.replies = frame.Replies
-		case len(frame.Indexes) > 0 && m.indexTime.IsZero():
-			var index hushpb.Index
-			if err := m.network.Verify(directory.Mailbox, frame.Indexes[0], &index); err != nil {
+		case frame.RoundIndex != nil && m.indexTime.IsZero():
+			index, err := hushpb.Unmarshal[hushpb.Index](frame.RoundIndex.Bucket.GetPayload())
+			if err != nil {
 				return err
 			}
 			if index.LastRound >= m.submission.Round {

@@ -93,7 +93,7 @@ func FuzzOffers(f *testing.F) {
 			if err != nil || table.AddOffer(offer, time.Time{}) != nil {
 				return
 			}
-			positions, maxRowCount := listSelected(tracker.MatchOffer(table, true)), live.BucketLimits.WindowRowCount+live.BroadcastLimits.WindowRowCount
+			positions, maxRowCount := listSelected(tracker.MatchOffer(table, true)), live.BucketLimits.WindowRowCount+2*live.BroadcastLimits.SegmentRowCount
 			if table.CountRows() > maxRowCount || len(positions) > 0 && slices.Max(positions) >= table.CountRows() {
 				t.Fatalf("the selected rows are %v of %d, expected at most %d rows", positions, table.CountRows(), maxRowCount)
 			}

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/hintcode"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
 )
@@ -33,12 +34,15 @@ type window struct {
 type segment struct {
 	round, directorySerial uint64
 	hints                  []byte
+	// droppedBits low bits of each hint are unknown, and zero.
+	droppedBits uint8
 }
 
 func (s segment) countRows() int { return len(s.hints) / live.HintSize }
 
 // findHint returns the position of hint among the segment's rows.
 func (s *segment) findHint(hint uint32) (position int, isFound bool) {
+	hint = hint >> s.droppedBits << s.droppedBits
 	position = sort.Search(s.countRows(), func(row int) bool { return binary.BigEndian.Uint32(s.hints[row*live.HintSize:]) >= hint })
 	return position, position < s.countRows() && binary.BigEndian.Uint32(s.hints[position*live.HintSize:]) == hint
 }
@@ -67,10 +71,16 @@ func (t *Table) selectWindow(isBroadcast bool) (selected *window, firstPosition 
 
 func (w *window) addSegments(offer *hushpb.LiveOffer, offered []*hushpb.LiveHints, limits live.Limits) error {
 	for _, hints := range offered {
-		if len(hints.Hints)%live.HintSize != 0 || len(hints.Hints) > limits.SegmentRowCount*live.HintSize {
-			return fmt.Errorf("a segment has %d bytes of hints, expected at most %d hints of %d bytes", len(hints.Hints), limits.SegmentRowCount, live.HintSize)
+		added := segment{round: offer.Round - hints.Age, directorySerial: offer.DirectorySerial, hints: append(w.spareHints[:0], hints.Hints...)}
+		if hints.CodedHints != nil {
+			var err error
+			if added.hints, added.droppedBits, err = hintcode.Decode(added.hints[:0], hints.CodedHints); err != nil {
+				return err
+			}
 		}
-		added := segment{offer.Round - hints.Age, offer.DirectorySerial, append(w.spareHints[:0], hints.Hints...)}
+		if len(added.hints)%live.HintSize != 0 || len(added.hints) > limits.SegmentRowCount*live.HintSize {
+			return fmt.Errorf("a segment has %d bytes of hints, expected at most %d hints of %d bytes", len(added.hints), limits.SegmentRowCount, live.HintSize)
+		}
 		if hints.Age > offer.Round || len(w.segments) > 0 && added.round <= w.segments[len(w.segments)-1].round {
 			return fmt.Errorf("a segment of age %d in the offer of round %d is out of order", hints.Age, offer.Round)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/roundindex"
 )
 
 // minIndexRetention is the age below which a missing index is withheld, and not expired. It is less
@@ -73,6 +74,24 @@ func (f *roundFeed) handleIndex(signed *hushpb.Signed) error {
 		return err
 	}
 	return f.deliverIndex(verified, verified.Index)
+}
+
+func (f *roundFeed) handleRoundIndex(received *hushpb.RoundIndex) error {
+	statements, err := roundindex.ListStatements(f.member.store, received)
+	parse := func(network *directory.Network, signed *hushpb.Signed) (*roundIndex, error) {
+		return parseRoundIndex(network, signed, received.BroadcastHints)
+	}
+	for _, statement := range statements {
+		var verified *roundIndex
+		if verified, err = f.member.shared.roundIndexes.verifyDocument(f.member.network, statement, parse); err != nil {
+			continue
+		}
+		if err := f.deliverIndex(&verified.bucketIndex, verified.broadcast); err != nil {
+			return err
+		}
+		return f.deliverIndex(&verified.bucketIndex, verified.Index)
+	}
+	return err
 }
 
 func (f *roundFeed) handleDigest(signed *hushpb.Signed) error {

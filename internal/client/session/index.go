@@ -6,6 +6,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/roundindex"
 	"hushmarket.example/hush/onion"
 )
 
@@ -21,13 +22,42 @@ func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex
 	if err := network.Verify(directory.Mailbox, signed, &document); err != nil {
 		return nil, err
 	}
-	rounds, err := directory.SplitIndex(&document)
+	return convertIndex(&document)
+}
+
+func convertIndex(document *hushpb.Index) (*bucketIndex, error) {
+	rounds, err := directory.SplitIndex(document)
 	if err != nil {
 		return nil, err
 	}
 	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: document.FirstRound, LastRound: document.LastRound, Rounds: rounds}
 	index.IdleRoundCount, index.Losses = min(document.IdleRoundCount, document.FirstRound), document.Losses
 	return &bucketIndex{index, document.Bucket, document.BucketBits, [][]byte{document.DirectoryDigest}}, nil
+}
+
+// roundIndex is a verified hushpb.RoundIndex.
+type roundIndex struct {
+	bucketIndex
+	broadcast Index
+}
+
+// parseRoundIndex takes a statement that was built from codedHints.
+func parseRoundIndex(network *directory.Network, signed *hushpb.Signed, codedHints [][]byte) (*roundIndex, error) {
+	var statement hushpb.RoundIndexStatement
+	if err := network.Verify(directory.Mailbox, signed, &statement); err != nil {
+		return nil, err
+	}
+	document, broadcastRounds, err := roundindex.Parse(&statement, codedHints)
+	if err != nil {
+		return nil, err
+	}
+	bucket, err := convertIndex(document)
+	if err != nil {
+		return nil, err
+	}
+	parsed := &roundIndex{*bucket, bucket.Index}
+	parsed.broadcast.IsBroadcast, parsed.broadcast.Rounds = true, broadcastRounds
+	return parsed, nil
 }
 
 // bucketDigest is a verified hushpb.Digest. Its Index has no Rounds, which are far larger than the document.

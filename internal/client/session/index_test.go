@@ -75,7 +75,7 @@ func TestDigestsAreVerifiedAndContiguous(t *testing.T) {
 	}
 }
 
-// With the real roles: a member returns after two days, in which the mailbox tier and the entry have restarted.
+// With the real roles: a member returns after two days, and after a restart of the mailbox tier and the entry.
 func TestReturningMemberFindsItsMailboxesInDigests(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ShardCount: 2})
 	cluster.WaitReady()
@@ -109,12 +109,15 @@ func TestReturningMemberFindsItsMailboxesInDigests(t *testing.T) {
 			isStored = outcome.Kind == OutcomeReplied && outcome.Results[0].Kind == onion.ResultStored
 		}
 	}
+	const absence = 49 * time.Hour
+	cluster.SetClockOffset(absence)
+	for testutil.ReceiveValue(t, writer.Indexes).LastRound < cluster.Network.CountRounds(absence) {
+		continue
+	}
 	restarted := cluster.ListNodes(directory.Mailbox, directory.Entry)
 	for _, name := range restarted {
 		cluster.StopNode(name)
 	}
-	const absence = 49 * time.Hour
-	cluster.SetClockOffset(absence)
 	for _, name := range restarted {
 		cluster.StartNode(name)
 	}

@@ -88,6 +88,11 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 			return err
 		}
 	}
+	if frame.RoundIndex != nil {
+		if err := r.feed.handleRoundIndex(frame.RoundIndex); err != nil {
+			return err
+		}
+	}
 	if frame.StalledRound != 0 {
 		r.status.recordStall(frame.StalledRound)
 	}

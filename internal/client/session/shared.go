@@ -38,6 +38,7 @@ type Shared struct {
 	receiptRoots documentCache[*hushpb.ReceiptRoot]
 	decisions    documentCache[*hushpb.Decision]
 	indexes      documentCache[*bucketIndex]
+	roundIndexes documentCache[*roundIndex]
 	digests      documentCache[*bucketDigest]
 	// replicaActivity maps an address to the *atomic.Int64 instant at which any session last read from it.
 	replicaActivity sync.Map

@@ -12,6 +12,8 @@ type RoundHints struct {
 	Round uint64
 	// Hints is a concatenation of onion.HintSize-byte hints, sorted.
 	Hints []byte
+	// DroppedBits low bits of each hint are unknown, and zero.
+	DroppedBits uint8
 }
 
 // SplitIndex validates index, and returns its rounds that have hints, ascending. They alias index.Hints.
@@ -28,7 +30,7 @@ func SplitIndex(index *hushpb.Index) (rounds []RoundHints, err error) {
 	hints := index.Hints
 	for offset, count := range index.HintCounts {
 		if size := int(count) * onion.HintSize; size > 0 {
-			rounds, hints = append(rounds, RoundHints{index.LastRound - lastOffset + uint64(offset), hints[:size]}), hints[size:]
+			rounds, hints = append(rounds, RoundHints{Round: index.LastRound - lastOffset + uint64(offset), Hints: hints[:size]}), hints[size:]
 		}
 	}
 	return rounds, nil

@@ -387,6 +387,8 @@ type LiveHints struct {
 	Age uint64 `protobuf:"varint,1,opt,name=age,proto3" json:"age,omitempty"`
 	// One for each row, in the rows' order, which is ascending.
 	Hints []byte `protobuf:"bytes,2,opt,name=hints,proto3" json:"hints,omitempty"`
+	// A broadcast segment has this instead, in the format of package hintcode.
+	CodedHints []byte `protobuf:"bytes,4,opt,name=coded_hints,json=codedHints,proto3" json:"coded_hints,omitempty"`
 	// Set if the segment's round ran under another directory than the offer's.
 	DirectorySerial uint64 `protobuf:"varint,3,opt,name=directory_serial,json=directorySerial,proto3" json:"directory_serial,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -433,6 +435,13 @@ func (x *LiveHints) GetAge() uint64 {
 func (x *LiveHints) GetHints() []byte {
 	if x != nil {
 		return x.Hints
+	}
+	return nil
+}
+
+func (x *LiveHints) GetCodedHints() []byte {
+	if x != nil {
+		return x.CodedHints
 	}
 	return nil
 }
@@ -588,10 +597,12 @@ const file_hush_v1_live_proto_rawDesc = "" +
 	"\ftable_digest\x18\x03 \x01(\fR\vtableDigest\x12;\n" +
 	"\x0fbucket_segments\x18\x04 \x03(\v2\x12.hush.v1.LiveHintsR\x0ebucketSegments\x12A\n" +
 	"\x12broadcast_segments\x18\x05 \x03(\v2\x12.hush.v1.LiveHintsR\x11broadcastSegments\x12&\n" +
-	"\x0fhas_extra_query\x18\x06 \x01(\bR\rhasExtraQuery\"^\n" +
+	"\x0fhas_extra_query\x18\x06 \x01(\bR\rhasExtraQuery\"\x7f\n" +
 	"\tLiveHints\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x04R\x03age\x12\x14\n" +
-	"\x05hints\x18\x02 \x01(\fR\x05hints\x12)\n" +
+	"\x05hints\x18\x02 \x01(\fR\x05hints\x12\x1f\n" +
+	"\vcoded_hints\x18\x04 \x01(\fR\n" +
+	"codedHints\x12)\n" +
 	"\x10directory_serial\x18\x03 \x01(\x04R\x0fdirectorySerial\"Q\n" +
 	"\n" +
 	"LiveAnswer\x12\x14\n" +

@@ -203,12 +203,13 @@ func (x *AcceptedLoss) GetAnnouncedRound() uint64 {
 type WatchDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 starts at the newest decision.
-	AfterRound  uint64 `protobuf:"varint,1,opt,name=after_round,json=afterRound,proto3" json:"after_round,omitempty"`
-	WithIndexes bool   `protobuf:"varint,2,opt,name=with_indexes,json=withIndexes,proto3" json:"with_indexes,omitempty"`
-	// With after_round 0: start at the first decision that no digest covers, if there is one.
-	StartsAfterDigests bool `protobuf:"varint,3,opt,name=starts_after_digests,json=startsAfterDigests,proto3" json:"starts_after_digests,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	AfterRound uint64 `protobuf:"varint,1,opt,name=after_round,json=afterRound,proto3" json:"after_round,omitempty"`
+	// For an entry that is not yet upgraded to digests.
+	WithIndexes bool `protobuf:"varint,2,opt,name=with_indexes,json=withIndexes,proto3" json:"with_indexes,omitempty"`
+	// With after_round 0, the stream then starts at the first decision that no digest covers, if there is one.
+	WithRoundIndexes bool `protobuf:"varint,3,opt,name=with_round_indexes,json=withRoundIndexes,proto3" json:"with_round_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchDecisionsRequest) Reset() {
@@ -255,9 +256,9 @@ func (x *WatchDecisionsRequest) GetWithIndexes() bool {
 	return false
 }
 
-func (x *WatchDecisionsRequest) GetStartsAfterDigests() bool {
+func (x *WatchDecisionsRequest) GetWithRoundIndexes() bool {
 	if x != nil {
-		return x.StartsAfterDigests
+		return x.WithRoundIndexes
 	}
 	return false
 }
@@ -269,7 +270,10 @@ type WatchDecisionsResponse struct {
 	Indexes        []*Signed `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	BroadcastIndex *Signed   `protobuf:"bytes,3,opt,name=broadcast_index,json=broadcastIndex,proto3" json:"broadcast_index,omitempty"`
 	// The key of the round's rows. Set only if the round committed.
-	RoundKey      []byte `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
+	RoundKey []byte `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
+	// With with_round_indexes: those of the same rounds as indexes, and if there is one, the batch that ends with them.
+	RoundIndexes  *RoundIndexSet `protobuf:"bytes,5,opt,name=round_indexes,json=roundIndexes,proto3" json:"round_indexes,omitempty"`
+	BatchIndexes  *RoundIndexSet `protobuf:"bytes,6,opt,name=batch_indexes,json=batchIndexes,proto3" json:"batch_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +332,20 @@ func (x *WatchDecisionsResponse) GetBroadcastIndex() *Signed {
 func (x *WatchDecisionsResponse) GetRoundKey() []byte {
 	if x != nil {
 		return x.RoundKey
+	}
+	return nil
+}
+
+func (x *WatchDecisionsResponse) GetRoundIndexes() *RoundIndexSet {
+	if x != nil {
+		return x.RoundIndexes
+	}
+	return nil
+}
+
+func (x *WatchDecisionsResponse) GetBatchIndexes() *RoundIndexSet {
+	if x != nil {
+		return x.BatchIndexes
 	}
 	return nil
 }
@@ -1091,7 +1109,7 @@ var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xbb\x02\n" +
+	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x19hush/v1/round_index.proto\"\xbb\x02\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -1111,17 +1129,19 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12'\n" +
-	"\x0fannounced_round\x18\x03 \x01(\x04R\x0eannouncedRound\"\x8d\x01\n" +
+	"\x0fannounced_round\x18\x03 \x01(\x04R\x0eannouncedRound\"\x89\x01\n" +
 	"\x15WatchDecisionsRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\x12!\n" +
-	"\fwith_indexes\x18\x02 \x01(\bR\vwithIndexes\x120\n" +
-	"\x14starts_after_digests\x18\x03 \x01(\bR\x12startsAfterDigests\"\xc7\x01\n" +
+	"\fwith_indexes\x18\x02 \x01(\bR\vwithIndexes\x12,\n" +
+	"\x12with_round_indexes\x18\x03 \x01(\bR\x10withRoundIndexes\"\xc1\x02\n" +
 	"\x16WatchDecisionsResponse\x12+\n" +
 	"\bdecision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bdecision\x12)\n" +
 	"\aindexes\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\aindexes\x128\n" +
 	"\x0fbroadcast_index\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\x0ebroadcastIndex\x12\x1b\n" +
-	"\tround_key\x18\x04 \x01(\fR\broundKey\"\x1b\n" +
+	"\tround_key\x18\x04 \x01(\fR\broundKey\x12;\n" +
+	"\rround_indexes\x18\x05 \x01(\v2\x16.hush.v1.RoundIndexSetR\froundIndexes\x12;\n" +
+	"\rbatch_indexes\x18\x06 \x01(\v2\x16.hush.v1.RoundIndexSetR\fbatchIndexes\"\x1b\n" +
 	"\x19GetLastOpenedRoundRequest\"2\n" +
 	"\x1aGetLastOpenedRoundResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\")\n" +
@@ -1214,34 +1234,37 @@ var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*AnswerRecord)(nil),               // 17: hush.v1.AnswerRecord
 	(*WriteAnswersResponse)(nil),       // 18: hush.v1.WriteAnswersResponse
 	(*Signed)(nil),                     // 19: hush.v1.Signed
+	(*RoundIndexSet)(nil),              // 20: hush.v1.RoundIndexSet
 }
 var file_hush_v1_mailbox_proto_depIdxs = []int32{
 	1,  // 0: hush.v1.Index.losses:type_name -> hush.v1.AcceptedLoss
 	19, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
 	19, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
 	19, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
-	19, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
-	13, // 5: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
-	17, // 6: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
-	2,  // 7: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
-	6,  // 8: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
-	8,  // 9: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
-	4,  // 10: hush.v1.MailboxRounds.GetLastOpenedRound:input_type -> hush.v1.GetLastOpenedRoundRequest
-	11, // 11: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
-	16, // 12: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
-	14, // 13: hush.v1.MailboxAnswers.ListUnusedShards:input_type -> hush.v1.ListUnusedShardsRequest
-	3,  // 14: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
-	7,  // 15: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
-	9,  // 16: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
-	5,  // 17: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
-	12, // 18: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
-	18, // 19: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
-	15, // 20: hush.v1.MailboxAnswers.ListUnusedShards:output_type -> hush.v1.ListUnusedShardsResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	20, // 4: hush.v1.WatchDecisionsResponse.round_indexes:type_name -> hush.v1.RoundIndexSet
+	20, // 5: hush.v1.WatchDecisionsResponse.batch_indexes:type_name -> hush.v1.RoundIndexSet
+	19, // 6: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
+	13, // 7: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
+	17, // 8: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
+	2,  // 9: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
+	6,  // 10: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
+	8,  // 11: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
+	4,  // 12: hush.v1.MailboxRounds.GetLastOpenedRound:input_type -> hush.v1.GetLastOpenedRoundRequest
+	11, // 13: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
+	16, // 14: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
+	14, // 15: hush.v1.MailboxAnswers.ListUnusedShards:input_type -> hush.v1.ListUnusedShardsRequest
+	3,  // 16: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
+	7,  // 17: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
+	9,  // 18: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
+	5,  // 19: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
+	12, // 20: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
+	18, // 21: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
+	15, // 22: hush.v1.MailboxAnswers.ListUnusedShards:output_type -> hush.v1.ListUnusedShardsResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_proto_init() }
@@ -1250,6 +1273,7 @@ func file_hush_v1_mailbox_proto_init() {
 		return
 	}
 	file_hush_v1_directory_proto_init()
+	file_hush_v1_round_index_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -271,7 +271,7 @@ type ServerFrame struct {
 	// The signed Decision that settles the round of this frame's replies or refusal. It is of a
 	// later round if the mailbox tier never learned of that one.
 	Decisions []*Signed `protobuf:"bytes,6,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	// Signed Indexes, contiguous for each bucket.
+	// Signed Indexes of the member's bucket, for rounds that have no digest.
 	Indexes []*Signed `protobuf:"bytes,7,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	Replies *Replies  `protobuf:"bytes,8,opt,name=replies,proto3" json:"replies,omitempty"`
 	// The signed MemberCertificates of a JoinRequest's accepted requests, in order. If one was
@@ -293,7 +293,8 @@ type ServerFrame struct {
 	// The answer to ClientFrame.chunks.
 	ChunkReplies *LaneReplies `protobuf:"bytes,50,opt,name=chunk_replies,json=chunkReplies,proto3" json:"chunk_replies,omitempty"`
 	// A signed Digest, which takes the place of the indexes of its rounds.
-	Digest *Signed `protobuf:"bytes,17,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest     *Signed     `protobuf:"bytes,17,opt,name=digest,proto3" json:"digest,omitempty"`
+	RoundIndex *RoundIndex `protobuf:"bytes,18,opt,name=round_index,json=roundIndex,proto3" json:"round_index,omitempty"`
 	// With Welcome, and with the refusal of a submission: the member's directory.SlotBudget. 0 is full.
 	SlotBudget uint64 `protobuf:"varint,40,opt,name=slot_budget,json=slotBudget,proto3" json:"slot_budget,omitempty"`
 	// With warned_unix_ms.
@@ -449,6 +450,13 @@ func (x *ServerFrame) GetChunkReplies() *LaneReplies {
 func (x *ServerFrame) GetDigest() *Signed {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetRoundIndex() *RoundIndex {
+	if x != nil {
+		return x.RoundIndex
 	}
 	return nil
 }
@@ -1319,7 +1327,7 @@ var File_hush_v1_member_proto protoreflect.FileDescriptor
 
 const file_hush_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x15hush/v1/traffic.proto\"\x95\x03\n" +
+	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x19hush/v1/round_index.proto\x1a\x15hush/v1/traffic.proto\"\x95\x03\n" +
 	"\vClientFrame\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.hush.v1.JoinRequestH\x00R\x04join\x12&\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0e.hush.v1.HelloH\x00R\x05hello\x125\n" +
@@ -1331,7 +1339,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectory\x12-\n" +
 	"\x05reads\x18\a \x01(\v2\x17.hush.v1.LaneSubmissionR\x05reads\x12/\n" +
 	"\x06chunks\x18\x1e \x01(\v2\x17.hush.v1.LaneSubmissionR\x06chunksB\a\n" +
-	"\x05frame\"\xf9\x06\n" +
+	"\x05frame\"\xaf\a\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1351,7 +1359,9 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\rstalled_round\x18\x0e \x01(\x04R\fstalledRound\x12*\n" +
 	"\x05pages\x18\x0f \x01(\v2\x14.hush.v1.LaneRepliesR\x05pages\x129\n" +
 	"\rchunk_replies\x182 \x01(\v2\x14.hush.v1.LaneRepliesR\fchunkReplies\x12'\n" +
-	"\x06digest\x18\x11 \x01(\v2\x0f.hush.v1.SignedR\x06digest\x12\x1f\n" +
+	"\x06digest\x18\x11 \x01(\v2\x0f.hush.v1.SignedR\x06digest\x124\n" +
+	"\vround_index\x18\x12 \x01(\v2\x13.hush.v1.RoundIndexR\n" +
+	"roundIndex\x12\x1f\n" +
 	"\vslot_budget\x18( \x01(\x04R\n" +
 	"slotBudget\x12+\n" +
 	"\awarning\x18\x1e \x01(\v2\x11.hush.v1.SanctionR\awarning\x121\n" +
@@ -1470,6 +1480,7 @@ var file_hush_v1_member_proto_goTypes = []any{
 	(*LaneSubmission)(nil), // 16: hush.v1.LaneSubmission
 	(*PublicState)(nil),    // 17: hush.v1.PublicState
 	(*LaneReplies)(nil),    // 18: hush.v1.LaneReplies
+	(*RoundIndex)(nil),     // 19: hush.v1.RoundIndex
 }
 var file_hush_v1_member_proto_depIdxs = []int32{
 	3,  // 0: hush.v1.ClientFrame.join:type_name -> hush.v1.JoinRequest
@@ -1492,18 +1503,19 @@ var file_hush_v1_member_proto_depIdxs = []int32{
 	18, // 17: hush.v1.ServerFrame.pages:type_name -> hush.v1.LaneReplies
 	18, // 18: hush.v1.ServerFrame.chunk_replies:type_name -> hush.v1.LaneReplies
 	15, // 19: hush.v1.ServerFrame.digest:type_name -> hush.v1.Signed
-	12, // 20: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
-	15, // 21: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
-	15, // 22: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
-	15, // 23: hush.v1.Receipt.root:type_name -> hush.v1.Signed
-	0,  // 24: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
-	12, // 25: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
-	15, // 26: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 20: hush.v1.ServerFrame.round_index:type_name -> hush.v1.RoundIndex
+	12, // 21: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
+	15, // 22: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
+	15, // 23: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
+	15, // 24: hush.v1.Receipt.root:type_name -> hush.v1.Signed
+	0,  // 25: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
+	12, // 26: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
+	15, // 27: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_member_proto_init() }
@@ -1512,6 +1524,7 @@ func file_hush_v1_member_proto_init() {
 		return
 	}
 	file_hush_v1_directory_proto_init()
+	file_hush_v1_round_index_proto_init()
 	file_hush_v1_traffic_proto_init()
 	file_hush_v1_member_proto_msgTypes[0].OneofWrappers = []any{
 		(*ClientFrame_Join)(nil),

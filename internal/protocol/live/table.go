@@ -8,14 +8,22 @@ import (
 	"hushmarket.example/hush/internal/crypto/xorpir"
 )
 
-// Limits bounds the rows of a kind of segment, and of a window of them.
+// Limits bounds the rows of a kind of segment, and of a window of them. A window of minWindowSegmentCount may exceed the latter.
 type Limits struct{ SegmentRowCount, WindowRowCount int }
 
 // The limits of the two parts of a table. They bound a query's size, and the work of answering it.
 var (
 	BucketLimits    = Limits{SegmentRowCount: 256, WindowRowCount: 512}
-	BroadcastLimits = Limits{SegmentRowCount: 512, WindowRowCount: 1024}
+	BroadcastLimits = Limits{SegmentRowCount: 1536, WindowRowCount: 1024}
 )
+
+// minWindowSegmentCount gives each row two rounds of queries. Only a burst pays for the larger table.
+const minWindowSegmentCount = 2
+
+// IsExceeded reports whether a window cannot hold segmentCount segments that take rowCount rows of a table.
+func (l Limits) IsExceeded(segmentCount, rowCount int) bool {
+	return rowCount > l.WindowRowCount && segmentCount > minWindowSegmentCount
+}
 
 // CountTableRows returns the rows that a segment takes in a table, where rows of zeros complete its last group.
 func CountTableRows(segmentRowCount int) int {
@@ -28,7 +36,7 @@ func TrimWindow[S any](segments []S, limits Limits, countRows func(S) int) []S {
 	segments = segments[max(len(segments)-MaxWindowSegmentCount, 0):]
 	rowCount := 0
 	for index, segment := range slices.Backward(segments) {
-		if rowCount += CountTableRows(countRows(segment)); rowCount > limits.WindowRowCount {
+		if rowCount += CountTableRows(countRows(segment)); limits.IsExceeded(len(segments)-index, rowCount) {
 			return segments[index+1:]
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/protocol/invite"
 	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/protocol/roundindex"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -188,7 +189,9 @@ func checkIndexes(t *testing.T, member *testMember) {
 			}
 			nextRound = lastRound + 1
 		}
-		frame := link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Indexes != nil || frame.Digest != nil })
+		frame := link.takeFrame(func(frame *hushpb.ServerFrame) bool {
+			return frame.RoundIndex != nil || frame.Digest != nil || frame.Indexes != nil
+		})
 		if document := new(hushpb.Digest); frame.Digest != nil {
 			testutil.RequireNoError(t, network.Verify(directory.Mailbox, frame.Digest, document))
 			hints := testutil.RequireValue(digest.NewSpans(network).Parse(document))
@@ -196,9 +199,17 @@ func checkIndexes(t *testing.T, member *testMember) {
 				return hints.Contains(write.address)
 			})
 		}
-		for _, signed := range frame.Indexes {
-			index := new(hushpb.Index)
-			testutil.RequireNoError(t, network.Verify(directory.Mailbox, signed, index))
+		indexes := make([]*hushpb.Index, len(frame.Indexes))
+		for position, signed := range frame.Indexes {
+			indexes[position] = new(hushpb.Index)
+			testutil.RequireNoError(t, network.Verify(directory.Mailbox, signed, indexes[position]))
+		}
+		if statement := new(hushpb.RoundIndexStatement); frame.RoundIndex != nil {
+			signed := testutil.RequireValue(roundindex.ListStatements(link.store, frame.RoundIndex))[0]
+			testutil.RequireNoError(t, network.Verify(directory.Mailbox, signed, statement))
+			indexes = append(indexes, testutil.RequireValue(hushpb.Unmarshal[hushpb.Index](statement.Index)))
+		}
+		for _, index := range indexes {
 			advance(index.Bucket, index.FirstRound, index.LastRound, func(write *testSubmission) bool {
 				return slices.ContainsFunc(testutil.RequireValue(directory.SplitIndex(index)), func(hints directory.RoundHints) bool {
 					return hints.Round == write.Round && bytes.Contains(hints.Hints, write.hint[:])

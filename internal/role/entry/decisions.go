@@ -54,7 +54,7 @@ func (f *decisionFeed) followDecisions(ctx context.Context, withIndexes bool, pu
 		IdleTimeout: f.env.Network.RoundInterval + streamIdleMargin,
 		RetryDelay:  resubscribeDelay,
 		BuildRequest: func() *hushpb.WatchDecisionsRequest {
-			return &hushpb.WatchDecisionsRequest{AfterRound: f.getNewest().GetRound(), WithIndexes: withIndexes, StartsAfterDigests: withIndexes}
+			return &hushpb.WatchDecisionsRequest{AfterRound: f.getNewest().GetRound(), WithRoundIndexes: withIndexes}
 		},
 		Handle: func(verified *hushpb.Decision, response *hushpb.WatchDecisionsResponse) error {
 			next := decision{verified, response.Decision}

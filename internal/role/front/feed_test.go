@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/hintcode"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/role/share"
@@ -158,7 +159,11 @@ func TestOffersReproduceTheWindows(t *testing.T) {
 		applyOffer := func(windows *[2][]*hushpb.LiveHints, offer *hushpb.LiveOffer) {
 			for kind, added := range [][]*hushpb.LiveHints{offer.BucketSegments, offer.BroadcastSegments} {
 				for _, hints := range added {
-					windows[kind] = live.TrimWindow(append(windows[kind], &hushpb.LiveHints{Age: offer.Round - hints.Age, Hints: hints.Hints}),
+					decoded := hints.Hints
+					if kind == broadcastFetch {
+						decoded, _, _ = hintcode.Decode(nil, hints.CodedHints) // The comparison below fails after an error.
+					}
+					windows[kind] = live.TrimWindow(append(windows[kind], &hushpb.LiveHints{Age: offer.Round - hints.Age, Hints: decoded}),
 						[]live.Limits{live.BucketLimits, live.BroadcastLimits}[kind], func(hints *hushpb.LiveHints) int { return len(hints.Hints) / live.HintSize })
 				}
 				if !slices.EqualFunc(windows[kind], current.windows[windowKey{isBroadcast: kind == broadcastFetch}], func(hints *hushpb.LiveHints, held *segment) bool {

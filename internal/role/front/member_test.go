@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/crypto/hpkebatch"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hintcode"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/protocol/memberlink"
@@ -281,6 +282,7 @@ func (r *reader) getState() (frontName string, emptyCount int) {
 type hintedSegment struct {
 	round, directorySerial uint64
 	hints                  []byte
+	droppedBits            uint8
 }
 
 type requestedRow struct {
@@ -395,7 +397,13 @@ func (c *liveConnection) handleOffer(offer *hushpb.LiveOffer) ([]proto.Message, 
 	c.lastRound = offer.Round
 	for index, added := range [][]*hushpb.LiveHints{offer.BucketSegments, offer.BroadcastSegments} {
 		for _, hints := range added {
-			segment := hintedSegment{offer.Round - hints.Age, offer.DirectorySerial, hints.Hints}
+			segment := hintedSegment{offer.Round - hints.Age, offer.DirectorySerial, hints.Hints, 0}
+			if index == 1 {
+				var err error
+				if segment.hints, segment.droppedBits, err = hintcode.Decode(nil, hints.CodedHints); err != nil {
+					return nil, err
+				}
+			}
 			if hints.DirectorySerial != 0 {
 				segment.directorySerial = hints.DirectorySerial
 			}
@@ -426,7 +434,9 @@ func (c *liveConnection) buildQuery(offer *hushpb.LiveOffer, isExtra bool) *hush
 		hints := slices.Collect(slices.Chunk(segment.hints, live.HintSize))
 		for _, mailbox := range c.mailboxes {
 			id, expected := rowID{mailbox.address, segment.round}, live.DeriveHintKey(mailbox.address).ComputeHint(segment.round, 0)
-			index := slices.IndexFunc(hints, func(hint []byte) bool { return bytes.Equal(hint, expected[:]) })
+			index := slices.IndexFunc(hints, func(hint []byte) bool {
+				return (binary.BigEndian.Uint32(hint)^binary.BigEndian.Uint32(expected[:]))>>segment.droppedBits == 0
+			})
 			if _, isVerified := c.rows[id]; index >= 0 && !isVerified && c.requested[id] == nil && len(query.rows) < live.SlotCount {
 				c.requested[id], selected[len(query.rows)] = &requestedRow{rowID: id, directorySerial: segment.directorySerial}, rowCount+index
 				query.rows = append(query.rows, c.requested[id])

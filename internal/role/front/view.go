@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/hintcode"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/role/share"
@@ -69,6 +70,9 @@ func (v *view) buildOffer(segments map[windowKey][]*segment, bucket windowKey) *
 	describeSegments := func(key windowKey) (descriptions []*hushpb.LiveHints) {
 		for _, segment := range segments[key] {
 			hints := &hushpb.LiveHints{Age: v.round - segment.plan.Round, Hints: segment.hints}
+			if key.isBroadcast {
+				hints.Hints, hints.CodedHints = nil, hintcode.Encode(segment.hints)
+			}
 			if segment.plan.DirectorySerial != v.directorySerial {
 				hints.DirectorySerial = segment.plan.DirectorySerial
 			}

@@ -33,7 +33,8 @@ type Control struct {
 	// releasedRound is the newest decided round that the entry is known to hold. group.changed is broadcast after it increases.
 	releasedRound   atomic.Uint64
 	releaseDuration prometheus.Histogram
-	indexes         indexCache
+	indexes         roundCache[[]*hushpb.Signed]
+	roundIndexes    roundCache[roundIndexSets]
 	disks           diskReports
 	chunkHoldings   chunkHoldings
 	// indexLookupSlots leaves half of the cores to rounds when many members return at once.

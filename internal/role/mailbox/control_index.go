@@ -3,8 +3,10 @@ package mailbox
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,19 +15,20 @@ import (
 	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/roundindex"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
 	"hushmarket.example/hush/internal/role/mailbox/publishing"
 )
 
-// indexCache holds the signed indexes of the newest requested round, which all live streams share.
-type indexCache struct {
+// roundCache holds what is signed for the newest requested round, which all live streams share.
+type roundCache[T any] struct {
 	mutex sync.Mutex
 	round uint64
-	load  func() ([]*hushpb.Signed, error)
+	load  func() (T, error)
 }
 
-func (c *indexCache) getIndexes(round uint64, build func() ([]*hushpb.Signed, error)) ([]*hushpb.Signed, error) {
+func (c *roundCache[T]) getValue(round uint64, build func() (T, error)) (T, error) {
 	c.mutex.Lock()
 	if round > c.round {
 		c.round, c.load = round, sync.OnceValues(build)
@@ -37,6 +40,9 @@ func (c *indexCache) getIndexes(round uint64, build func() ([]*hushpb.Signed, er
 	return build()
 }
 
+// roundIndexSets holds a WatchDecisionsResponse's round_indexes and batch_indexes.
+type roundIndexSets [2]*hushpb.RoundIndexSet
+
 func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, stream grpc.ServerStreamingServer[hushpb.WatchDecisionsResponse]) error {
 	afterRound := request.AfterRound
 	if afterRound == 0 {
@@ -46,7 +52,7 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 		if err := s.waitForRelease(stream.Context(), 1); err != nil {
 			return err
 		}
-		if afterRound = s.releasedRound.Load() - 1; request.StartsAfterDigests {
+		if afterRound = s.releasedRound.Load() - 1; request.WithRoundIndexes {
 			afterRound = digest.NewSpans(s.env.Network).FindIssueRound(afterRound)
 		}
 	}
@@ -65,13 +71,20 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 			Decision: s.env.Network.Sign(s.env.IdentityKey, decision), RoundKey: publishing.ReleaseKey(s.env.Network, s.env.IdentityKey, decision),
 		}
 		if request.WithIndexes {
-			indexes, err := s.indexes.getIndexes(decision.Round, func() ([]*hushpb.Signed, error) { return s.signRoundIndexes(decision) })
+			indexes, err := s.indexes.getValue(decision.Round, func() ([]*hushpb.Signed, error) { return s.signIndexes(decision) })
 			if err != nil {
 				return err
 			}
 			if len(indexes) > 0 {
 				response.Indexes, response.BroadcastIndex = indexes[:len(indexes)-1], indexes[len(indexes)-1]
 			}
+		}
+		if request.WithRoundIndexes {
+			sets, err := s.roundIndexes.getValue(decision.Round, func() (roundIndexSets, error) { return s.signRoundIndexes(decision) })
+			if err != nil {
+				return err
+			}
+			response.RoundIndexes, response.BatchIndexes = sets[0], sets[1]
 		}
 		if err := stream.Send(response); err != nil {
 			return err
@@ -80,7 +93,27 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 	}
 }
 
-func (c *Control) signRoundIndexes(decision *hushpb.Decision) ([]*hushpb.Signed, error) {
+// signRoundIndexes signs the decision's own indexes and those of its batch concurrently, because the entry waits for both.
+func (c *Control) signRoundIndexes(decision *hushpb.Decision) (sets roundIndexSets, err error) {
+	var batch [][]*hushpb.Index
+	if err := c.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
+		batch = controlstate.ListNewestIndexes(reader, head, decision, roundindex.BatchSize)
+	}); err != nil || len(batch) == 0 {
+		return sets, err
+	}
+	var signers errgroup.Group
+	signers.Go(func() (err error) {
+		if merged := roundindex.MergeBatch(batch); merged != nil {
+			sets[1], err = roundindex.Sign(c.env.Network, c.env.IdentityKey, merged)
+		}
+		return err
+	})
+	sets[0], err = roundindex.Sign(c.env.Network, c.env.IdentityKey, batch[len(batch)-1])
+	err = errors.Join(err, signers.Wait())
+	return sets, err
+}
+
+func (c *Control) signIndexes(decision *hushpb.Decision) ([]*hushpb.Signed, error) {
 	var indexes []*hushpb.Index
 	if err := c.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
 		if controlstate.HasRoundHints(head, decision.Round) {

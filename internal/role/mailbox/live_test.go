@@ -111,7 +111,7 @@ func TestFloodsAreCappedAndRaiseTheLevel(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 2)
 	h.runRounds(2)
-	floods := [][]mailboxtest.Operation{h.generateFlood(0, 20, 40), h.generateFlood(1, 1, 100), nil, nil, h.generateFlood(onion.BucketBroadcast, 20, 40)}
+	floods := [][]mailboxtest.Operation{h.generateFlood(0, 20, 40), h.generateFlood(1, 1, 100), nil, nil, h.generateFlood(onion.BucketBroadcast, 60, 40)}
 	var operations []mailboxtest.Operation
 	for _, flood := range floods {
 		operations = append(operations, flood...)

@@ -179,7 +179,7 @@ func (s *Service) fillWindow(window []*Segment, references []*hushpb.SegmentRefe
 				continue
 			}
 		}
-		if rowCount += live.CountTableRows(window[index].RowCount); rowCount > limits.WindowRowCount {
+		if rowCount += live.CountTableRows(window[index].RowCount); limits.IsExceeded(len(window), rowCount) {
 			return false, errors.New("a window exceeds its row limit")
 		}
 	}
