@@ -100,7 +100,7 @@ const (
 	TypeOpen Type = "open"
 	// TypeOpenTraffic is the Size in IP bytes, both ways, of one of Member's finished opens, whose length is in Latency.
 	TypeOpenTraffic Type = "open_traffic"
-	// TypeAbsenceTraffic is the Size of the indexes that the slice's members downloaded for absences of Latency in all.
+	// TypeAbsenceTraffic is the computed Size of the digests for an absence of Latency, in a production network.
 	TypeAbsenceTraffic Type = "absence_traffic"
 	// TypeError is an unexpected error from a client or a fault: Member, Detail.
 	TypeError Type = "error"

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,11 +12,13 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/bench/digestsize"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/digest"
 )
 
 // drainConnectInterval spaces the connections of the phones that the drain opens.
@@ -151,10 +154,17 @@ func (g *Generator) recordPhoneTraffic() {
 			if open.At+open.Duration < g.Plan.Workload.SumDurations() {
 				size := byteCounts[wan.GetPhoneAddress(open.AddressNumber)] + byteCounts[wan.GetPhoneAddress(open.AddressNumber+1)]
 				g.members[member].recordEvent(history.Event{Type: history.TypeOpenTraffic, Size: size, Latency: open.Duration})
+				g.recordAbsenceTraffic(open.Absence)
 			}
 		}
 	}
-	if size, roundCount := g.Shared.CountAbsenceIndexes(); roundCount > 0 {
-		g.History.RecordEvent(history.Event{Type: history.TypeAbsenceTraffic, Size: size, Latency: time.Duration(roundCount) * g.Network.RoundInterval})
-	}
+}
+
+// recordAbsenceTraffic records the computed IP bytes of a production network's digests, for an absence that ends at a random time of day.
+func (g *Generator) recordAbsenceTraffic(absence time.Duration) {
+	const headerFactor = 1.07 // TLS, TCP and IP, with acknowledgements.
+	spans := digest.NewSpans(g.Network)
+	firstRound := spans.DayRounds + rand.Uint64N(spans.DayRounds)
+	size := digestsize.Production.ComputeSize(spans, g.Network.RoundInterval, firstRound, firstRound+g.Network.CountRounds(absence))
+	g.History.RecordEvent(history.Event{Type: history.TypeAbsenceTraffic, Size: uint64(headerFactor * float64(size.Bucket+size.Group)), Latency: absence})
 }

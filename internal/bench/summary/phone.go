@@ -20,7 +20,7 @@ type PhoneData struct {
 	KilobytesPerOpen float64 `json:"kb_per_open"`
 	MegabytesPerHour float64 `json:"mb_per_hour"`
 	// MonthlyMegabytes applies that line to 30 days of workload.OpensPerDay and workload.OpenTimePerDay, and adds
-	// AbsenceMegabytes: the indexes of the rest of those days, at the bytes per round that returning phones downloaded.
+	// AbsenceMegabytes: the digests of the rest of those days, computed for the phones' absences in a production network.
 	MonthlyMegabytes float64 `json:"monthly_mb"`
 	AbsenceMegabytes float64 `json:"absence_mb"`
 }

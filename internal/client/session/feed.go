@@ -99,12 +99,7 @@ func (f *roundFeed) handleDigest(signed *hushpb.Signed) error {
 	if err != nil {
 		return err
 	}
-	index := verified.expandRounds()
-	if len(index.Rounds) > maxPromptIndexRounds {
-		f.member.shared.absenceIndexSize.Add(uint64(len(signed.Payload) + len(signed.Signature)))
-		f.member.shared.absenceRoundCount.Add(uint64(len(index.Rounds)))
-	}
-	return f.deliverIndex(&verified.bucketIndex, index)
+	return f.deliverIndex(&verified.bucketIndex, verified.expandRounds())
 }
 
 // deliverIndex gives the Handler the rounds of index, the content of verified, that it has not yet seen.

@@ -45,8 +45,6 @@ type Shared struct {
 	// fillDuration is the newest timing.fillDuration of any session.
 	fillDuration atomic.Int64
 	skipsCatchUp atomic.Bool
-	// These are the results of CountAbsenceIndexes.
-	absenceIndexSize, absenceRoundCount atomic.Uint64
 
 	mutex sync.Mutex
 	store *directory.Store
@@ -73,12 +71,6 @@ func NewShared() *Shared {
 // it on while it connects members who stand for ones that have long been online, and so saves about 200
 // read slots for each. See journal/load-generator.md.
 func (s *Shared) SkipCatchUp(isSkipped bool) { s.skipsCatchUp.Store(isSkipped) }
-
-// CountAbsenceIndexes returns the bytes and the committed rounds of the long indexes that the sessions have received.
-// A load generator extrapolates the cost of real absences from them.
-func (s *Shared) CountAbsenceIndexes() (size, roundCount uint64) {
-	return s.absenceIndexSize.Load(), s.absenceRoundCount.Load()
-}
 
 // openStore returns the store of the network with the given genesis.
 func (s *Shared) openStore(genesis []byte) (*directory.Store, error) {

@@ -87,7 +87,7 @@ func (t *Table) matchRetainedIndexes(r *Reader, retained []session.Index, firstR
 		}
 		for _, hints := range index.Rounds {
 			if firstRound <= hints.Round && hints.Round <= lastRound {
-				matcher.Match(hints.Round, hints.Hints, func(int, bool) { t.probeDays(r, hints.Round, hints.Round) })
+				matcher.Match(hints, func(int, bool) { t.probeDays(r, hints.Round, hints.Round) })
 			}
 		}
 	}

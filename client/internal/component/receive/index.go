@@ -142,7 +142,7 @@ func (f *IndexFollower) matchHints(index session.Index, previousRound uint64) {
 		if hints.Round <= previousRound {
 			continue
 		}
-		readers.Matcher.Match(hints.Round, hints.Hints, func(keyIndex int, isDaily bool) {
+		readers.Matcher.Match(hints, func(keyIndex int, isDaily bool) {
 			if r := readers.List[keyIndex]; (isDaily || r.Kind == schema.ChannelContact) && f.readPolicy.FindReaderBlockEnd(r, hints.Round) == 0 {
 				f.readers.UpdateCursor(r, channel.FindPeriod(f.Network, hints.Round, isDaily), func(cursor *channel.Cursor) {
 					cursor.AddHint(hints.Round)

@@ -57,6 +57,8 @@ func (p Padding) getPlannedLoad(load *Load, bucketCount int) int64 {
 // ComputeLevel returns the size to which each of bucketCount buckets is padded. At the planned load, independent
 // writes reach it in fewer than 1 in 20,000 rounds.
 func (p Padding) ComputeLevel(load *Load, bucketCount int) int {
-	mean := float64(p.getPlannedLoad(load, bucketCount)) / loadScale / float64(bucketCount)
-	return int(math.Ceil(mean + 4*math.Sqrt(mean) + 3))
+	return ComputeCoveringLevel(float64(p.getPlannedLoad(load, bucketCount)) / loadScale / float64(bucketCount))
 }
+
+// ComputeCoveringLevel is ComputeLevel for a planned mean number of writes to one bucket.
+func ComputeCoveringLevel(mean float64) int { return int(math.Ceil(mean + 4*math.Sqrt(mean) + 3)) }
