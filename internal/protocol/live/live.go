@@ -31,7 +31,7 @@ const (
 	// MaxAddressRowCount bounds the rows of one address in one round.
 	MaxAddressRowCount = 64
 	// MaxWindowSegmentCount bounds the segments of a window.
-	MaxWindowSegmentCount = 32
+	MaxWindowSegmentCount = 16
 
 	// QueryTimeout is how much longer than a round interval an offer accepts a query.
 	QueryTimeout = 1500 * time.Millisecond
