@@ -1,7 +1,6 @@
 package digest
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 
@@ -70,7 +69,7 @@ func (s Spans) computeGroupLevel(roundCount uint64, hintCount int) int {
 // addHints derives the salt and the dummies from the secret and from all content. So a repeated build gives the same
 // bytes, and a build with other content, as after a rollback, shares neither its real hints nor its dummies.
 func (d Draft) addHints(document *hushpb.Digest, maxCount int, computeSize func(mailboxCount, extraCount int) int) *hushpb.Digest {
-	slices.SortFunc(d.Tokens, func(a, b Token) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(d.Tokens, CompareTokens)
 	tokens := make([]byte, 0, len(d.Tokens)*TokenSize)
 	for index := range d.Tokens {
 		if index == 0 || d.Tokens[index] != d.Tokens[index-1] {

@@ -6,6 +6,7 @@
 package digest
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -51,6 +52,9 @@ func DeriveToken(address [onion.AddressSize]byte) Token {
 	hash := sha256.Sum256(append(append(make([]byte, 0, 64), labelToken...), address[:]...))
 	return Token(hash[:])
 }
+
+// CompareTokens orders tokens by their bytes.
+func CompareTokens(a, b Token) int { return bytes.Compare(a[:], b[:]) }
 
 // Hints is the set of mailboxes that a digest lists. It is immutable.
 type Hints struct {

@@ -73,6 +73,16 @@ func (s *indexSource) findIssueRound(cursor *indexCursor) uint64 {
 	return s.spans.FindBackgroundIssueRound(s.issueRound.Load())
 }
 
+// loadEarlierDays loads the group digests of the days before issueRound, newest first, so that no member waits for their
+// builds. It ends at an error, and leaves the rest to the members' requests.
+func (s *indexSource) loadEarlierDays(ctx context.Context, issueRound uint64) {
+	for end := s.spans.FindDay(issueRound).FirstRound; end > 0 && end+s.maxAgeRounds > issueRound; end -= s.spans.DayRounds {
+		if _, err := s.digests.getGroupSpan(ctx, end-1, issueRound); err != nil {
+			return
+		}
+	}
+}
+
 // getProgress returns a value that increases with each issue and each decided round.
 func (s *indexSource) getProgress() uint64 { return s.issueRound.Load() + s.rounds.addedCount.Load() }
 
@@ -167,7 +177,9 @@ func (p *indexPublisher) followIssues(ctx context.Context) {
 			_ = notify.Sleep(ctx, retryInterval)
 			continue
 		}
-		source.issueRound.Store(issueRound)
+		if isFirst := source.issueRound.Swap(issueRound) == 0; isFirst {
+			p.workers.Go(func() { source.loadEarlierDays(ctx, issueRound) })
+		}
 		p.visitSubscribers(ctx, func(*connection) {})
 	}
 }

@@ -107,6 +107,9 @@ func TestRestartedReplicaFetchesHistoryOnceAndHidesItsStart(t *testing.T) {
 	source, fake := newTestIndexSource()
 	lastRound := 5*testSpans.DayRounds + 139
 	source.publishIssue(t, lastRound)
+	if source.loadEarlierDays(t.Context(), lastRound); fake.issueCount != 1+3 {
+		t.Errorf("the replica has loaded %d issues, expected the newest and those of 3 days", fake.issueCount)
+	}
 	checkReturn(t, source, newIndexRequest(lastRound-5555), lastRound-5555, lastRound)
 	if firstRound := fake.historyFetches[0].FirstRound; firstRound%(historyBlockSpans*testSpans.LongRounds) != 0 {
 		t.Errorf("the first request starts at round %d, expected the start of a block", firstRound)

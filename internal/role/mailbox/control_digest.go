@@ -19,31 +19,56 @@ import (
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
 )
 
-// cachedIssueCount covers what the entry's replicas ask for after they restart together: a long span's issues, and each day's last.
-const cachedIssueCount = 64
+const (
+	// cachedIssueCount covers a long span's issues, which an entry replica asks for again after a restart.
+	cachedIssueCount = 24
+	// cachedDayCount covers the retention period.
+	cachedDayCount = 33
+)
+
+// issueCache holds one kind of digests of some issues, by their last round.
+type issueCache struct {
+	loads *lru.Cache[uint64, func() ([]*hushpb.DigestSpan, error)]
+}
+
+func newIssueCache(capacity int) issueCache {
+	loads, _ := lru.New[uint64, func() ([]*hushpb.DigestSpan, error)](capacity) // It fails only for a size below 1.
+	return issueCache{loads}
+}
+
+// getSpans calls build once for all callers, and again after an error.
+func (c issueCache) getSpans(lastRound uint64, build func() ([]*hushpb.DigestSpan, error)) ([]*hushpb.DigestSpan, error) {
+	load := sync.OnceValues(build)
+	if cached, isFound, _ := c.loads.PeekOrAdd(lastRound, load); isFound {
+		load = cached
+	}
+	spans, err := load()
+	if err != nil {
+		c.loads.Remove(lastRound)
+	}
+	return spans, err
+}
 
 // digestService signs digests for the entry, which caches them. An issue is built once for all of the entry's replicas.
 type digestService struct {
 	hushrpc.UnimplementedMailboxDigestsServer
 	*Control
-	config        controlstate.Config
-	issues        *lru.Cache[issueKey, func() ([]*hushpb.DigestSpan, error)]
-	buildDuration *prometheus.HistogramVec
-}
-
-type issueKey struct {
-	lastRound    uint64
-	omitsBuckets bool
+	config controlstate.Config
+	// days holds the group digests that end a day.
+	buckets, groups, days issueCache
+	buildDuration         *prometheus.HistogramVec
 }
 
 func newDigestService(control *Control, config controlstate.Config) *digestService {
-	issues, _ := lru.New[issueKey, func() ([]*hushpb.DigestSpan, error)](cachedIssueCount) // It fails only for a size below 1.
-	return &digestService{Control: control, config: config, issues: issues, buildDuration: promauto.With(control.env.Metrics).NewHistogramVec(
-		prometheus.HistogramOpts{
+	return &digestService{
+		Control: control, config: config,
+		buckets: newIssueCache(cachedIssueCount), groups: newIssueCache(cachedIssueCount), days: newIssueCache(cachedDayCount),
+		buildDuration: promauto.With(control.env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "hush_mailbox_digest_build_seconds",
-			Help:    "Time to build and sign an issue of digests, or to read and sign a bucket's history for an entry that has not cached it.",
+			Help:    "Time to build and sign an issue's digests of one kind, or a bucket's history for an entry that has not cached it.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
-		}, []string{"kind"})}
+		}, []string{"kind"}),
+	}
 }
 
 // waitForRound returns once this replica may sign what concerns the rounds up to round, which the entry knows to be decided.
@@ -62,25 +87,26 @@ func (s *digestService) GetIssuedDigests(request *hushpb.GetIssuedDigestsRequest
 	if err := s.waitForRound(stream.Context(), round); err != nil {
 		return err
 	}
-	key := issueKey{round, request.OmitsBuckets}
-	load := sync.OnceValues(func() ([]*hushpb.DigestSpan, error) {
-		return s.signSpans(context.Background(), "issue", func(reader *kv.Reader, head *controlstate.Head) []controlstate.SpanContent {
-			contents := s.config.ListGroupSpans(reader, head, round)
-			if !key.omitsBuckets {
-				contents = append(contents, s.config.ListBucketSpans(reader, head, round)...)
-			}
-			return contents
+	sendIssue := func(cache issueCache, kind string, list func(*kv.Reader, *controlstate.Head, uint64) []controlstate.SpanContent) error {
+		signed, err := cache.getSpans(round, func() ([]*hushpb.DigestSpan, error) {
+			// Other callers share the result, so this one's departure does not end the build.
+			return s.signSpans(context.Background(), kind, func(reader *kv.Reader, head *controlstate.Head) []controlstate.SpanContent {
+				return list(reader, head, round)
+			})
 		})
-	})
-	if cached, isFound, _ := s.issues.PeekOrAdd(key, load); isFound {
-		load = cached
+		if err != nil {
+			return err
+		}
+		return sendSpans(stream, signed)
 	}
-	signed, err := load()
-	if err != nil {
-		s.issues.Remove(key)
+	groups := s.groups
+	if spans.FindDay(round).LastRound == round {
+		groups = s.days
+	}
+	if err := sendIssue(groups, "groups", s.config.ListGroupSpans); err != nil || request.OmitsBuckets {
 		return err
 	}
-	return sendSpans(stream, signed)
+	return sendIssue(s.buckets, "buckets", s.config.ListBucketSpans)
 }
 
 func (s *digestService) GetBucketDigests(request *hushpb.GetBucketDigestsRequest, stream grpc.ServerStreamingServer[hushpb.DigestSpan]) error {

@@ -37,7 +37,8 @@ type digestHistory struct {
 
 func newDigestHistory(t testing.TB, spans digest.Spans, seed uint64) *digestHistory {
 	config := controlstate.Config{
-		RetentionRounds: 6 * controlstate.SegmentRounds, Padding: controlstate.DerivePadding(time.Second), Spans: spans, MinDigestLoad: 256,
+		RetentionRounds: 6*controlstate.SegmentRounds + spans.DayRounds,
+		Padding:         controlstate.DerivePadding(time.Second), Spans: spans, MinDigestLoad: 256,
 	}
 	return &digestHistory{
 		Machine: mailboxtest.NewMachine[controlstate.Head](t, config.Apply), t: t, config: config, random: rand.New(rand.NewPCG(seed, 2)),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -170,11 +171,17 @@ func (c Config) ListGroupSpans(reader *kv.Reader, head *Head, lastRound uint64) 
 			lastWriteRounds[digest.Token(token)] = round
 		}
 	}
+	// Each digest sorts its tokens, which is fast if they already are.
+	tokens := slices.SortedFunc(maps.Keys(lastWriteRounds), digest.CompareTokens)
+	rounds := make([]uint64, len(tokens))
+	for index, token := range tokens {
+		rounds[index] = lastWriteRounds[token]
+	}
 	for _, span := range c.Spans.ListGroupSpans(lastRound) {
 		draft := digest.Draft{Secret: head.Digests.GetSecret(), Spans: c.Spans, Span: span}
-		for token, round := range lastWriteRounds {
+		for index, round := range rounds {
 			if round >= span.FirstRound {
-				draft.Tokens = append(draft.Tokens, token)
+				draft.Tokens = append(draft.Tokens, tokens[index])
 			}
 		}
 		// A shard can still have the records whose tokens this group has lost.
