@@ -39,7 +39,9 @@ func BenchmarkNetworkIdleTraffic(b *testing.B) {
 	for b.Loop() {
 		time.Sleep(time.Minute)
 	}
-	measureHour := func(usage client.DataUsage) float64 { return (countBytes(usage) - initial[usage]) / 1e6 / b.Elapsed().Hours() }
+	measureHour := func(usage client.DataUsage) float64 {
+		return (countBytes(usage) - initial[usage]) / 1e6 / b.Elapsed().Hours()
+	}
 	b.ReportMetric(measureHour(client.DataNormal), "normal-MB/hour")
 	b.ReportMetric(measureHour(client.DataLow), "low-MB/hour")
 	b.ReportMetric(24*measureHour(client.DataSaver), "saver-MB/day")

@@ -66,7 +66,8 @@ func TestHintsCountWrites(t *testing.T) {
 		matcher.Match(directory.RoundHints{Round: round}, nil)
 		matcher.DeleteKey(0)
 		matcher.Match(directory.RoundHints{Round: round + windowRounds - rapid.Uint64Max(3*windowRounds).Draw(t, "offset")}, nil)
-		matcher.Match(directory.RoundHints{Round: round, Hints: slices.Concat(slices.CompactFunc(hints, bytes.Equal)...)}, func(keyIndex int, isDaily bool) {
+		index := directory.RoundHints{Round: round, Hints: slices.Concat(slices.CompactFunc(hints, bytes.Equal)...)}
+		matcher.Match(index, func(keyIndex int, isDaily bool) {
 			if expected[isDaily]--; keyIndex != 1 {
 				t.Fatalf("the key index is %d, expected 1", keyIndex)
 			}

@@ -271,9 +271,8 @@ type WatchDecisionsResponse struct {
 	BroadcastIndex *Signed   `protobuf:"bytes,3,opt,name=broadcast_index,json=broadcastIndex,proto3" json:"broadcast_index,omitempty"`
 	// The key of the round's rows. Set only if the round committed.
 	RoundKey []byte `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
-	// With with_round_indexes: those of the same rounds as indexes, and if there is one, the batch that ends with them.
+	// With with_round_indexes: the short form of indexes and broadcast_index.
 	RoundIndexes  *RoundIndexSet `protobuf:"bytes,5,opt,name=round_indexes,json=roundIndexes,proto3" json:"round_indexes,omitempty"`
-	BatchIndexes  *RoundIndexSet `protobuf:"bytes,6,opt,name=batch_indexes,json=batchIndexes,proto3" json:"batch_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,13 +338,6 @@ func (x *WatchDecisionsResponse) GetRoundKey() []byte {
 func (x *WatchDecisionsResponse) GetRoundIndexes() *RoundIndexSet {
 	if x != nil {
 		return x.RoundIndexes
-	}
-	return nil
-}
-
-func (x *WatchDecisionsResponse) GetBatchIndexes() *RoundIndexSet {
-	if x != nil {
-		return x.BatchIndexes
 	}
 	return nil
 }
@@ -1134,14 +1126,13 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\x12!\n" +
 	"\fwith_indexes\x18\x02 \x01(\bR\vwithIndexes\x12,\n" +
-	"\x12with_round_indexes\x18\x03 \x01(\bR\x10withRoundIndexes\"\xc1\x02\n" +
+	"\x12with_round_indexes\x18\x03 \x01(\bR\x10withRoundIndexes\"\x84\x02\n" +
 	"\x16WatchDecisionsResponse\x12+\n" +
 	"\bdecision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bdecision\x12)\n" +
 	"\aindexes\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\aindexes\x128\n" +
 	"\x0fbroadcast_index\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\x0ebroadcastIndex\x12\x1b\n" +
 	"\tround_key\x18\x04 \x01(\fR\broundKey\x12;\n" +
-	"\rround_indexes\x18\x05 \x01(\v2\x16.hush.v1.RoundIndexSetR\froundIndexes\x12;\n" +
-	"\rbatch_indexes\x18\x06 \x01(\v2\x16.hush.v1.RoundIndexSetR\fbatchIndexes\"\x1b\n" +
+	"\rround_indexes\x18\x05 \x01(\v2\x16.hush.v1.RoundIndexSetR\froundIndexes\"\x1b\n" +
 	"\x19GetLastOpenedRoundRequest\"2\n" +
 	"\x1aGetLastOpenedRoundResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\")\n" +
@@ -1242,29 +1233,28 @@ var file_hush_v1_mailbox_proto_depIdxs = []int32{
 	19, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
 	19, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
 	20, // 4: hush.v1.WatchDecisionsResponse.round_indexes:type_name -> hush.v1.RoundIndexSet
-	20, // 5: hush.v1.WatchDecisionsResponse.batch_indexes:type_name -> hush.v1.RoundIndexSet
-	19, // 6: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
-	13, // 7: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
-	17, // 8: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
-	2,  // 9: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
-	6,  // 10: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
-	8,  // 11: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
-	4,  // 12: hush.v1.MailboxRounds.GetLastOpenedRound:input_type -> hush.v1.GetLastOpenedRoundRequest
-	11, // 13: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
-	16, // 14: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
-	14, // 15: hush.v1.MailboxAnswers.ListUnusedShards:input_type -> hush.v1.ListUnusedShardsRequest
-	3,  // 16: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
-	7,  // 17: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
-	9,  // 18: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
-	5,  // 19: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
-	12, // 20: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
-	18, // 21: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
-	15, // 22: hush.v1.MailboxAnswers.ListUnusedShards:output_type -> hush.v1.ListUnusedShardsResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	19, // 5: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
+	13, // 6: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
+	17, // 7: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
+	2,  // 8: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
+	6,  // 9: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
+	8,  // 10: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
+	4,  // 11: hush.v1.MailboxRounds.GetLastOpenedRound:input_type -> hush.v1.GetLastOpenedRoundRequest
+	11, // 12: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
+	16, // 13: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
+	14, // 14: hush.v1.MailboxAnswers.ListUnusedShards:input_type -> hush.v1.ListUnusedShardsRequest
+	3,  // 15: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
+	7,  // 16: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
+	9,  // 17: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
+	5,  // 18: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
+	12, // 19: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
+	18, // 20: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
+	15, // 21: hush.v1.MailboxAnswers.ListUnusedShards:output_type -> hush.v1.ListUnusedShardsResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_proto_init() }

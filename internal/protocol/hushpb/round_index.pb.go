@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RoundIndex is what a foreground member gets for one to three decisions: its bucket's hints and the broadcast
-// hints, under one signature.
+// RoundIndex is what a foreground member gets for a decision: its bucket's hints and the broadcast hints,
+// under one signature.
 type RoundIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payload is an Index without its directory_digest. The signature is of a RoundIndexStatement.

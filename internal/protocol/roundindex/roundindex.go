@@ -3,7 +3,6 @@
 package roundindex
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -15,13 +14,6 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-const (
-	// BatchSize is the number of decisions in a batch: those between two frames of a member with low data.
-	BatchSize = 3
-	// maxBatchHintBytes keeps a batch far below the size of a frame.
-	maxBatchHintBytes = 64 << 10
-)
-
 func hashBroadcast(codedHints [][]byte) []byte {
 	hash := sha256.New()
 	for _, coded := range codedHints {
@@ -31,7 +23,7 @@ func hashBroadcast(codedHints [][]byte) []byte {
 	return hash.Sum(nil)
 }
 
-// Sign takes the indexes of one range of rounds: every bucket's, and then the broadcast bucket's.
+// Sign takes the indexes of one decision: every bucket's, and then the broadcast bucket's.
 func Sign(network *directory.Network, identityKey ed25519.PrivateKey, indexes []*hushpb.Index) (*hushpb.RoundIndexSet, error) {
 	rounds, err := directory.SplitIndex(indexes[len(indexes)-1])
 	if err != nil {
@@ -59,35 +51,6 @@ func Sign(network *directory.Network, identityKey ed25519.PrivateKey, indexes []
 	return set, nil
 }
 
-// MergeBatch joins the arguments of Sign for BatchSize consecutive decisions. It returns nil unless each committed its only
-// round, all ran under one directory, and no bucket has over maxBatchHintBytes in a round.
-func MergeBatch(batch [][]*hushpb.Index) (merged []*hushpb.Index) {
-	if len(batch) != BatchSize {
-		return nil
-	}
-	isLarge := func(index *hushpb.Index) bool { return len(index.Hints) > maxBatchHintBytes }
-	for position, indexes := range batch {
-		first, index := batch[0][0], indexes[0]
-		if len(index.HintCounts) != 1 || index.FirstRound != first.FirstRound+uint64(position) || index.LastRound != index.FirstRound ||
-			len(indexes) != len(batch[0]) || !bytes.Equal(index.DirectoryDigest, first.DirectoryDigest) || slices.ContainsFunc(indexes, isLarge) {
-			return nil
-		}
-	}
-	for bucket, first := range batch[0] {
-		joined := &hushpb.Index{
-			Bucket: first.Bucket, BucketBits: first.BucketBits, DirectoryDigest: first.DirectoryDigest,
-			FirstRound: first.FirstRound, LastRound: first.FirstRound + uint64(len(batch)) - 1, IdleRoundCount: first.IdleRoundCount,
-		}
-		for _, indexes := range batch {
-			index := indexes[bucket]
-			joined.HintCounts, joined.Hints = append(joined.HintCounts, index.HintCounts...), append(joined.Hints, index.Hints...)
-			joined.Losses = append(joined.Losses, index.Losses...)
-		}
-		merged = append(merged, joined)
-	}
-	return merged
-}
-
 // ListStatements returns what the signature of received can be of: one statement for each directory in store that its
 // rounds can have run under. Each needs Network.Verify.
 func ListStatements(store *directory.Store, received *hushpb.RoundIndex) (statements []*hushpb.Signed, err error) {
@@ -103,7 +66,7 @@ func ListStatements(store *directory.Store, received *hushpb.RoundIndex) (statem
 		appendStatement()
 		return statements, nil
 	}
-	// Only the last round of a single decision can commit, and a batch has one directory.
+	// Only the last round of a decision can commit.
 	for _, keys := range store.ListDirectories(index.LastRound) {
 		statement.DirectoryDigest = keys.Digest[:]
 		appendStatement()

@@ -62,38 +62,27 @@ func (f fixture) verifyIndex(received *hushpb.RoundIndex) (*hushpb.Index, []dire
 	return Parse(&statement, received.BroadcastHints)
 }
 
-func TestBatchHasTheHintsOfItsRounds(t *testing.T) {
+func TestSignedIndexHasBothKindsOfHints(t *testing.T) {
 	f := newFixture()
-	batch := [][]*hushpb.Index{f.buildRound(5), f.buildRound(6), f.buildRound(7)}
-	loss := &hushpb.AcceptedLoss{FirstRound: 1, LastRound: 2, AnnouncedRound: 6}
-	batch[0][1].IdleRoundCount, batch[1][1].Losses = 2, []*hushpb.AcceptedLoss{loss}
-	index, broadcast, err := f.verifyIndex(f.signBucket(MergeBatch(batch), 1))
-	expected := &hushpb.Index{
-		Bucket: 1, BucketBits: 1, FirstRound: 5, LastRound: 7, DirectoryDigest: f.FindDirectory(1).Digest[:], IdleRoundCount: 2,
-		HintCounts: []uint32{1, 1, 1}, Hints: []byte{5, 1, 0, 1, 6, 1, 0, 1, 7, 1, 0, 1}, Losses: []*hushpb.AcceptedLoss{loss},
+	indexes := f.buildRound(5)
+	indexes[1].IdleRoundCount, indexes[1].Losses = 2, []*hushpb.AcceptedLoss{{FirstRound: 1, LastRound: 2, AnnouncedRound: 5}}
+	index, broadcast, err := f.verifyIndex(f.signBucket(indexes, 1))
+	if err != nil || !proto.Equal(index, indexes[1]) || len(broadcast) != 1 {
+		t.Fatalf("the index is %v with %d broadcast rounds and the error %v, expected %v with 1", index, len(broadcast), err, indexes[1])
 	}
-	if err != nil || !proto.Equal(index, expected) || len(broadcast) != 3 {
-		t.Fatalf("the batch is %v with %d broadcast rounds and the error %v, expected %v with 3", index, len(broadcast), err, expected)
-	}
-	for position, hints := range broadcast {
-		if round := byte(5 + position); hints.Round != uint64(round) || !bytes.Equal(hints.Hints, []byte{round, 0xfe, 0, 0}) || hints.DroppedBits == 0 {
-			t.Errorf("the broadcast hints of round %d are %+v", round, hints)
-		}
+	if hints := broadcast[0]; hints.Round != 5 || !bytes.Equal(hints.Hints, []byte{5, 0xfe, 0, 0}) || hints.DroppedBits == 0 {
+		t.Errorf("the broadcast hints are %+v, expected those of round 5 without their low bits", hints)
 	}
 }
 
-func TestOnlyConsecutiveCommittedRoundsOfOneDirectoryFormABatch(t *testing.T) {
+func TestAbortedRoundNeedsNoDirectory(t *testing.T) {
 	f := newFixture()
-	for name, change := range map[string]func(*hushpb.Index){
-		"an aborted round":  func(index *hushpb.Index) { index.HintCounts, index.Hints = nil, nil },
-		"a skipped round":   func(index *hushpb.Index) { index.LastRound++ },
-		"another directory": func(index *hushpb.Index) { index.DirectoryDigest = nil },
-		"a flood":           func(index *hushpb.Index) { index.Hints = make([]byte, 2*maxBatchHintBytes) },
-	} {
-		batch := [][]*hushpb.Index{f.buildRound(5), f.buildRound(6), f.buildRound(7)}
-		if change(batch[2][0]); MergeBatch(batch) != nil {
-			t.Errorf("a batch has %s", name)
-		}
+	indexes := f.buildRound(f.Network.Parameters.EpochRounds)
+	for _, index := range indexes {
+		index.HintCounts, index.Hints = nil, nil
+	}
+	if index, broadcast, err := f.verifyIndex(f.signBucket(indexes, 1)); err != nil || len(index.Hints)+len(broadcast) > 0 {
+		t.Errorf("the index is %v with %d broadcast rounds and the error %v, expected no hints", index, len(broadcast), err)
 	}
 }
 
@@ -104,7 +93,7 @@ func TestSignatureCoversWhatIsNotSent(t *testing.T) {
 	withheld.BroadcastHints, replaced.BroadcastHints = nil, f.signBucket(f.buildRound(6), 0).BroadcastHints
 	for name, received := range map[string]*hushpb.RoundIndex{
 		"an unknown directory":      f.signBucket(otherDirectory, 0),
-		"an epoch without one":      f.signBucket(f.buildRound(uint64(f.Network.Parameters.EpochRounds)), 0),
+		"an epoch without one":      f.signBucket(f.buildRound(f.Network.Parameters.EpochRounds), 0),
 		"no broadcast hints":        withheld,
 		"another round's broadcast": replaced,
 	} {

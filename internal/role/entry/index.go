@@ -144,13 +144,13 @@ func (p *indexPublisher) subscribeToIndex(ctx context.Context, conn *connection,
 
 // publishIndexes sends the indexes of a round that has just been decided.
 func (p *indexPublisher) publishIndexes(ctx context.Context, decided decision, response *hushpb.WatchDecisionsResponse) {
-	indexes := p.source.rounds.addRound(decided, response)
+	indexes := p.source.rounds.addRound(decided, response.RoundIndexes)
 	p.visitSubscribers(ctx, func(conn *connection) {
 		if conn.subscription.nextRound == 0 {
 			conn.subscription.nextRound = decided.PreviousRound + 1
 		}
-		if bucket, isNext := conn.subscription.advance(indexes); isNext && !conn.mergeIndex(indexes, bucket) {
-			p.flushes.scheduleFlush(conn, conn.sendIndex(indexes.bucketFrames[bucket], p.env.Network.RoundInterval))
+		if frame := conn.subscription.advance(indexes); frame != nil {
+			p.flushes.scheduleFlush(conn, conn.sendIndex(frame, p.env.Network.RoundInterval))
 		}
 	})
 }

@@ -34,7 +34,7 @@ type Control struct {
 	releasedRound   atomic.Uint64
 	releaseDuration prometheus.Histogram
 	indexes         roundCache[[]*hushpb.Signed]
-	roundIndexes    roundCache[roundIndexSets]
+	roundIndexes    roundCache[*hushpb.RoundIndexSet]
 	disks           diskReports
 	chunkHoldings   chunkHoldings
 	// indexLookupSlots leaves half of the cores to rounds when many members return at once.

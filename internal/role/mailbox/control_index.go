@@ -3,10 +3,8 @@ package mailbox
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -40,9 +38,6 @@ func (c *roundCache[T]) getValue(round uint64, build func() (T, error)) (T, erro
 	return build()
 }
 
-// roundIndexSets holds a WatchDecisionsResponse's round_indexes and batch_indexes.
-type roundIndexSets [2]*hushpb.RoundIndexSet
-
 func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, stream grpc.ServerStreamingServer[hushpb.WatchDecisionsResponse]) error {
 	afterRound := request.AfterRound
 	if afterRound == 0 {
@@ -70,21 +65,8 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 		response := &hushpb.WatchDecisionsResponse{
 			Decision: s.env.Network.Sign(s.env.IdentityKey, decision), RoundKey: publishing.ReleaseKey(s.env.Network, s.env.IdentityKey, decision),
 		}
-		if request.WithIndexes {
-			indexes, err := s.indexes.getValue(decision.Round, func() ([]*hushpb.Signed, error) { return s.signIndexes(decision) })
-			if err != nil {
-				return err
-			}
-			if len(indexes) > 0 {
-				response.Indexes, response.BroadcastIndex = indexes[:len(indexes)-1], indexes[len(indexes)-1]
-			}
-		}
-		if request.WithRoundIndexes {
-			sets, err := s.roundIndexes.getValue(decision.Round, func() (roundIndexSets, error) { return s.signRoundIndexes(decision) })
-			if err != nil {
-				return err
-			}
-			response.RoundIndexes, response.BatchIndexes = sets[0], sets[1]
+		if err := s.addIndexes(response, request, decision); err != nil {
+			return err
 		}
 		if err := stream.Send(response); err != nil {
 			return err
@@ -93,36 +75,36 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 	}
 }
 
-// signRoundIndexes signs the decision's own indexes and those of its batch concurrently, because the entry waits for both.
-func (c *Control) signRoundIndexes(decision *hushpb.Decision) (sets roundIndexSets, err error) {
-	var batch [][]*hushpb.Index
-	if err := c.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
-		batch = controlstate.ListNewestIndexes(reader, head, decision, roundindex.BatchSize)
-	}); err != nil || len(batch) == 0 {
-		return sets, err
-	}
-	var signers errgroup.Group
-	signers.Go(func() (err error) {
-		if merged := roundindex.MergeBatch(batch); merged != nil {
-			sets[1], err = roundindex.Sign(c.env.Network, c.env.IdentityKey, merged)
+// addIndexes adds the forms of decision's indexes that request asks for, unless digests have replaced them.
+func (c *Control) addIndexes(response *hushpb.WatchDecisionsResponse, request *hushpb.WatchDecisionsRequest, decision *hushpb.Decision) (err error) {
+	if request.WithRoundIndexes {
+		response.RoundIndexes, err = c.roundIndexes.getValue(decision.Round, func() (*hushpb.RoundIndexSet, error) {
+			indexes, err := c.buildIndexes(decision)
+			if err != nil || indexes == nil {
+				return nil, err
+			}
+			return roundindex.Sign(c.env.Network, c.env.IdentityKey, indexes)
+		})
+	} else if request.WithIndexes {
+		var signed []*hushpb.Signed
+		signed, err = c.indexes.getValue(decision.Round, func() ([]*hushpb.Signed, error) {
+			indexes, err := c.buildIndexes(decision)
+			return directory.SignBatch(c.env.Network, c.env.IdentityKey, indexes), err
+		})
+		if len(signed) > 0 {
+			response.Indexes, response.BroadcastIndex = signed[:len(signed)-1], signed[len(signed)-1]
 		}
-		return err
-	})
-	sets[0], err = roundindex.Sign(c.env.Network, c.env.IdentityKey, batch[len(batch)-1])
-	err = errors.Join(err, signers.Wait())
-	return sets, err
+	}
+	return err
 }
 
-func (c *Control) signIndexes(decision *hushpb.Decision) ([]*hushpb.Signed, error) {
-	var indexes []*hushpb.Index
-	if err := c.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
+func (c *Control) buildIndexes(decision *hushpb.Decision) (indexes []*hushpb.Index, err error) {
+	err = c.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
 		if controlstate.HasRoundHints(head, decision.Round) {
 			indexes = controlstate.BuildRoundIndexes(reader, head, decision)
 		}
-	}); err != nil {
-		return nil, err
-	}
-	return directory.SignBatch(c.env.Network, c.env.IdentityKey, indexes), nil
+	})
+	return indexes, err
 }
 
 func (s controlService) GetIndexes(ctx context.Context, request *hushpb.GetIndexesRequest) (*hushpb.GetIndexesResponse, error) {

@@ -152,14 +152,6 @@ func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision)
 	return indexes
 }
 
-// ListNewestIndexes returns BuildRoundIndexes of up to maxCount consecutive decisions that still have hints. The last is decision.
-func ListNewestIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision, maxCount int) (batch [][]*hushpb.Index) {
-	for len(batch) < maxCount && decision.Round >= max(head.FirstRetainedRound, 1) && HasRoundHints(head, decision.Round) {
-		batch, decision = slices.Insert(batch, 0, BuildRoundIndexes(reader, head, decision)), loadDecision(reader, decision.PreviousRound)
-	}
-	return batch
-}
-
 // BuildRangeIndex returns the first Index that covers the retained, decided rounds of a range, or
 // nil if there are none. It ends with the range, at a change of directory, at maxRangeHintBytes, or with the first
 // segment that has a decision, so that a gap of any length takes one Index.
