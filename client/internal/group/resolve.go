@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -145,7 +146,7 @@ func (h *History) deriveChildren(parent *Version, copies []Change) (children []*
 func (h *History) deriveChild(parent *Version, copied Change) *Version {
 	envelope := copied.Envelope
 	author, encoded, ok := parent.VerifyPost(h.GroupID, envelope)
-	payload, err := hushpb.Unmarshal[hushpb.Payload](encoded)
+	payload, err := payloads.ParsePayload(encoded)
 	if !ok || err != nil || payload.GetGroupChange() == nil {
 		return nil
 	}

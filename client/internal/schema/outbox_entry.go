@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -123,7 +124,7 @@ func (e *OutboxEntry) JoinFragments() (envelope []byte) {
 
 // ParsePost returns the payload of e, which this member has signed for a group.
 func (e *OutboxEntry) ParsePost() *hushpb.Payload {
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](e.JoinFragments()[group.PostHeaderSize:])
+	payload, _ := payloads.ParsePayload(e.JoinFragments()[group.PostHeaderSize:])
 	return payload
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -73,6 +74,6 @@ func (s *SentEnvelope) ParseRetransmission() ([]byte, *hushpb.Payload) {
 	if !ok {
 		return nil, nil
 	}
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](record.Envelope[group.PostHeaderSize:])
+	payload, _ := payloads.ParsePayload(record.Envelope[group.PostHeaderSize:])
 	return record.Envelope, payload
 }

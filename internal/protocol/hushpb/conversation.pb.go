@@ -86,6 +86,8 @@ type Payload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded franking.Content: the only bytes that a client displays. Empty in a control message.
 	Content []byte `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	// In place of a long text's content: its DEFLATE stream (RFC 1951), which is at least a quarter as long.
+	DeflatedContent []byte `protobuf:"bytes,60,opt,name=deflated_content,json=deflatedContent,proto3" json:"deflated_content,omitempty"`
 	// The franking seed. Set exactly when content is.
 	Seed []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Increases with each message of one author in one conversation.
@@ -162,6 +164,13 @@ func (*Payload) Descriptor() ([]byte, []int) {
 func (x *Payload) GetContent() []byte {
 	if x != nil {
 		return x.Content
+	}
+	return nil
+}
+
+func (x *Payload) GetDeflatedContent() []byte {
+	if x != nil {
+		return x.DeflatedContent
 	}
 	return nil
 }
@@ -1252,9 +1261,10 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xf0\b\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x9b\t\n" +
 	"\aPayload\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12)\n" +
+	"\x10deflated_content\x18< \x01(\fR\x0fdeflatedContent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x19\n" +
 	"\breply_to\x18\x04 \x01(\fR\areplyTo\x12\x1b\n" +

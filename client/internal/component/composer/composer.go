@@ -88,7 +88,7 @@ func (c *Composer) EncodePayload(conversation *schema.Conversation, payload *hus
 	content, _ := franking.ParseContent(payload.Content)
 	payload.IsDated = c.Clock.IsSequenceDated() && (content.Kind == franking.KindText || content.Kind == franking.KindContactRequest)
 	payload.Sequence = conversation.Sequence
-	return hushpb.Marshal(payload)
+	return payloads.EncodePayload(payload)
 }
 
 // EncryptForContact starts a session if there is none to send in. Its prekey is the contact's identity key.

@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/deniable"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/crypto/symmetric"
@@ -94,7 +95,7 @@ func (h *Handshake) ReceiveOffer(
 	if !ok {
 		return true // The offer is for another member.
 	}
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](plaintext)
+	payload, _ := payloads.ParsePayload(plaintext)
 	link := textcode.Encode(textcode.ContactLink, links.LinkVersion, payload.GetOfferedLink())
 	conversation, _, _, err := h.ResolveContactLink(link)
 	if err != nil || conversation.Contact.MemberKey != sender {

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/component/verifier"
 	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -158,7 +159,7 @@ func (h *Handshake) ReceiveContactRequest(link *schema.Link, envelope *schema.Re
 	if err != nil {
 		return false
 	}
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
+	payload, _ := payloads.ParsePayload(decryption.Plaintext)
 	request := payload.GetContactRequest()
 	message := h.verifier.VerifyRequest(envelope, payload, request.GetMemberKey())
 	if message == nil || link.Offer != nil && link.Offer.MemberKey != message.Author ||

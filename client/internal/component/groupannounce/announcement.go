@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/composer"
@@ -102,7 +100,7 @@ func (a *Announcer) AttachAnnouncement(conversation *schema.Conversation, payloa
 
 func (a *Announcer) countPostRecords(payload *hushpb.Payload) int {
 	const maxSequenceSize = 1 + binary.MaxVarintLen64
-	return len(channel.Split(make([]byte, group.PostHeaderSize+proto.Size(payload)+maxSequenceSize),
+	return len(channel.Split(make([]byte, group.PostHeaderSize+len(payloads.EncodePayload(payload))+maxSequenceSize),
 		a.Network.OnionLayout.RecordBodySize, false))
 }
 

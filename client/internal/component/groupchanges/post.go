@@ -78,7 +78,7 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 		}
 	}
 	author, encoded, ok := state.VerifyPost(conversation.ID[:], envelope.Data)
-	payload, err := hushpb.Unmarshal[hushpb.Payload](encoded)
+	payload, err := payloads.ParsePayload(encoded)
 	if !ok || err != nil || key != state.Key && isCurrent && payload.GetGroupChange() == nil {
 		return false
 	}

@@ -10,9 +10,9 @@ import (
 	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/directory"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // changeRenewalInterval is the age from which a change's newest transmission is renewed.
@@ -122,7 +122,7 @@ func (p *Posts) receiveRetransmittedPost(
 		return false
 	}
 	envelope.ID, envelope.Data = schema.DeriveID(data), data
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](data[min(len(data), group.PostHeaderSize):])
+	payload, _ := payloads.ParsePayload(data[min(len(data), group.PostHeaderSize):])
 	return len(payload.GetContent())+len(payload.GetContactOffer()) > 0 && payload.GetResentPost() == nil &&
 		(p.messages.IsDuplicate(conversation.ID, envelope) || p.receivePost(conversation, key, envelope))
 }

@@ -8,8 +8,8 @@ import (
 	"hushmarket.example/hush/client/internal/component/grouprepair"
 	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // A change, from whichever channel, is only stored. followResolution then moves the group to the tip of the resolved chain.
@@ -38,7 +38,7 @@ func (c *Changes) ReceiveForkRecord(conversation *schema.Conversation, key chann
 	}
 	retransmission, isParsed := group.ParseRetransmission(envelope.Data)
 	author, encoded, isSigned := parent.VerifyPost(conversation.ID[:], retransmission.Envelope)
-	payload, err := hushpb.Unmarshal[hushpb.Payload](encoded)
+	payload, err := payloads.ParsePayload(encoded)
 	if !isParsed || !isSigned || err != nil {
 		return
 	}

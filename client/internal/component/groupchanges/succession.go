@@ -4,8 +4,8 @@ import (
 	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // The last two admins can leave on different sides of a loss. The first remaining member of the roster then promotes itself, in a
@@ -14,7 +14,7 @@ import (
 // verifySuccession reports whether envelope is the change with which the heir of state promotes itself.
 func (c *Changes) verifySuccession(conversation *schema.Conversation, state *group.State, envelope []byte) bool {
 	author, encoded, isSigned := state.VerifyPost(conversation.ID[:], envelope)
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](encoded)
+	payload, _ := payloads.ParsePayload(encoded)
 	change := payload.GetGroupChange()
 	if !isSigned || len(change.GetDepartures()) == 0 || len(change.Departures) >= len(state.Roster) {
 		return false

@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -18,7 +19,7 @@ func VerifyDeparture(e *environment.Environment,
 	conversation *schema.Conversation, parent *group.Version, envelope []byte,
 ) (author group.Member, isValid, isUnknown bool) {
 	author, encoded, isSigned := parent.VerifyPost(conversation.ID[:], envelope)
-	payload, err := hushpb.Unmarshal[hushpb.Payload](encoded)
+	payload, err := payloads.ParsePayload(encoded)
 	if !isSigned || err != nil || !payload.GetGroupLeave() && !payload.GetHasLeft() {
 		return author, false, false
 	}

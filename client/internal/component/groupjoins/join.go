@@ -24,6 +24,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/verifier"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -98,7 +99,7 @@ func (j *Joins) JoinGroup(link, localName, note string) (*schema.Conversation, e
 
 // ReceiveWelcome takes the admin's answer on the channel with key.
 func (j *Joins) ReceiveWelcome(conversation *schema.Conversation, key channel.Key, envelope *schema.ReceivedEnvelope) bool {
-	payload, err := hushpb.Unmarshal[hushpb.Payload](envelope.Data)
+	payload, err := payloads.ParsePayload(envelope.Data)
 	joining, welcome := conversation.Group.FindJoining(key), payload.GetGroupWelcome()
 	if err != nil || !authentication.VerifyWelcomeMAC(&j.Profile, envelope, joining) {
 		return false

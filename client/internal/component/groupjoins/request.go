@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -52,7 +53,7 @@ type Admissions struct {
 
 // ParseGroupRequest returns nil if plaintext, which arrived through link, is malformed.
 func (a *Admissions) ParseGroupRequest(link *schema.Link, plaintext []byte) *GroupRequest {
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](plaintext)
+	payload, _ := payloads.ParsePayload(plaintext)
 	request := payload.GetGroupRequest()
 	if len(request.GetWelcomeKey()) != 32 || len(request.MemberKey) != 32 || len(request.AuthorKey) != 32 ||
 		franking.ValidatePublicKey([32]byte(request.AuthorKey)) != nil {

@@ -37,7 +37,7 @@ func (re *Retransmitter) RenewTexts(
 	entryMs, history := re.timeline.FindEntryTime(conversation, requester.MemberKey), re.loadVersionHistory(conversation)
 	for _, sent := range re.ListPostsAfter(conversation, request.FirstRound) {
 		envelope, round := sent.JoinFragments(), sent.GetOriginalRound()
-		payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope[group.PostHeaderSize:])
+		payload, _ := payloads.ParsePayload(envelope[group.PostHeaderSize:])
 		if re.Network.CloseTime(round).UnixMilli() <= entryMs || !payloads.IsTextPayload(payload) || !re.canRetransmit(conversation, envelope) ||
 			!request.RenewalRounds.ContainsRound(sent.FirstRound) || sent.RenewalRound >= renewalRound {
 			continue

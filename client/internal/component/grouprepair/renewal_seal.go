@@ -88,7 +88,7 @@ func (re *Retransmitter) SealRetransmission(conversation *schema.Conversation, e
 // FinishWelcome takes a stored answer to a request. A new member refuses the posts that its admin wrote over
 // clock.MaxAnnouncementDelay before the welcome, so a late welcome is followed by retransmissions of those.
 func (re *Retransmitter) FinishWelcome(conversation *schema.Conversation, entry *schema.OutboxEntry) {
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](entry.JoinFragments())
+	payload, _ := payloads.ParsePayload(entry.JoinFragments())
 	welcome, firstTimelyRound := payload.GetGroupWelcome(), re.Clock.GetFirstTimelyRound(entry.GetCompletionRound())
 	if welcome != nil && welcome.Round < firstTimelyRound {
 		re.retransmitEarlyPosts(conversation, welcome.Round, firstTimelyRound)

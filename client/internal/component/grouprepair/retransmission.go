@@ -13,9 +13,9 @@ import (
 	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // A delivered post is retransmitted if the servers have lost it, or if a member of its version cannot read the channel that
@@ -44,7 +44,7 @@ func (re *Retransmitter) RetransmitPosts(conversation *schema.Conversation, post
 	hasName := false
 	for _, sent := range posts {
 		envelope := sent.JoinFragments()
-		payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope[group.PostHeaderSize:])
+		payload, _ := payloads.ParsePayload(envelope[group.PostHeaderSize:])
 		content, _ := franking.ParseContent(payload.GetContent())
 		switch {
 		case isQueued[schema.DeriveID(envelope)]:

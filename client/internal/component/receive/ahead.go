@@ -9,7 +9,6 @@ import (
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // A backlog is fetched newest first, and consumed in order. A text whose acceptance cannot depend on the earlier records
@@ -105,7 +104,7 @@ func (c *RecordConsumer) showAhead(r *readers.Reader, buffered channel.Envelope)
 // canOvertakeBacklog reports whether decryption, which started from sessions, yields only a text, and leaves every
 // earlier message decryptable.
 func canOvertakeBacklog(sessions ratchet.Sessions, decryption ratchet.Decryption) bool {
-	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
+	payload, err := payloads.ParsePayload(decryption.Plaintext)
 	if err != nil || !payloads.IsTextPayload(payload) || payload.GetContactState() != nil {
 		return false
 	}

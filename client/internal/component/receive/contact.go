@@ -13,7 +13,6 @@ import (
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // DirectReceiver decrypts and authenticates the envelopes on a contact's channel.
@@ -75,12 +74,12 @@ func (d *DirectReceiver) ReceiveFromContact(conversation *schema.Conversation, e
 	if contact.IsPeerProofPending &&
 		!authentication.VerifyContactMAC(&d.Profile, decryption.Plaintext, contact.MemberKey, contact.IdentityKey) {
 		// A text of release 1, which sent no proof, can still wait in the mailbox. The answer has a proof.
-		if unproven, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext); payloads.IsTextPayload(unproven) {
+		if unproven, _ := payloads.ParsePayload(decryption.Plaintext); payloads.IsTextPayload(unproven) {
 			d.resends.RecordUnreadable(conversation, envelope)
 		}
 		return false
 	}
-	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
+	payload, err := payloads.ParsePayload(decryption.Plaintext)
 	if err != nil || envelope.IsOutOfOrder && d.messages.MovesManyRows(conversation, contact.MemberKey, payload.Sequence, envelope) {
 		return false
 	}

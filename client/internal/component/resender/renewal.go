@@ -8,9 +8,9 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/clock"
 	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // renewText queues a renewal of message, unless one is queued or its head is still timely in round.
@@ -59,7 +59,7 @@ func (re *Resender) ReceiveRenewal(conversation *schema.Conversation, envelope *
 	unreadable.Head, unreadable.CompletionRound, unreadable.RequestRound, unreadable.IsRenewed =
 		renewed.Head, renewed.Head.Round, renewed.Head.Round, true
 	re.resends.PutUnreadable(conversation.ID, unreadable)
-	if payload, err := hushpb.Unmarshal[hushpb.Payload](unreadable.Payload); err == nil && unreadable.Payload != nil {
+	if payload, err := payloads.ParsePayload(unreadable.Payload); err == nil && unreadable.Payload != nil {
 		resend := re.resends.ByConversation[conversation.ID]
 		re.applyResentText(conversation, unreadable, payload, renewed.Head.Round, renewed.Head.Round)
 		// The sealing key stays, because the answer that accompanies the renewal may be unread.

@@ -4,7 +4,6 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // ResealText keeps the order of the texts. The ID, which is the envelope's hash, changes.
@@ -22,7 +21,7 @@ func (s *Sender) ResealText(conversation *schema.Conversation, entry *schema.Out
 			entry.Name, payload.PairedName = s.Profile.Name, s.Profile.NewNamePayload().Content
 		}
 	}
-	envelope := s.composer.SealEncoded(conversation, hushpb.Marshal(payload))
+	envelope := s.composer.SealEncoded(conversation, payloads.EncodePayload(payload))
 	message.ID = schema.DeriveID(envelope)
 	s.messages.DeleteMessage(previous)
 	s.messages.InsertText(conversation, &message)
