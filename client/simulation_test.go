@@ -82,6 +82,8 @@ type member struct {
 	device    simulatedDevice
 	// slotCount is the number of slots of each class in a round. A background member has only write slots.
 	slotCount int
+	// hasLowDataFrames replaces the read slots of odd rounds with write slots that accept reads.
+	hasLowDataFrames bool
 	// isIndexRefused models a session that refuses its bucket's indexes because it lacks their directory.
 	isIndexRefused bool
 	// delayedOutcome is delivered after the outcome of the next round.

@@ -42,8 +42,11 @@ func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slot
 			continue
 		}
 		plan := &Plan{Round: offer.Round, Keys: offer.Keys, Class: class, minAsOf: s.newestAsOf}
-		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads
+		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads && !offer.PrefersWrites
 		s.fillPlan(plan, slotCount, plan.selectFlows(flows), plan.selectFlows(deferred))
+		if !plan.AcceptsReads && offer.AcceptsReads {
+			plan.fillIdleWriteSlots(slotCount, flows, deferred)
+		}
 		if class == onion.ClassWrite && plan.AcceptsReads { // The last slots may be a boost's, which the entry refuses first.
 			isRead := func(task *Task) bool { return task.Slot.Operation.Kind == onion.OperationRead }
 			writes := slices.DeleteFunc(slices.Clone(plan.tasks), isRead)

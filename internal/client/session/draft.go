@@ -23,7 +23,8 @@ type draft struct {
 	keys           *directory.Directory
 	slotAllowance  uint32
 	scheduledCount int
-	acceptsReads   bool
+	// These are the fields of the Offer.
+	acceptsReads, prefersWrites bool
 	// isWave means that reads is a wave of the catch-up.
 	isWave bool
 	// output is the memory into which sealSlots writes.

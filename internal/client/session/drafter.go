@@ -63,7 +63,8 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 	if next.round != 0 {
 		waveCount := r.schedule.catchUp.planWave(next.sendAt)
 		writeCount, readCount = r.schedule.takeSlots(next.round, now), max(r.schedule.countReadSlots(next.round, now), waveCount)
-		next.acceptsReads, next.isWave = r.schedule.acceptsReads(now), waveCount > 0
+		next.acceptsReads, next.isWave = r.schedule.acceptsReads(next.round, now), waveCount > 0
+		next.prefersWrites = r.schedule.hasLowDataFrames(now)
 	}
 	if writeCount+readCount > 0 && next.keys != nil {
 		if next.slots, next.reads = resizeSlice(spareSlots, writeCount), make([]onion.Request, readCount); writeCount > 0 {
@@ -133,7 +134,7 @@ func (r *drafter) fillSlots(d *draft) error {
 	if isClosed {
 		return nil
 	}
-	offer := Offer{Round: d.round, Keys: d.keys, AcceptsReads: d.acceptsReads}
+	offer := Offer{Round: d.round, Keys: d.keys, AcceptsReads: d.acceptsReads, PrefersWrites: d.prefersWrites}
 	offer.SlotCounts[onion.ClassWrite], offer.SlotCounts[onion.ClassRead] = len(d.slots), len(d.reads)
 	slots, err := r.dispatcher.handler.FillSlots(offer)
 	if err != nil || len(slots[onion.ClassWrite])+len(slots[onion.ClassRead]) == 0 {
@@ -230,7 +231,7 @@ func (r *drafter) setFrameOptions(sealed *submission) {
 	}
 	indexDelay, replyDelay := r.computeFrameDelays(sealed)
 	message.IndexDelayMs, message.ReplyDelayMs = uint32(indexDelay.Milliseconds()), uint32(replyDelay.Milliseconds())
-	if r.schedule.isLowData && !r.schedule.acceptsReads(sealed.sentAt) {
+	if r.schedule.hasLowDataFrames(sealed.sentAt) {
 		message.AnswerDelayMs = uint32((maxAnswerDelayRounds * network.RoundInterval).Milliseconds())
 	}
 }

@@ -49,6 +49,8 @@ type Offer struct {
 	SlotCounts [onion.ClassCount]int
 	// AcceptsReads is true if a write slot may hold a read. Otherwise its reply has no room for a record.
 	AcceptsReads bool
+	// PrefersWrites means that it may do so only if no write needs it.
+	PrefersWrites bool
 }
 
 // Slots is indexed by onion.Class. The most urgent reads go first, because an overloaded entry answers only a prefix.

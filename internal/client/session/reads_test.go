@@ -112,7 +112,7 @@ func TestLowDataTrafficIgnoresReadsAndPages(t *testing.T) {
 					lateFrameCount++
 				}
 			}
-			periodRounds := entry.network.CountRoundsCeil(lowDataInterval)
+			periodRounds := lowDataPageFrames * entry.network.CountRoundsCeil(lowDataInterval)
 			if !slices.Equal(waves, []int{8, 4}) || slices.ContainsFunc(frameRounds, func(round uint64) bool { return (round-frameRounds[0])%periodRounds != 0 }) {
 				t.Errorf("the waves are %v and the frames' rounds %v, expected [8 4] and a period of %d", waves, frameRounds, periodRounds)
 			}

@@ -11,15 +11,19 @@ import (
 
 // Every client must use the same numbers, or the entry could tell them apart. journal/phone-schedule.md has the reasons.
 const (
-	// lowDataInterval is the time between two frames with low data, and readInterval that between two read slots otherwise.
-	lowDataInterval = 1500 * time.Millisecond
-	readInterval    = 500 * time.Millisecond
+	// With low data, a frame with one write slot leaves every lowDataInterval. One frame in lowDataPageFrames has a read slot too.
+	// In the others, the write slot reads a record unless it writes one. journal/phone-latency.md compares the alternatives.
+	lowDataInterval   = time.Second
+	lowDataPageFrames = 2
+	// readInterval is the time between two read slots without low data.
+	readInterval = 500 * time.Millisecond
 	// burstReadInterval replaces readInterval for burstDuration after coming online. A computer can afford that, however short the absence.
 	burstReadInterval = time.Second / 32
 	burstDuration     = 6 * time.Second
-	// A member who comes online in the background starts at lowDataInterval. The interval doubles at firstRampStep, and at
+	// A member who comes online in the background starts at firstRampInterval. The interval doubles at firstRampStep, and at
 	// each doubling of that time, until it reaches the background's. So a text waits for a small part of the time online.
-	firstRampStep = 30 * time.Second
+	firstRampInterval = 1500 * time.Millisecond
+	firstRampStep     = 30 * time.Second
 )
 
 // schedule decides how many slots a round has. Its fields are all that the number depends on (I10).
@@ -79,7 +83,7 @@ func (s *schedule) countRounds(interval time.Duration) uint64 {
 func (s *schedule) countFrameRounds(now instant) uint64 {
 	switch {
 	case s.isBackground && s.hasRamp:
-		return min(s.countRounds(lowDataInterval)<<bits.Len64(uint64((now-s.onlineAt)/firstRampStep)), s.BackgroundRounds)
+		return min(s.countRounds(firstRampInterval)<<bits.Len64(uint64((now-s.onlineAt)/firstRampStep)), s.BackgroundRounds)
 	case s.isBackground:
 		return s.BackgroundRounds
 	case s.isLowData:
@@ -99,8 +103,15 @@ func (s *schedule) countScheduledSlots(now instant) (slotCount int, periodRounds
 	return s.ForegroundSlots, 1
 }
 
-// acceptsReads reports whether write slots may hold reads. Their replies are then as long as a record.
-func (s *schedule) acceptsReads(now instant) bool { return s.isBackground || now < s.boostEnd }
+// hasLowDataFrames reports whether the member follows the schedule of lowDataInterval.
+func (s *schedule) hasLowDataFrames(now instant) bool {
+	return s.isLowData && !s.isBackground && now >= s.boostEnd
+}
+
+// acceptsReads reports whether the write slots of round may hold reads. Their replies are then as long as a record.
+func (s *schedule) acceptsReads(round uint64, now instant) bool {
+	return s.isBackground || now < s.boostEnd || s.isLowData && s.countReadSlots(round, now) == 0
+}
 
 func (s *schedule) isFrameRound(round, periodRounds uint64) bool {
 	return (round+uint64(s.phase))%periodRounds == periodRounds-1
@@ -131,7 +142,9 @@ func (s *schedule) countReadSlots(round uint64, now instant) int {
 	switch {
 	case s.isBackground && periodRounds == s.BackgroundRounds:
 		return 0 // A page would more than double the background's traffic.
-	case !s.isBackground && !s.isLowData:
+	case !s.isBackground && s.isLowData:
+		periodRounds *= lowDataPageFrames
+	case !s.isBackground:
 		interval := readInterval
 		if s.catchUpRoundsLeft > 0 && now-s.onlineAt < burstDuration {
 			interval = burstReadInterval

@@ -38,11 +38,24 @@ func TestLowDataKeepsItsPhaseUnderAnyAllowance(t *testing.T) {
 		tested := newSchedule(defaultRates, testRoundInterval, false)
 		tested.isLowData, tested.phase, tested.allowance = true, rapid.Uint32().Draw(t, "phase"), rapid.Uint32Range(1, 128).Draw(t, "allowance")
 		writeOffsets, readOffsets := listSlots(tested, directory.AllowanceRounds*lowDataInterval)
-		if expected := min(int(tested.allowance), directory.AllowanceRounds); len(writeOffsets) != expected || len(readOffsets) != 64 {
-			t.Fatalf("there are %d write and %d read slots, expected %d and 64", len(writeOffsets), len(readOffsets), expected)
+		if expected := min(int(tested.allowance), directory.AllowanceRounds); len(writeOffsets) != expected || len(readOffsets) != 32 {
+			t.Fatalf("there are %d write and %d read slots, expected %d and 32", len(writeOffsets), len(readOffsets), expected)
 		}
-		if slices.ContainsFunc(slices.Concat(writeOffsets, readOffsets), func(offset int) bool { return offset%3 != readOffsets[0] }) {
+		if slices.ContainsFunc(writeOffsets, func(offset int) bool { return offset%2 != readOffsets[0]%2 }) ||
+			slices.ContainsFunc(readOffsets, func(offset int) bool { return offset%4 != readOffsets[0] }) {
 			t.Fatalf("the write slots are at %v and the read slots at %v, expected one phase", writeOffsets, readOffsets)
+		}
+	})
+}
+
+func TestEachLowDataFrameCanReadExactlyOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tested := newSchedule(defaultRates, testRoundInterval, false)
+		tested.isLowData, tested.phase = true, rapid.Uint32().Draw(t, "phase")
+		for round := uint64(returnRound); round < returnRound+8; round++ {
+			if tested.takeSlots(round, 0) > 0 && tested.acceptsReads(round, 0) == (tested.countReadSlots(round, 0) > 0) {
+				t.Fatalf("round %d has %d read slots, and acceptsReads is %t", round, tested.countReadSlots(round, 0), tested.acceptsReads(round, 0))
+			}
 		}
 	})
 }

@@ -184,7 +184,7 @@ func (s *Session) SetBackground(isBackground bool) {
 	}
 }
 
-// SetLowData selects whether the foreground schedule is one frame in 1.5 s, on one connection, from the next round on.
+// SetLowData selects whether the foreground schedule is one frame a second, on one connection, from the next round on.
 func (s *Session) SetLowData(isLowData bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

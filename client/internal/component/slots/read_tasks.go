@@ -120,7 +120,10 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 // startRead returns the next read that r needs, or nil.
 func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
 	cursors, startRead := slices.Clone(r.Cursors), (*channel.Cursor).StartRead
-	if plan.AcceptsPages() && s.readPolicy.ReadsNewestFirst(r) {
+	if (plan.AcceptsPages() || plan.IsIdleWriteSlot) && s.readPolicy.ReadsNewestFirst(r) {
+		if plan.IsIdleWriteSlot { // It cannot count from the end of a mailbox.
+			cursors = slices.DeleteFunc(cursors, (*channel.Cursor).IsSizeUnknown)
+		}
 		slices.Reverse(cursors)
 		startRead = (*channel.Cursor).StartNewestRead
 	} else if overtaking := r.FindUncrowdedCursor(); overtaking != nil {
