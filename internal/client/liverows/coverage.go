@@ -2,6 +2,7 @@ package liverows
 
 import (
 	"iter"
+	"math"
 	"slices"
 )
 
@@ -16,6 +17,8 @@ type Progress struct {
 	NextIndex uint64
 	// RecordCount is the size of the mailbox after CountRound.
 	RecordCount, CountRound uint64
+	// FurtherCount is the number of later records that a read through the mix returns with the one that it names.
+	FurtherCount uint64
 }
 
 // numberRows yields the mailbox's rows with their estimated indexes, ascending.
@@ -52,7 +55,8 @@ func (t *Tracker) DismissRows(progress Progress) {
 }
 
 // ClaimRecord reports whether the mix should read the record with the given index, in which case the caller
-// must do so. hintRound is the round of the hint that announced it, or 0 if progress.RecordCount includes it.
+// must do so, and live reads leave out the rest of its page.
+// hintRound is the round of the hint that announced it, or 0 if progress.RecordCount includes it.
 // decidedRound is the newest round that a signed index covers.
 //
 // The mix reads a record that has no row, one whose queries have failed for graceRounds, the excess of a backlog,
@@ -67,24 +71,54 @@ func (t *Tracker) ClaimRecord(progress Progress, index, hintRound, decidedRound 
 	if w == nil {
 		return true
 	}
+	var named *row
+	var page []*row
 	for rowIndex, r := range progress.numberRows(w.queue) {
-		switch {
-		case rowIndex != index:
-		case r.state == rowFinished:
-			return true
-		case r.state == rowOpening:
-			return false
-		case r.firstQueryRound != 0:
-			return r.firstQueryRound+graceRounds <= decidedRound
-		case t.countEarlierRows(w.queue, r) >= maxQueueLength || t.cadence.isMixFaster(r.round, decidedRound):
-			r.state = rowFinished
-			return true
-		default:
-			return r.round+MaxRowAge/2 <= decidedRound
+		if rowIndex == index {
+			named = r
+		}
+		if rowIndex-index <= progress.FurtherCount && r.state == rowQueued {
+			page = append(page, r)
 		}
 	}
-	// The segment of the hint's round may still be offered.
-	return hintRound <= w.matchedRound && w.matchedRound != 0 || hintRound+graceRounds <= decidedRound
+	var isClaimed bool
+	switch {
+	case named == nil: // The segment of the hint's round may still be offered.
+		return hintRound <= w.matchedRound && w.matchedRound != 0 || hintRound+graceRounds <= decidedRound
+	case named.state == rowFinished:
+		return true
+	case named.state == rowOpening:
+		return false
+	case named.firstQueryRound != 0:
+		return named.firstQueryRound+graceRounds <= decidedRound
+	case progress.FurtherCount > 0:
+		isClaimed = t.isPageNeeded(w.queue, len(page), int(progress.FurtherCount)+1, decidedRound)
+	default:
+		isClaimed = t.countEarlierRows(w.queue, named) >= maxQueueLength
+	}
+	if !isClaimed && !t.cadence.isMixFaster(named.round, decidedRound) {
+		return named.round+MaxRowAge/2 <= decidedRound
+	}
+	for _, r := range page {
+		r.state = rowFinished
+	}
+	return true
+}
+
+// isPageNeeded reports whether the mix should read a page that has rowCount queued rows of owner. It does so if the next query cannot
+// take every row, and no other page would be fuller: the rows of one page must be of one mailbox, and those of a query need not.
+func (t *Tracker) isPageNeeded(owner *queue, rowCount, pageSize int, decidedRound uint64) bool {
+	var queuedCount, maxCount int
+	for _, q := range t.queues {
+		if q == owner || !q.hasBacklog() {
+			count := countQueuedRows(q.rows, math.MaxUint64)
+			// A mailbox without a row of a decided round may have no cursor yet, and so no read.
+			if queuedCount += count; countQueuedRows(q.rows, decidedRound) > 0 {
+				maxCount = max(maxCount, count)
+			}
+		}
+	}
+	return queuedCount > maxQueueLength && rowCount >= min(maxCount, pageSize)
 }
 
 // countEarlierRows estimates how many queued rows get a slot before target.

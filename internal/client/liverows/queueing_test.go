@@ -15,12 +15,14 @@ import (
 )
 
 // This file models one reader's queues, on the real matching, selection and ClaimRecord. Every answer is valid and
-// arrives in its round. The mix has one slot, whose reply arrives with the next answer.
+// arrives in its round. The mix has one slot, whose page arrives with the next answer. That slot is filled before the
+// index of the newest round has arrived.
 
 const (
 	modelRoundsPerSecond = 2
 	// modelOtherRowCount is about the size of a bucket's segment in a burst.
 	modelOtherRowCount = 32
+	modelPageSize      = 3
 )
 
 type modelChannel struct {
@@ -49,7 +51,9 @@ var (
 	fullInboxLoad  = modelLoad{name: "20 contacts, 10 per second", rates: slices.Repeat([]float64{0.5}, 20)}
 	floodLoad      = modelLoad{name: "2 per second beside a flood", rates: []float64{48, 1, 0.5, 0.5}, floodCount: 1}
 	manyFloodsLoad = modelLoad{name: "1 per second beside 5 floods", rates: []float64{8, 8, 8, 8, 8, 1}, floodCount: 5}
-	modelLoads     = []modelLoad{inboxLoad, fullInboxLoad, floodLoad, manyFloodsLoad, {name: "a group, 5 per second", rates: []float64{5}}, {name: "a group, 9 per second", rates: []float64{9}}, {name: "37 at once", rates: []float64{0}, burstSize: 37}}
+	meetingsLoad   = modelLoad{name: "4 groups, 12 per second", rates: slices.Repeat([]float64{3}, 4)}
+	meetingLoad    = modelLoad{name: "a group, 12 per second", rates: []float64{12}}
+	modelLoads     = []modelLoad{meetingsLoad, meetingLoad, inboxLoad, fullInboxLoad, floodLoad, manyFloodsLoad, {name: "a group, 5 per second", rates: []float64{5}}, {name: "a group, 9 per second", rates: []float64{9}}, {name: "37 at once", rates: []float64{0}, burstSize: 37}}
 )
 
 // A modelPolicy chooses a query's rows after the table has been matched.
@@ -122,13 +126,13 @@ func runModel(load modelLoad, policy modelPolicy, runCount int) (result modelRes
 		channels := make([]*modelChannel, len(load.rates))
 		for index := range channels {
 			channels[index] = &modelChannel{number: byte(index)}
-			channels[index].progress = Progress{Channel: channels[index], LastRound: math.MaxUint64}
+			channels[index].progress = Progress{Channel: channels[index], LastRound: math.MaxUint64, FurtherCount: modelPageSize - 1}
 			tracker.AddChannel(channels[index], false)
 		}
 		hasUnread := func(c *modelChannel) bool { return slices.Contains(c.isRead, false) }
 		mixOrder := slices.Clone(channels)
 		for round := uint64(1); round <= loadRoundCount || slices.ContainsFunc(channels[load.floodCount:], hasUnread); round++ {
-			mixChannel, mixIndex := claimModelRecord(tracker, mixOrder, round-1)
+			mixChannel, mixIndex := claimModelRecord(tracker, mixOrder, max(round, 2)-2)
 			var hints [][]byte
 			for index, c := range channels {
 				count := 0
@@ -161,7 +165,9 @@ func runModel(load modelLoad, policy modelPolicy, runCount int) (result modelRes
 				}
 			}
 			if mixChannel != nil {
-				mixChannel.addRecord(mixIndex, round)
+				for index := mixIndex; index < min(mixIndex+modelPageSize, len(mixChannel.isRead)) && mixChannel.writeRounds[index] < round; index++ {
+					mixChannel.addRecord(index, round-1)
+				}
 				mixOrder = append(slices.DeleteFunc(mixOrder, func(c *modelChannel) bool { return c == mixChannel }), mixChannel)
 				if int(mixChannel.number) >= load.floodCount {
 					result.mixReadCount++
@@ -193,6 +199,8 @@ func claimModelRecord(tracker *Tracker, channels []*modelChannel, decidedRound u
 			hintRound := c.writeRounds[index]
 			if index < c.progress.RecordCount {
 				hintRound = 0
+			} else if hintRound > decidedRound {
+				break
 			}
 			if !c.isRead[index] && tracker.ClaimRecord(c.progress, index, hintRound, decidedRound) {
 				return c, int(index)
@@ -206,7 +214,7 @@ func TestQueueingDelays(t *testing.T) {
 	for _, test := range []struct {
 		load                    modelLoad
 		maxSeconds, maxMixShare float64
-	}{{inboxLoad, 1.5, 0.02}, {fullInboxLoad, 10, 0.2}, {floodLoad, 1, 0.02}, {manyFloodsLoad, 2, 0.05}} {
+	}{{inboxLoad, 1.5, 0.02}, {fullInboxLoad, 10, 0.2}, {floodLoad, 1, 0.02}, {manyFloodsLoad, 2, 0.05}, {meetingsLoad, 2, 0.15}, {meetingLoad, 2, 0.15}} {
 		result := runModel(test.load, selectByDefault, 10)
 		if delay, mixShare := result.getPercentile(0.99), float64(result.mixReadCount)/float64(len(result.delays)); delay > test.maxSeconds || mixShare > test.maxMixShare {
 			t.Errorf("%s: the p99 delay is %v s and the mix read %.3f of the records, expected at most %v s and %v", test.load.name, delay, mixShare, test.maxSeconds, test.maxMixShare)

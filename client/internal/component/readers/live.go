@@ -87,11 +87,12 @@ func (l *Live) DescribeProgress(r *Reader, cursor *channel.Cursor) liverows.Prog
 }
 
 // BuildReadFilter returns the argument of Cursor.StartRead that leaves to live reads what they will deliver.
-func (l *Live) BuildReadFilter(r *Reader, cursor *channel.Cursor) func(index, hintRound uint64) bool {
+func (l *Live) BuildReadFilter(r *Reader, cursor *channel.Cursor, furtherCount int) func(index, hintRound uint64) bool {
 	if !l.IsLive() {
 		return nil
 	}
 	progress := l.DescribeProgress(r, cursor)
+	progress.FurtherCount = uint64(furtherCount)
 	return func(index, hintRound uint64) bool {
 		return l.Tracker.ClaimRecord(progress, index, hintRound, l.Clock.IndexRound)
 	}

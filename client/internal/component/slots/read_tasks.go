@@ -119,18 +119,18 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 
 // startRead returns the next read that r needs, or nil.
 func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
-	cursors, startRead := slices.Clone(r.Cursors), (*channel.Cursor).StartRead
+	cursors, startRead, furtherCount := slices.Clone(r.Cursors), (*channel.Cursor).StartRead, plan.CountPageRecords()-1
 	if (plan.AcceptsPages() || plan.IsIdleWriteSlot) && s.readPolicy.ReadsNewestFirst(r) {
 		if plan.IsIdleWriteSlot { // It cannot count from the end of a mailbox.
 			cursors = slices.DeleteFunc(cursors, (*channel.Cursor).IsSizeUnknown)
 		}
 		slices.Reverse(cursors)
-		startRead = (*channel.Cursor).StartNewestRead
+		startRead, furtherCount = (*channel.Cursor).StartNewestRead, 0
 	} else if overtaking := r.FindUncrowdedCursor(); overtaking != nil {
 		cursors = slices.Insert(cursors, 0, overtaking)
 	}
 	for _, cursor := range cursors {
-		if read, ok := startRead(cursor, plan.CountPageRecords(), s.live.BuildReadFilter(r, cursor)); ok {
+		if read, ok := startRead(cursor, plan.CountPageRecords(), s.live.BuildReadFilter(r, cursor, furtherCount)); ok {
 			return s.newCursorTask(r, cursor, read)
 		}
 	}
