@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/component/messages"
-	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -58,7 +57,7 @@ func TestNameOfADeletedNewPostOutlivesARestart(t *testing.T) {
 	b := newBackloggedGroup(t, func(b *backloggedGroup) {
 		author = b.addMember("Silent")
 		b.joinGroup(b.id, b.admin, author)
-		b.skipTime(2 * readpolicy.RecentChangeDuration)
+		b.skipTime(4 * time.Minute)
 		b.sendBacklog(b.admin, b.id, 1000)
 	})
 	b.runUntil(func() bool { return b.reader.getGroup(b.id).HasMember(author.env.Profile.MemberKey) })

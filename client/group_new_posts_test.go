@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -68,7 +67,7 @@ func TestNewPostDoesNotOvertakeTheRemovalOfItsAuthor(t *testing.T) {
 		b.newcomer.isOffline = true
 		testutil.PanicOnError(b.admin.RemoveGroupMember(b.id, b.newcomer.GetProfile().Member))
 		b.runUntilIdle()
-		b.skipTime(2 * readpolicy.RecentChangeDuration) // The change then waits for the backlog.
+		b.skipTime(4 * time.Minute)
 	})
 	// The removed member's client ignores the change, and writes to the superseded channel.
 	b.newcomer.env.Clock.BroadcastRound, b.newcomer.isOffline = b.round, false

@@ -136,6 +136,8 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.sendMessage(actor, chatID, action.parameter)
 	case "post":
 		w.sendMessage(actor, o.groupID, action.parameter)
+	case "leaveBehind":
+		w.leaveBehind(actor, target, action.parameter)
 	case "backlog": // It exceeds messages.MaxReorderDistance, and the backlog that a change waits for.
 		if len(o.messages) < messages.MaxReorderDistance {
 			for range messages.MaxReorderDistance + 1 {

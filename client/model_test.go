@@ -16,6 +16,7 @@ import (
 //	model_process_test.go runs each schedule in a process whose random numbers follow from the seed
 //	model_action_test.go  applies each kind of action
 //	model_device_test.go  suspends a device within a round, and steps its clock
+//	model_backlog_test.go leaves a member behind, so that it reads newest first
 //	model_record_test.go  tracks which records the mailboxes hold, and so which losses a client can detect
 //	model_oracle_test.go  decides what each member must and must not see, from the exported API alone
 
@@ -49,6 +50,7 @@ var modelMixes = func() map[string]map[string]int {
 	commands := map[string]int{"oneShot": 10, "absence": 1, "backlog": 1, "joinThroughAll": 4, "answerAll": 4}
 	losses := map[string]int{"copyServers": 3, "acceptLoss": 3}
 	suspensions, clocks := map[string]int{"suspend": 12}, map[string]int{"stepClock": 6}
+	backlogs := map[string]int{"leaveBehind": 8}
 	send, post := map[string]int{"send": 20}, map[string]int{"post": 20}
 	mergeWeights := func(parts ...map[string]int) map[string]int {
 		weights := map[string]int{}
@@ -79,6 +81,8 @@ var modelMixes = func() map[string]map[string]int {
 		"clocks":               mergeWeights(send, post, contacts, groups, suspensions, clocks),
 		"clockRestores":        mergeWeights(send, post, contacts, restores, clocks),
 		"renames":              mergeWeights(send, post, faults, contacts, groups, map[string]int{"rename": 15}),
+		"newestFirst":          mergeWeights(send, post, faults, contacts, groups, suspensions, backlogs, map[string]int{"rename": 4}),
+		"newestFirstLosses":    mergeWeights(send, post, restores, rollbacks, backlogs),
 		"restoresAndRollbacks": mergeWeights(send, post, restores, rollbacks),
 	}
 }()

@@ -209,3 +209,22 @@ func TestWaveIsShownInShortTransactions(t *testing.T) {
 		t.Fatalf("%d texts were shown, up to %d in a transaction, expected at least 100, and from 1 to 24", shownCount, longestCount)
 	}
 }
+
+func TestChangeInTheBacklogDoesNotDelayTheNewestPosts(t *testing.T) {
+	s := newSimulation(t)
+	admin, reader, removed := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Removed")
+	id := s.createGroup(admin, reader, removed)
+	reader.isOffline = true
+	backlog := s.sendBacklog(admin, id, 150)
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runUntilIdle()
+	newest := admin.sendText(id, "newest").Text
+	s.runUntilIdle()
+	s.returnOnLowData(reader, time.Hour, 1)
+	s.runRounds(12)
+	texts := reader.listTexts(id)
+	expectEqual(t, "the newest post is shown", slices.Contains(texts, newest), true)
+	expectEqual(t, "the last post before the change is shown", slices.Contains(texts, backlog[len(backlog)-1]), true)
+	s.runUntilIdle()
+	s.expectTexts(reader, id, append(backlog, newest)...)
+}

@@ -2,7 +2,6 @@ package readpolicy
 
 import (
 	"slices"
-	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/conversations"
@@ -23,8 +22,6 @@ const (
 	MaxBacklogCount = 32
 	// MaxCatchUpBacklogCount replaces it for a member who was away: 12 s of a catch-up.
 	MaxCatchUpBacklogCount = 1500
-	// RecentChangeDuration is the age up to which a change counts as read by a member who was not away.
-	RecentChangeDuration = 2 * time.Minute
 	// maxIndexLagRounds exceeds the usual distance from a foreground member's newest index to its next slot, at any round interval.
 	maxIndexLagRounds = 16
 )
@@ -77,12 +74,10 @@ func (o *GroupOrder) awaitsChanges(r *readers.Reader, round uint64) bool {
 // awaitsPosts reports whether a record of round on r, a channel of changes, waits for earlier posts.
 func (o *GroupOrder) awaitsPosts(r *readers.Reader, round uint64) bool {
 	g := o.conversations.ByID[r.OwnerID].Group
-	posts, limit := o.readers.FindReader(r.OwnerID, g.State.Key), uint64(MaxBacklogCount)
-	if len(g.Intents) == 0 && round+o.Network.CountRounds(RecentChangeDuration) < o.Clock.GetCurrentRound() {
-		limit = MaxCatchUpBacklogCount
-	}
+	posts := o.readers.FindReader(r.OwnerID, g.State.Key)
 	// A post can wait for a later retransmission, which waits for this change.
-	return posts.HasPendingRecord(round) && posts.CountPending() <= limit && !o.IsPostAwaitingRetransmission(o.conversations.ByID[r.OwnerID])
+	return posts.HasPendingRecord(round) && posts.CountPending() <= MaxBacklogCount &&
+		!o.IsPostAwaitingRetransmission(o.conversations.ByID[r.OwnerID])
 }
 
 // awaitsEarlierWelcome reports whether r, the channel of a snapshot for a requester, waits for another answer that has been

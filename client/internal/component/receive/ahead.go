@@ -54,7 +54,7 @@ func (c *RecordConsumer) canShowAhead(r *readers.Reader) bool {
 		return conversation.State == schema.ConversationActive && !contact.IsPeerProofPending && r.CountPending() <= readpolicy.MaxOvertakenCount
 	}
 	g := conversation.Group
-	return g.IsCurrentChannel(r.Key) && g.Removal == nil &&
+	return (g.IsCurrentChannel(r.Key) || g.FindRetired(r.Key) != nil && r.Guard.IsGuarded) && g.Removal == nil &&
 		!c.groupOrder.AwaitsRetransmission(conversation, c.Connection.Status.SyncRound, readpolicy.MaxBacklogCount)
 }
 
@@ -84,6 +84,9 @@ func (c *RecordConsumer) showAhead(r *readers.Reader, buffered channel.Envelope)
 	}
 	if r.Kind == schema.ChannelContact {
 		envelope.AnnouncementRound = max(round, conversation.OpenedRound)
+	}
+	if g := conversation.Group; g != nil && (g.IsChannelClosed(r.Key, round) || g.IsLatePost(r.Key, round)) {
+		return channel.VerdictRetained
 	}
 	if c.readPolicy.FindReaderBlockEnd(r, record.Round)+c.readPolicy.FindReaderBlockEnd(r, round) != 0 || c.messages.IsReceived(envelope.ID) ||
 		c.messages.IsDuplicate(r.OwnerID, envelope) {

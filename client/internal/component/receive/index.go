@@ -103,7 +103,8 @@ func (f *IndexFollower) ApplyBucketIndex(index session.Index) {
 
 func (f *IndexFollower) ApplyBroadcastIndex(index session.Index) {
 	if f.Connection.IsLogOnly {
-		return // To its groups, this member is still offline.
+		f.readers.RetainIndex(index) // The end of the pause then needs no probe.
+		return                       // To its groups, this member is still offline.
 	}
 	if index.LastRound <= f.Clock.BroadcastRound {
 		return
