@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,14 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"hushmarket.example/hush/internal/base/notify"
-	"hushmarket.example/hush/internal/bench/digestsize"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/client/session"
-	"hushmarket.example/hush/internal/protocol/digest"
 )
 
 // drainConnectInterval spaces the connections of the phones that the drain opens.
@@ -61,10 +60,17 @@ func (g *Generator) selectShared(member int) *session.Shared {
 // generateOpens returns by the end of the phases. A phone that is then open stays open during the drain.
 func (g *Generator) generateOpens(ctx context.Context, start time.Time) error {
 	var phones sync.WaitGroup
+	var downloadAddress string
+	if len(g.Plan.Opens) > 0 && wan.IsActive() {
+		var err error
+		if downloadAddress, err = startDownloadServer(g.lifetime); err != nil {
+			return err
+		}
+	}
 	for member, opens := range g.Plan.Opens {
 		phones.Go(func() {
 			for _, open := range opens {
-				if g.members[member].runOpen(ctx, start, open) != nil {
+				if g.members[member].runOpen(ctx, start, open, downloadAddress) != nil {
 					return
 				}
 			}
@@ -74,12 +80,18 @@ func (g *Generator) generateOpens(ctx context.Context, start time.Time) error {
 	return ctx.Err()
 }
 
-func (m *member) runOpen(ctx context.Context, start time.Time, open workload.Open) error {
+// runOpen omits the digests' download if downloadAddress is empty.
+func (m *member) runOpen(ctx context.Context, start time.Time, open workload.Open, downloadAddress string) error {
 	openedAt, remainingTime := start.Add(open.At), m.generator.Plan.Workload.SumDurations()-open.At
+	var download errgroup.Group
+	if downloadAddress != "" {
+		download.Go(func() error { return downloadBytes(ctx, downloadAddress, m.generator.computeDigestSize(open.Absence), openedAt) })
+	}
 	if err := notify.Sleep(ctx, time.Until(openedAt)); err != nil {
 		return err
 	}
 	m.recordEventAt(openedAt, history.Event{Type: history.TypeOpen, Kind: string(open.AbsenceKind), Latency: open.Duration})
+	m.recordError("download the digests", download.Wait())
 	harness.SetAbsence(m.client, open.Absence)
 	var source atomic.Pointer[netip.Addr]
 	source.Store(new(wan.GetPhoneAddress(open.AddressNumber)))
@@ -163,8 +175,6 @@ func (g *Generator) recordPhoneTraffic() {
 // recordAbsenceTraffic records the computed IP bytes of a production network's digests, for an absence that ends at a random time of day.
 func (g *Generator) recordAbsenceTraffic(absence time.Duration) {
 	const headerFactor = 1.07 // TLS, TCP and IP, with acknowledgements.
-	spans := digest.NewSpans(g.Network)
-	firstRound := spans.DayRounds + rand.Uint64N(spans.DayRounds)
-	size := digestsize.Production.ComputeSize(spans, g.Network.RoundInterval, firstRound, firstRound+g.Network.CountRounds(absence))
-	g.History.RecordEvent(history.Event{Type: history.TypeAbsenceTraffic, Size: uint64(headerFactor * float64(size.Bucket+size.Group)), Latency: absence})
+	size := g.computeDigestSize(absence)
+	g.History.RecordEvent(history.Event{Type: history.TypeAbsenceTraffic, Size: uint64(headerFactor * float64(size)), Latency: absence})
 }
