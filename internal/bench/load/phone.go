@@ -85,7 +85,9 @@ func (m *member) runOpen(ctx context.Context, start time.Time, open workload.Ope
 	openedAt, remainingTime := start.Add(open.At), m.generator.Plan.Workload.SumDurations()-open.At
 	var download errgroup.Group
 	if downloadAddress != "" {
-		download.Go(func() error { return downloadBytes(ctx, downloadAddress, m.generator.computeDigestSize(open.Absence), openedAt) })
+		download.Go(func() error {
+			return downloadBytes(ctx, downloadAddress, m.generator.computeDigestSize(open.Absence), openedAt)
+		})
 	}
 	if err := notify.Sleep(ctx, time.Until(openedAt)); err != nil {
 		return err
