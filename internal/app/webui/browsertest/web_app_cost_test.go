@@ -74,6 +74,12 @@ func BenchmarkWebAppCost(b *testing.B) {
 	b.ReportMetric(p.readRendererSize("RssAnon"), "rest-private-MB")
 	b.ReportMetric(max(peakMB, p.readRendererSize("VmHWM")), "peak-MB")
 
+	evaluateScript[int](p.tab, fmt.Sprintf(`import('/shared/rpc.js').then(({postRequest}) => postRequest('createBackup', '{"passphrase": %q}'))
+		.then((response) => response.status)`, passphrase))
+	time.Sleep(5 * time.Second)
+	b.ReportMetric(p.readRendererSize("VmHWM"), "backup-peak-MB")
+	b.ReportMetric(p.readRendererSize("VmRSS"), "after-backup-MB")
+
 	b.ReportMetric(p.measureReconnection(relay, p.suspendApp()).Seconds()*1000, "resume-ms")
 	relay.isRefusing.Store(true) // The backoff grows to seconds.
 	p.changeNetwork()

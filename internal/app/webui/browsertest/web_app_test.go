@@ -22,10 +22,14 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/joinlink"
 	"hushmarket.example/hush/internal/testutil"
 )
 
-const webAppWidth, webAppHeight = 390, 844
+const (
+	webAppWidth, webAppHeight = 390, 844
+	webAppGroupName           = "Building 4"
+)
 
 var killCount = flag.Int("kills", 3, "kill the web app this many `times` during writes")
 
@@ -62,13 +66,54 @@ func (p *phone) joinWithContact(console *modclient.Client) (contact *client.Clie
 	contact = joinMember(p.t, console, "Steward")
 	runMember(p.t, func() *client.Client { return contact })
 	p.joinNetwork(testutil.RequireValue(console.CreateInvite(p.t.Context(), &hushpb.CreateInviteRequest{})).Code, "Tenant")
+	return contact, p.addContact(contact)
+}
+
+func (p *phone) addContact(contact *client.Client) (conversationID string) {
 	p.fillRequest(testutil.RequireValue(contact.CreateLink(client.LinkOptions{})).Code, "From 4B")
 	p.submitDialog("Send request")
+	return p.acceptRequest(contact).ID
+}
+
+// acceptRequest waits for the phone's request to recipient.
+func (p *phone) acceptRequest(recipient *client.Client) client.Conversation {
 	var requests []client.Request
-	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool { requests, _ = contact.ListRequests(); return len(requests) > 0 }) {
-		p.t.Fatal("the contact received no request")
+	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool { requests, _ = recipient.ListRequests(); return len(requests) > 0 }) {
+		p.t.Fatal("the phone's request did not arrive")
 	}
-	return contact, testutil.RequireValue(contact.AcceptRequest(requests[0].ID, "")).ID
+	return testutil.RequireValue(recipient.AcceptRequest(requests[0].ID, ""))
+}
+
+// joinByLink opens a join link of a group whose admin is Steward, and ends in that group's chat.
+func (p *phone) joinByLink(console *modclient.Client) (admin *client.Client) {
+	admin = joinMember(p.t, console, "Steward")
+	runMember(p.t, func() *client.Client { return admin })
+	groupID := testutil.RequireValue(admin.CreateGroup(webAppGroupName)).ID
+	inviteCode := testutil.RequireValue(console.CreateInvite(p.t.Context(), &hushpb.CreateInviteRequest{})).Code
+	link := testutil.RequireValue(joinlink.New(inviteCode, testutil.RequireValue(admin.CreateLink(client.LinkOptions{GroupID: groupID})).Code))
+	evaluateScript[chromedp.Void](p.tab, fmt.Sprintf("void (location.href = %q)", testutil.RequireValue(link.Encode(p.siteURL))))
+	p.waitForText("h1", "You are invited")
+	p.fillField("Your name", "Tenant")
+	p.fillNewPassphrase()
+	p.clickControls("Join", "Later")
+	p.acceptRequest(admin)
+	p.waitUntil("hasText('main h1', %q) && findField('Write a message')", webAppGroupName)
+	return admin
+}
+
+// checkPostsAndReport starts in the group's chat, and ends in the chat list.
+func (p *phone) checkPostsAndReport(console *modclient.Client, admin *client.Client) {
+	p.exchangeMessages(admin, testutil.RequireValue(admin.FindConversation(webAppGroupName)).ID, "in the group")
+	p.holdElement(".bubble", "To the phone, in the group")
+	p.clickControls("Report", "Threat")
+	p.submitDialog("Send report")
+	p.clickControls("Back", "Reports")
+	p.waitForText(".badge", "Verified")
+	cases := testutil.RequireValue(console.ListCases(p.t.Context(), &hushpb.ListCasesRequest{})).Cases
+	if len(cases) != 1 || cases[0].Message.Sender != admin.GetProfile().Member {
+		p.t.Errorf("the cases are %v, expected one against the admin", cases)
+	}
+	p.clickControls("Back")
 }
 
 func (p *phone) unlockProfile() {
@@ -90,6 +135,14 @@ func (p *phone) listRenderers() (processIDs []int) {
 func runCall[T any](p *phone, format string, arguments ...any) T {
 	p.t.Helper()
 	return evaluateScript[T](p.tab, "import('/shared/rpc.js').then(async ({postJSON: call}) => "+fmt.Sprintf(format, arguments...)+")")
+}
+
+// openContactChat does not search the rows' whole text, because the group's row can name Steward too.
+func (p *phone) openContactChat() {
+	p.t.Helper()
+	p.waitUntil("listDisplayed('.list-row strong').find((title) => title.textContent.includes('Steward'))")
+	evaluateScript[chromedp.Void](p.tab, "result.click()")
+	p.waitForText("main h1", "Steward")
 }
 
 func (p *phone) readDataUsage() string {
@@ -184,19 +237,15 @@ func (p *phone) checkEviction() {
 	backupPath := p.waitForDownload("*.backup")
 	origin := evaluateScript[string](p.tab, "location.origin")
 	callCommand(p.tab, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: origin, StorageTypes: "all"})
-	evaluateScript[bool](p.tab, "dispatchEvent(new Event('focus'))")
-	p.waitUntil("import('/shared/rpc.js').then(({postJSON}) => postJSON('getSession', {})).catch((error) => { window.failure = error; }) && window.failure")
-	if message := evaluateScript[string](p.tab, "failure.message"); !strings.Contains(message, "deleted the profile's files") {
-		p.t.Errorf("the client stopped with %q, expected it to name the deletion", message)
-	}
-	p.runActions(chromedp.Reload())
+	p.waitForText(".banners", "The browser has deleted")
+	p.waitForReload(func() { p.clickControls("Reload") })
 	p.clickControls("Restore a backup")
 	p.fillField("Passphrase of the backup", passphrase)
 	p.runActions(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{backupPath}))
 	p.clickControls("Restore")
 	p.waitForText(".banners", "You restored a backup of")
 	p.clickControls("Back")
-	p.openChat("Steward")
+	p.openContactChat()
 	p.waitForText(".message.in", "While the browser was closed")
 }
 
@@ -221,7 +270,9 @@ func TestWebApp(t *testing.T) {
 	cluster, console := startNetwork(t)
 	relay := p.relayEntry(cluster, forwardUnchanged)
 	p.startBrowser()
-	contact, conversationID := p.joinWithContact(console)
+	contact := p.joinByLink(console)
+	p.checkPostsAndReport(console, contact)
+	conversationID := p.addContact(contact)
 	if usage := p.readDataUsage(); usage != string(client.DataLow) {
 		t.Errorf("the data setting is %q, expected low", usage)
 	}
@@ -237,7 +288,7 @@ func TestWebApp(t *testing.T) {
 	p.clickControls("Unlock")
 	p.waitForText(".form-error", "passphrase")
 	p.unlockProfile()
-	p.openChat("Steward")
+	p.openContactChat()
 	p.waitUntil("hasText('.message.out', 'From the phone, first') && hasText('.message.in', 'While the browser was closed')")
 	p.clickControls("Back")
 
@@ -246,7 +297,7 @@ func TestWebApp(t *testing.T) {
 	for range *killCount {
 		p.killDuringWrites(conversationID)
 	}
-	p.openChat("Steward")
+	p.openContactChat()
 	p.exchangeMessages(contact, conversationID, "after the kills")
 	p.checkEviction()
 	p.checkFullQuota(conversationID)
