@@ -47,6 +47,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [Revoking a link just after a restore erased its requests](revocation-before-replay.md)
 - [A second restore lost a report that was made just after the first](second-restore-loses-report.md)
 - [A wrong clock put a restored profile’s messages before its earlier ones](sequence-wrong-clock.md)
+- [A restored profile’s text preceded one that a fast clock had dated](unlogged-sequence-lead.md)
 - [Short runs never refreshed the last settings of a large profile](short-runs-refresh.md)
 - [Short runs logged no checkpoint, so a restore lost a group](short-runs-log-no-checkpoint.md)
 - [Copied files missed a text that was sent right after a restore of the servers](text-before-repeated-log-entry.md)

@@ -201,11 +201,14 @@ func (l *Log) startLogWrite(plan *schedule.Plan, write *logWrite) *schedule.Task
 	}}
 }
 
-// isUnlogged reports whether the log lacks the conversation's keys or timer, so that its envelopes must wait.
+// isUnlogged reports whether the log lacks the conversation's keys or timer, or a sequence lead, so that its envelopes must wait.
 // The other side would otherwise write to a conversation that no older copy of the profile can recover.
 func (l *Log) isUnlogged(conversation *schema.Conversation) bool {
 	if !l.Profile.HasLog || !l.Account.HasUnlogged(false) {
 		return false
+	}
+	if l.isSeriesUnlogged(account.Key{Kind: account.KindSequenceLead}) {
+		return true // A copy's sequence numbers would not follow those of these envelopes.
 	}
 	if conversation.Group != nil {
 		id := schema.GetMembershipID(conversation)
@@ -213,9 +216,11 @@ func (l *Log) isUnlogged(conversation *schema.Conversation) bool {
 			l.Account.IsUnlogged(id.BuildRegisterKey(account.KindMembershipEnd))
 	}
 	return l.Account.IsUnlogged(conversation.ID.BuildRegisterKey(account.KindContact)) ||
-		slices.ContainsFunc(l.Account.ListSeries(conversation.ID.BuildRegisterKey(account.KindTimer)), func(change *account.Record) bool {
-			return change.LoggedRound == 0
-		})
+		l.isSeriesUnlogged(conversation.ID.BuildRegisterKey(account.KindTimer))
+}
+
+func (l *Log) isSeriesUnlogged(key account.Key) bool {
+	return slices.ContainsFunc(l.Account.ListSeries(key), func(change *account.Record) bool { return change.LoggedRound == 0 })
 }
 
 // MayBeOutdated reports whether the log may hold another copy's writes that this run has not applied.
