@@ -170,11 +170,11 @@ func (t *submissionTable) handleReceipt(proof *hushpb.Receipt, submissionAge tim
 }
 
 func (t *submissionTable) verifyReceipt(proof *hushpb.Receipt, digest memberlink.Digest) error {
-	root, err := t.member.shared.receiptRoots.verifyDocument(t.member.network, proof.Root, parseReceiptRoot)
-	if err != nil {
-		return err
+	signed, err := memberlink.RebuildReceiptRoot(proof, digest)
+	if err == nil {
+		_, err = t.member.shared.receiptRoots.verifyDocument(t.member.network, signed, parseReceiptRoot)
 	}
-	return memberlink.VerifyReceiptPath(root, proof, digest)
+	return err
 }
 
 // reportReceipt tells the Handler once that pending has its receipt, as soon as its boost has an answer too.

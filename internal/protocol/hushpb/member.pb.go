@@ -926,12 +926,13 @@ func (x *Submission) GetBoostSlotCount() uint32 {
 
 // Receipt proves that a quorum has saved a Submission: its digest is a leaf under a signed ReceiptRoot.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Root          *Signed                `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	LeafIndex     uint32                 `protobuf:"varint,3,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
-	Path          []byte                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
-	IsBoost       bool                   `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// It has no payload. The member computes that from its digest and the other fields.
+	Root          *Signed `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	LeafIndex     uint32  `protobuf:"varint,3,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
+	Path          []byte  `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	IsBoost       bool    `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -1,7 +1,6 @@
 package memberlink
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -68,7 +67,7 @@ func SignReceipts(network *directory.Network, entryKey ed25519.PrivateKey, round
 		}
 		tree.Build(merkle.ComputeDepth(len(leaves)), leaves)
 		root := tree.Root()
-		signed := network.Sign(entryKey, &hushpb.ReceiptRoot{Round: round, Root: root[:]})
+		signed := &hushpb.Signed{Signature: network.Sign(entryKey, &hushpb.ReceiptRoot{Round: round, Root: root[:]}).Signature}
 		for index := range chunk {
 			receipts = append(receipts, &hushpb.Receipt{Round: round, Root: signed, LeafIndex: uint32(index), Path: tree.AppendPath(nil, index)})
 		}
@@ -78,18 +77,19 @@ func SignReceipts(network *directory.Network, entryKey ed25519.PrivateKey, round
 
 // VerifyReceipt checks that the entry saved the submission with the given digest in receipt.Round.
 func VerifyReceipt(network *directory.Network, receipt *hushpb.Receipt, digest Digest) error {
-	var root hushpb.ReceiptRoot
-	if err := network.Verify(directory.Entry, receipt.GetRoot(), &root); err != nil {
+	signed, err := RebuildReceiptRoot(receipt, digest)
+	if err != nil {
 		return err
 	}
-	return VerifyReceiptPath(&root, receipt, digest)
+	return network.Verify(directory.Entry, signed, new(hushpb.ReceiptRoot))
 }
 
-// VerifyReceiptPath is VerifyReceipt for a caller that has already verified and decoded receipt.Root.
-func VerifyReceiptPath(root *hushpb.ReceiptRoot, receipt *hushpb.Receipt, digest Digest) error {
-	computed, ok := merkle.ComputeRoot(int(receipt.GetLeafIndex()), digest[:], receipt.GetPath())
-	if !ok || root.Round != receipt.GetRound() || !bytes.Equal(computed[:], root.Root) {
-		return fmt.Errorf("receipt for round %d does not prove the submission's digest", receipt.GetRound())
+// RebuildReceiptRoot returns the signed ReceiptRoot to which receipt's path leads from digest. The caller must verify its signature.
+func RebuildReceiptRoot(receipt *hushpb.Receipt, digest Digest) (*hushpb.Signed, error) {
+	root, ok := merkle.ComputeRoot(int(receipt.GetLeafIndex()), digest[:], receipt.GetPath())
+	if !ok {
+		return nil, fmt.Errorf("receipt for round %d has an invalid path", receipt.GetRound())
 	}
-	return nil
+	payload := hushpb.Marshal(&hushpb.ReceiptRoot{Round: receipt.GetRound(), Root: root[:]})
+	return &hushpb.Signed{Payload: payload, Signature: receipt.GetRoot().GetSignature()}, nil
 }
