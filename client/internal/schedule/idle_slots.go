@@ -2,12 +2,21 @@ package schedule
 
 import "slices"
 
-// fillIdleWriteSlots gives the write slots that no write uses to reads. Those have the read slots too, so no flow is starved.
-func (p *Plan) fillIdleWriteSlots(slotCount int, flows, deferred []Flow) {
-	p.AcceptsReads, p.IsIdleWriteSlot = true, true
-	isWrite := func(flow Flow) bool { return flow.Operations == OperationsWrite }
-	flows, deferred = slices.DeleteFunc(slices.Clone(flows), isWrite), slices.DeleteFunc(slices.Clone(deferred), isWrite)
-	p.serveFlows(flows, false, slotCount)
-	p.serveFlows(flows, true, slotCount)
-	p.serveFlows(deferred, true, slotCount)
+// rankReadsAfterWrites orders the flows for the write slots of a member whose reads have regular read slots too. A read then
+// follows every write of its own priority, and no write yields to it because it is urgent or starved. It modifies flows.
+func rankReadsAfterWrites(flows, deferred []Flow) (_, _ []Flow) {
+	var interactive, bulk []Flow
+	flows = slices.DeleteFunc(flows, func(flow Flow) bool {
+		switch {
+		case flow.Operations != OperationsRead:
+			return false
+		case flow.IsBulk:
+			bulk = append(bulk, flow)
+		default:
+			flow.IsUrgent = false
+			interactive = append(interactive, flow)
+		}
+		return true
+	})
+	return append(flows, interactive...), append(bulk, deferred...)
 }

@@ -67,7 +67,7 @@ type Plan struct {
 	Keys         *directory.Directory
 	Class        onion.Class
 	AcceptsReads bool
-	// IsIdleWriteSlot means that the remaining slots are write slots of a member who has regular read slots too.
+	// IsIdleWriteSlot means that a read gets a write slot that no text needs, of a member who has regular read slots too.
 	IsIdleWriteSlot bool
 	// minAsOf is the newest Result.AsOf that a task had got when the plan was made.
 	minAsOf uint64

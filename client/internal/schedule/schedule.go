@@ -42,11 +42,12 @@ func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slot
 			continue
 		}
 		plan := &Plan{Round: offer.Round, Keys: offer.Keys, Class: class, minAsOf: s.newestAsOf}
-		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads && !offer.PrefersWrites
-		s.fillPlan(plan, slotCount, plan.selectFlows(flows), plan.selectFlows(deferred))
-		if !plan.AcceptsReads && offer.AcceptsReads {
-			plan.fillIdleWriteSlots(slotCount, flows, deferred)
+		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads
+		planFlows, planDeferred := plan.selectFlows(flows), plan.selectFlows(deferred)
+		if plan.IsIdleWriteSlot = class == onion.ClassWrite && offer.PrefersWrites; plan.IsIdleWriteSlot {
+			planFlows, planDeferred = rankReadsAfterWrites(planFlows, planDeferred)
 		}
+		s.fillPlan(plan, slotCount, planFlows, planDeferred)
 		if class == onion.ClassWrite && plan.AcceptsReads { // The last slots may be a boost's, which the entry refuses first.
 			isRead := func(task *Task) bool { return task.Slot.Operation.Kind == onion.OperationRead }
 			writes := slices.DeleteFunc(slices.Clone(plan.tasks), isRead)

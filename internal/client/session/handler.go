@@ -49,7 +49,7 @@ type Offer struct {
 	SlotCounts [onion.ClassCount]int
 	// AcceptsReads is true if a write slot may hold a read. Otherwise its reply has no room for a record.
 	AcceptsReads bool
-	// PrefersWrites means that it may do so only if no write needs it.
+	// PrefersWrites means that it may do so only if no write of the same priority needs it.
 	PrefersWrites bool
 }
 
