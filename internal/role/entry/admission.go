@@ -53,7 +53,9 @@ type admitter struct {
 
 	reads, uploads *lane.Lane[*connection]
 	queue          *admissionQueue
-	lead           leadEstimator
+	// promptRound is the newest round in which a submission arrived whose receipt is not held for its replies.
+	promptRound atomic.Uint64
+	lead        leadEstimator
 }
 
 func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {
@@ -99,6 +101,9 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 		} else {
 			a.load.addDemand(sub.Round, offered)
 		}
+	}
+	if (!request.FirstAttempt || request.AnswerDelayMs == 0) && a.promptRound.Load() != currentRound {
+		a.promptRound.Store(currentRound)
 	}
 	if request.FirstAttempt && conn.lastReadRound != currentRound {
 		conn.lastReadRound = currentRound
@@ -234,16 +239,21 @@ func (a *admitter) batchSubmissions(ctx context.Context) {
 func (a *admitter) computeBatchDelay() time.Duration {
 	network, now := a.env.Network, a.env.Clock.Now().Add(-readDelay)
 	untilLastBatch := network.CloseTime(network.RoundAt(now)).Sub(now)
-	return untilLastBatch % selectBatchInterval(untilLastBatch, network.RoundInterval, time.Duration(a.timer.commitDelay.Load()))
+	areReceiptsHeld := a.promptRound.Load()+1 < network.RoundAt(now)
+	return selectBatchDelay(untilLastBatch, network.RoundInterval, time.Duration(a.timer.commitDelay.Load()), areReceiptsHeld)
 }
 
-// selectBatchInterval makes fewer batches, and so fewer Raft messages, while commits are slow. Those around
-// the round's close stay small and frequent, because the seal follows them.
-func selectBatchInterval(untilLastBatch, roundInterval, commitDelay time.Duration) time.Duration {
-	if untilLastBatch <= maxBatchInterval || untilLastBatch > roundInterval/2 {
-		return batchInterval
+// selectBatchDelay makes fewer batches, and so fewer Raft messages, while commits are slow or no member waits for its receipt.
+// Those around the round's close stay small and frequent, because the seal follows them.
+func selectBatchDelay(untilLastBatch, roundInterval, commitDelay time.Duration, areReceiptsHeld bool) time.Duration {
+	if untilLastBatch <= maxBatchInterval || untilLastBatch > roundInterval*3/4 {
+		return untilLastBatch % batchInterval
 	}
-	return min(max((commitDelay*2/3).Truncate(batchInterval), batchInterval), maxBatchInterval)
+	interval := min(max((commitDelay*2/3).Truncate(batchInterval), usualBatchInterval), maxBatchInterval)
+	if areReceiptsHeld {
+		interval = heldBatchInterval
+	}
+	return (untilLastBatch - usualBatchInterval) % interval
 }
 
 // refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.

@@ -56,8 +56,11 @@ const (
 // Admission.
 const (
 	// The time between two batches that are not full is a multiple of batchInterval, up to maxBatchInterval.
-	batchInterval    = 10 * time.Millisecond
-	maxBatchInterval = 3 * batchInterval
+	batchInterval      = 10 * time.Millisecond
+	usualBatchInterval = 2 * batchInterval
+	maxBatchInterval   = 3 * batchInterval
+	// heldBatchInterval applies instead while every receipt waits for its replies anyway.
+	heldBatchInterval = 8 * batchInterval
 	// readDelay is how long a submission may take from its arrival to the queue.
 	readDelay = 5 * time.Millisecond
 	// maxBatchSlots is the size at which a batch is full.
