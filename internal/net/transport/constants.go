@@ -20,6 +20,8 @@ const (
 	// full window and the largest Raft message from each of the four peers of three groups, and a snapshot's window for each group.
 	maxStreamMemory   = 384 << 20
 	maxHeaderListSize = 16 << 10
+	// streamWorkerCount goroutines keep their grown stacks between calls. Long streams occupy some, and a call that finds none gets its own.
+	streamWorkerCount = 32
 	// maxIdleConnCount bounds the unused bulk connections to one node.
 	maxIdleConnCount = 64
 	// unlistedCallsPerSecond is the rate and the burst that a service allows all unlisted nodes of one operator.

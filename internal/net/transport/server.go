@@ -64,6 +64,7 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 		grpc.ReadBufferSize(0), // recordConn has the buffer, and meterCall relies on this.
 		grpc.WriteBufferSize(writeBufferSize),
 		grpc.WaitForHandlers(true),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		// Unlike an interceptor, this runs before a request is received.

@@ -2,7 +2,7 @@
 //
 // Every node pulls from its own operator's control replicas, which also sample its clock, and from
 // its shard's other replicas, which shows whether they run. Each
-// control replica pulls from one control replica of every other operator. Traffic is therefore linear
+// control replica pulls from one control replica of every other operator in turn. Traffic is therefore linear
 // in the node count. The documents are signed, so their source does not matter: a node that has lost its
 // control replicas asks the other operators where they are.
 package gossip
@@ -34,6 +34,8 @@ const (
 	// urgentSyncInterval applies while the node lacks the agreed time or the current directory.
 	urgentSyncInterval = 100 * time.Millisecond
 	syncTimeout        = 3 * time.Second
+	// A control replica pulls from each other operator at least once in maxTurnCount intervals.
+	maxTurnCount = 3
 	// The other nodes of a large operator pull less often, to spare its control replicas.
 	nodesPerInterval  = 50
 	maxIntervalFactor = 5
@@ -90,8 +92,9 @@ func (g *Gossip) Run(ctx context.Context) error {
 	workers.Go(func() { g.saveChanges(ctx) })
 	workers.Go(func() { g.refreshWhileIsolated(ctx) })
 	workers.Go(func() { g.resolveConflicts(ctx) })
-	for {
-		for _, nodeName := range g.choosePeers() {
+	for turn := 0; ; turn++ {
+		isUrgent := !g.env.Clock.IsAgreed() || g.env.Store.FindNewestDirectory(g.env.CurrentRound()) == nil
+		for _, nodeName := range g.choosePeers(turn, isUrgent) {
 			if _, isBusy := g.inFlight.LoadOrStore(nodeName, true); !isBusy {
 				workers.Go(func() {
 					defer g.inFlight.Delete(nodeName)
@@ -105,7 +108,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 			}
 		}
 		interval := syncInterval
-		if !g.env.Clock.IsAgreed() || g.env.Store.FindNewestDirectory(g.env.CurrentRound()) == nil {
+		if isUrgent {
 			interval = urgentSyncInterval
 		}
 		if topology := g.env.Topology(); !slices.Contains(topology.Control, g.env.NodeName) {
@@ -117,10 +120,15 @@ func (g *Gossip) Run(ctx context.Context) error {
 	}
 }
 
-func (g *Gossip) choosePeers() []string {
-	peers := g.listOwnPeers()
-	if slices.Contains(g.env.Topology().Control, g.env.NodeName) {
-		peers = append(peers, g.chooseOtherOperators()...)
+// choosePeers lets the control replicas share the other operators, because each also pulls from its own peers.
+func (g *Gossip) choosePeers(turn int, isUrgent bool) []string {
+	peers, control := g.listOwnPeers(), g.env.Topology().Control
+	if ownIndex := slices.Index(control, g.env.NodeName); ownIndex >= 0 {
+		for index, nodeName := range g.chooseOtherOperators() {
+			if isUrgent || (index+ownIndex+turn)%min(len(control), maxTurnCount) == 0 {
+				peers = append(peers, nodeName)
+			}
+		}
 	}
 	return peers
 }
