@@ -32,12 +32,7 @@ func (h PartHasher) AddChunk(index int, elements [][]byte) {
 	hash.Sum(h[:index*sha256.Size])
 }
 
-// SetChunkDigest replaces AddChunk for a consumer that has its own digest, of at most sha256.Size bytes.
-func (h PartHasher) SetChunkDigest(index int, digest []byte) {
-	copy(h[index*sha256.Size:][:sha256.Size], digest)
-}
-
-// ComputeDigest follows the addition of every chunk.
+// ComputeDigest follows AddChunk of every chunk.
 func (h PartHasher) ComputeDigest() []byte {
 	digest := sha256.Sum256(h)
 	return digest[:]

@@ -1,10 +1,7 @@
 package mix
 
 import (
-	"cmp"
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/sha256"
 	"slices"
 	"sync/atomic"
@@ -34,8 +31,6 @@ type chunkProcessor interface {
 type boundInput struct {
 	processor  chunkProcessor
 	bindDigest func([sha256.Size]byte) error
-	// authenticator, unless it is nil, digests the chunks of the parts that announce no digest.
-	authenticator cipher.AEAD
 
 	manifests     []*hushpb.Manifest
 	manifestCount atomic.Int32
@@ -46,17 +41,12 @@ type boundInput struct {
 }
 
 // processInput streams a task's input through processor, and returns its manifests once that input is bound.
-func (p *pipeline) processInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32,
-	keys *hopKeys, processor chunkProcessor,
-) ([]*hushpb.Manifest, error) {
+func (p *pipeline) processInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32, processor chunkProcessor) ([]*hushpb.Manifest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	input := &boundInput{processor: processor, bindDigest: func(digest [sha256.Size]byte) error {
 		return p.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest)
 	}}
-	if p.class != onion.ClassWrite { // Workers of earlier releases bind a write round by SHA-256.
-		input.authenticator = newAuthenticator(keys.deriveRoundKey("binding", plan))
-	}
 	if stage == dataflow.Peel && p.env.Operator == directory.Entry {
 		// In the write class the seal is this binding: the shard has committed the lane and its plan, and seals a round only once.
 		// In the others, the digest travels to bindLanes in the manifest.
@@ -70,17 +60,6 @@ func (p *pipeline) processInput(ctx context.Context, plan *hushpb.RoundPlan, sta
 		return nil, err
 	}
 	return input.manifests, input.finishBinding()
-}
-
-// newAuthenticator returns AES-GCM, whose GMAC is several times as fast as SHA-256. A neighbor cannot find
-// two inputs with one tag, because neither key nor any tag leaves the operator. So the nonce is constant.
-func newAuthenticator(key [32]byte) cipher.AEAD {
-	block, blockError := aes.NewCipher(key[:])
-	authenticator, err := cipher.NewGCM(block)
-	if err = cmp.Or(blockError, err); err != nil {
-		panic(err) // Only an invalid key length fails.
-	}
-	return authenticator
 }
 
 // bindsLanes reports whether the Shuffle tasks, and not the Peel tasks, bind this hop's input.
@@ -121,11 +100,7 @@ func (b *boundInput) ConsumeChunk(chunk dataflow.InputChunk) error {
 			return status.Errorf(codes.InvalidArgument, "input element has %d bytes, expected %d", len(element), elementSize)
 		}
 	}
-	if b.authenticator != nil && len(b.manifests[chunk.Part].Digest) == 0 {
-		b.hashers[chunk.Part].SetChunkDigest(chunk.Index, b.authenticator.Seal(nil, make([]byte, b.authenticator.NonceSize()), nil, chunk.Flat))
-	} else {
-		b.hashers[chunk.Part].AddChunk(chunk.Index, chunk.Elements)
-	}
+	b.hashers[chunk.Part].AddChunk(chunk.Index, chunk.Elements)
 	return b.processor.processChunk(chunk)
 }
 

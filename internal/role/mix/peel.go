@@ -97,7 +97,7 @@ func (p *pipeline) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partitio
 	if err != nil {
 		return nil, err
 	}
-	upstream, err := p.processInput(ctx, plan, dataflow.Peel, partition, keys, task)
+	upstream, err := p.processInput(ctx, plan, dataflow.Peel, partition, task)
 	if err != nil {
 		return nil, err
 	}

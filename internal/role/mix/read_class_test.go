@@ -175,9 +175,6 @@ func BenchmarkHopOfEachClass(b *testing.B) {
 		layout := published.GetLayout(onion.Class(class))
 		consumeInput := func(processor chunkProcessor, elements [][]byte, flat []byte) {
 			input := &boundInput{processor: processor}
-			if layout.Class != onion.ClassWrite {
-				input.authenticator = newAuthenticator([32]byte{})
-			}
 			input.ConsumePartCount(1)
 			input.ConsumeManifest(0, &hushpb.Manifest{ElementCount: uint32(len(elements))})
 			for index := range dataflow.CountChunks(len(elements)) {
@@ -218,31 +215,5 @@ func BenchmarkHopOfEachClass(b *testing.B) {
 			b.ReportMetric(float64(forwardDuration)/float64(b.N*benchmarkOnionCount), "forward-ns/onion")
 			b.ReportMetric(float64(b.Elapsed()-forwardDuration)/float64(b.N*benchmarkOnionCount), "reply-ns/onion")
 		})
-	}
-}
-
-func TestKeyedDigestCoversEveryByteAndTheOrder(t *testing.T) {
-	const replySize, replyCount = 3, dataflow.ChunkSize + 2
-	computeDigest := func(key byte, flat []byte) (digest [32]byte) {
-		input := &boundInput{processor: &replyCollector{replySize: replySize}, authenticator: newAuthenticator([32]byte{key})}
-		input.bindDigest = func(bound [32]byte) error { digest = bound; return nil }
-		input.ConsumePartCount(1)
-		input.ConsumeManifest(0, &hushpb.Manifest{ElementCount: uint32(len(flat) / replySize)})
-		for index, chunk := range slices.Collect(slices.Chunk(flat, dataflow.ChunkSize*replySize)) {
-			elements := slices.Collect(slices.Chunk(chunk, replySize))
-			testutil.RequireNoError(t, input.ConsumeChunk(dataflow.InputChunk{Index: index, Elements: elements, Flat: chunk}))
-		}
-		testutil.RequireNoError(t, input.finishBinding())
-		return digest
-	}
-	zeros := make([]byte, replyCount*replySize)
-	digests := map[[32]byte]bool{computeDigest(0, zeros): true, computeDigest(1, zeros): true, computeDigest(0, zeros[replySize:]): true}
-	for index := range zeros {
-		changed := bytes.Clone(zeros)
-		changed[index] = 1
-		digests[computeDigest(0, changed)] = true
-	}
-	if digests[computeDigest(0, zeros)] = true; len(digests) != len(zeros)+3 {
-		t.Errorf("got %d digests, expected %d", len(digests), len(zeros)+3)
 	}
 }

@@ -65,7 +65,7 @@ func (p *pipeline) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, par
 		return nil, err
 	}
 	collector := &replyCollector{replySize: keys.getLayout(p.env.Network, p.class).ReplySize()}
-	if _, err := p.processInput(ctx, plan, dataflow.Unshuffle, partition, keys, collector); err != nil {
+	if _, err := p.processInput(ctx, plan, dataflow.Unshuffle, partition, collector); err != nil {
 		return nil, err
 	}
 	forward, err := p.engine.Compute(ctx, plan, dataflow.Shuffle, partition)
