@@ -126,14 +126,21 @@ func (s *schedule) takeSlots(round uint64, now instant) (takenCount int) {
 	if s.CountBudgetSlots(s.budget, round) < s.SlotLimit {
 		s.boostEnd = 0
 	}
-	if scheduledCount, periodRounds := s.countScheduledSlots(now); s.isFrameRound(round, periodRounds) {
-		// An allowance omits frames evenly, and moves none.
-		slotCount := min(uint64(scheduledCount)*directory.AllowanceRounds, uint64(s.allowance))
-		position := (round + uint64(s.phase)) / periodRounds % directory.AllowanceRounds
-		takenCount = int((position+1)*slotCount/directory.AllowanceRounds - position*slotCount/directory.AllowanceRounds)
-	}
+	takenCount, _ = s.countAllowedSlots(round, now)
 	s.budget = s.ChargeBudget(s.budget, round, takenCount)
 	return takenCount
+}
+
+// countAllowedSlots returns the number of write slots in round. An allowance omits frames evenly, and moves none.
+func (s *schedule) countAllowedSlots(round uint64, now instant) (allowedCount int, isOmitted bool) {
+	scheduledCount, periodRounds := s.countScheduledSlots(now)
+	if !s.isFrameRound(round, periodRounds) {
+		return 0, false
+	}
+	slotCount := min(uint64(scheduledCount)*directory.AllowanceRounds, uint64(s.allowance))
+	position := (round + uint64(s.phase)) / periodRounds % directory.AllowanceRounds
+	allowedCount = int((position+1)*slotCount/directory.AllowanceRounds - position*slotCount/directory.AllowanceRounds)
+	return allowedCount, allowedCount == 0
 }
 
 // countReadSlots returns the number of read slots in round. A larger wave of the catch-up replaces them.
@@ -151,7 +158,8 @@ func (s *schedule) countReadSlots(round uint64, now instant) int {
 		}
 		slotCount, periodRounds = min(max(int(s.roundInterval/interval), 1), maxWavePages), s.countRounds(interval)
 	}
-	if !s.isFrameRound(round, periodRounds) {
+	// A computer's read slots are nearly all cover, which must not take the capacity that the allowance frees.
+	if _, isOmitted := s.countAllowedSlots(round, now); !s.isFrameRound(round, periodRounds) || isOmitted && !s.isLowData && !s.isBackground {
 		return 0
 	}
 	return slotCount

@@ -105,6 +105,17 @@ func TestBudgetRecoversWhenTheClockIsSetBack(t *testing.T) {
 	}
 }
 
+func TestAllowanceOmitsAComputersReadSlotsWithItsFrames(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tested := newSchedule(defaultRates, testRoundInterval, false)
+		tested.phase, tested.allowance = rapid.Uint32().Draw(t, "phase"), rapid.Uint32Range(1, 128).Draw(t, "allowance")
+		writeOffsets, readOffsets := listSlots(tested, time.Minute)
+		if len(writeOffsets) == 0 || !slices.Equal(writeOffsets, slices.Compact(readOffsets)) {
+			t.Fatalf("the write slots are at %v and the read slots at %v, expected the same times", writeOffsets, readOffsets)
+		}
+	})
+}
+
 func TestEmptyRoundsFollowTheAllowance(t *testing.T) {
 	for allowance, expected := range map[uint32]uint64{directory.MaxSlotAllowance: 0, 64: 0, 32: 1, 16: 3, 1: 16} {
 		// With rounds this short, no read slot is among the first.
