@@ -39,7 +39,10 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Encode([]uint32{math.MaxUint32}, 1<<32), 1, uint64(1<<32))
 	f.Fuzz(func(t *testing.T, encoded []byte, count int, limit uint64) {
 		values, err := Decode(encoded, count, limit)
-		if err == nil && (!slices.IsSorted(values) || count > 0 && uint64(values[count-1]) >= limit || !bytes.Equal(Encode(values, limit), encoded)) {
+		if err != nil {
+			return
+		}
+		if !slices.IsSorted(values) || count > 0 && uint64(values[count-1]) >= limit || !bytes.Equal(Encode(values, limit), encoded) {
 			t.Errorf("%x is accepted, but is not the encoding of %v", encoded, values)
 		}
 	})

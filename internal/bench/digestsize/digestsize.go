@@ -36,7 +36,8 @@ const (
 // Size is in bytes, without the headers of TLS, TCP and IP.
 type Size struct{ Bucket, Group int }
 
-// ComputeSize returns what a member downloads who lacks the rounds from firstRound to lastRound, apart from the indexes after the last issue.
+// ComputeSize returns what a member downloads who lacks the rounds from firstRound to lastRound,
+// apart from the indexes after the last issue.
 func (l Load) ComputeSize(spans digest.Spans, roundInterval time.Duration, firstRound, lastRound uint64) (size Size) {
 	issueRound, sizesByLength := spans.FindIssueRound(lastRound), map[uint64]int{}
 	for round := firstRound; round <= issueRound; {

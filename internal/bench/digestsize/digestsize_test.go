@@ -15,7 +15,8 @@ func computeMean(load Load, absence time.Duration) (mean Size) {
 	spans, random := digest.Spans{ShortRounds: 60, LongRounds: 1200, DayRounds: 172_800}, rand.New(rand.NewPCG(1, 2))
 	for range sampleCount {
 		lastRound := 100*spans.DayRounds + random.Uint64N(spans.DayRounds)
-		size := load.ComputeSize(spans, directory.DefaultRoundInterval, lastRound+1-uint64(absence/directory.DefaultRoundInterval), lastRound)
+		firstRound := lastRound + 1 - uint64(absence/directory.DefaultRoundInterval)
+		size := load.ComputeSize(spans, directory.DefaultRoundInterval, firstRound, lastRound)
 		mean.Bucket, mean.Group = mean.Bucket+size.Bucket, mean.Group+size.Group
 	}
 	return Size{mean.Bucket / sampleCount, mean.Group / sampleCount}
@@ -29,7 +30,8 @@ func TestDigestsTakeAFractionOfTheIndexes(t *testing.T) {
 		production := computeMean(Production, absence)
 		t.Logf("%v: one bucket %+v, 64 idle buckets %+v, production %+v",
 			absence, computeMean(Load{BucketRate: 3.4}, absence), computeMean(Load{BucketRate: 1}, absence), production)
-		if limit := indexBytesPerSecond * absence.Seconds() / 10; absence >= 8*time.Hour && float64(production.Bucket+production.Group) > limit {
+		limit := indexBytesPerSecond * absence.Seconds() / 10
+		if absence >= 8*time.Hour && float64(production.Bucket+production.Group) > limit {
 			t.Errorf("an absence of %v takes %+v, expected at most %.0f bytes", absence, production, limit)
 		}
 	}

@@ -71,7 +71,8 @@ func (t *Table) selectWindow(isBroadcast bool) (selected *window, firstPosition 
 
 func (w *window) addSegments(offer *hushpb.LiveOffer, offered []*hushpb.LiveHints, limits live.Limits) error {
 	for _, hints := range offered {
-		added := segment{round: offer.Round - hints.Age, directorySerial: offer.DirectorySerial, hints: append(w.spareHints[:0], hints.Hints...)}
+		added := segment{round: offer.Round - hints.Age, directorySerial: offer.DirectorySerial}
+		added.hints = append(w.spareHints[:0], hints.Hints...)
 		if hints.CodedHints != nil {
 			var err error
 			if added.hints, added.droppedBits, err = hintcode.Decode(added.hints[:0], hints.CodedHints); err != nil {
@@ -79,7 +80,8 @@ func (w *window) addSegments(offer *hushpb.LiveOffer, offered []*hushpb.LiveHint
 			}
 		}
 		if len(added.hints)%live.HintSize != 0 || len(added.hints) > limits.SegmentRowCount*live.HintSize {
-			return fmt.Errorf("a segment has %d bytes of hints, expected at most %d hints of %d bytes", len(added.hints), limits.SegmentRowCount, live.HintSize)
+			return fmt.Errorf("a segment has %d bytes of hints, expected at most %d hints of %d bytes",
+				len(added.hints), limits.SegmentRowCount, live.HintSize)
 		}
 		if hints.Age > offer.Round || len(w.segments) > 0 && added.round <= w.segments[len(w.segments)-1].round {
 			return fmt.Errorf("a segment of age %d in the offer of round %d is out of order", hints.Age, offer.Round)

@@ -76,9 +76,11 @@ func parseDigest(network *directory.Network, signed *hushpb.Signed) (*bucketDige
 		return nil, err
 	}
 	span := digest.GetSpan(document)
-	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: span.FirstRound, LastRound: span.LastRound, Digest: hints}
+	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, Digest: hints}
+	index.FirstRound, index.LastRound = span.FirstRound, span.LastRound
 	index.IdleRoundCount, index.Losses = min(document.IdleRoundCount, document.FirstRound), document.Losses
-	return &bucketDigest{bucketIndex{index, document.Bucket, document.BucketBits, document.DirectoryDigests}, digest.ScanCommittedRounds(document)}, nil
+	bucket := bucketIndex{index, document.Bucket, document.BucketBits, document.DirectoryDigests}
+	return &bucketDigest{bucket, digest.ScanCommittedRounds(document)}, nil
 }
 
 func (d *bucketDigest) expandRounds() Index {

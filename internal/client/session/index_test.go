@@ -54,7 +54,8 @@ func TestDigestsAreVerifiedAndContiguous(t *testing.T) {
 			t.Fatalf("the index is %+v, expected the rest of %v, with the address", index, first)
 		}
 		if isUncommitted := index.IsUncommitted; !isBroadcast &&
-			(isUncommitted(first.FirstRound+1) || !isUncommitted(first.FirstRound+2) || isUncommitted(first.FirstRound+8) || !isUncommitted(first.LastRound)) {
+			(isUncommitted(first.FirstRound+1) || !isUncommitted(first.FirstRound+2) ||
+				isUncommitted(first.FirstRound+8) || !isUncommitted(first.LastRound)) {
 			t.Errorf("the index is %+v, expected that only its span's second and ninth rounds committed", index)
 		}
 	}
@@ -86,7 +87,8 @@ func TestReturningMemberFindsItsMailboxesInDigests(t *testing.T) {
 	joinNetwork := func() Config {
 		_, memberKey, _ := ed25519.GenerateKey(nil)
 		shared := NewShared()
-		return Config{Shared: shared, MemberKey: memberKey, Membership: testutil.RequireValue(Join(t.Context(), shared, invitation.Code, memberKey))}
+		membership := testutil.RequireValue(Join(t.Context(), shared, invitation.Code, memberKey))
+		return Config{Shared: shared, MemberKey: memberKey, Membership: membership}
 	}
 	absent := joinNetwork()
 
@@ -124,7 +126,9 @@ func TestReturningMemberFindsItsMailboxesInDigests(t *testing.T) {
 	// Until then, a replica may serve the few rounds before the absence from its memory.
 	for _, shard := range cluster.Store.Topology(directory.Entry).Shards {
 		for _, name := range shard.Replicas {
-			nodetest.WaitUntil(t, "the replica has loaded an issue", func() bool { return cluster.GetMetric(name, "hush_entry_digest_cache_bytes", "") > 0 })
+			nodetest.WaitUntil(t, "the replica has loaded an issue", func() bool {
+				return cluster.GetMetric(name, "hush_entry_digest_cache_bytes", "") > 0
+			})
 		}
 	}
 

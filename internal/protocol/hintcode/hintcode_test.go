@@ -22,7 +22,8 @@ func TestHintsKeepTheirOrderAndTopBits(t *testing.T) {
 			expected = binary.BigEndian.AppendUint32(expected, value>>CountDroppedBits(count)<<CountDroppedBits(count))
 		}
 		encoded := Encode(hints)
-		if decoded, droppedBits, err := Decode(nil, encoded); err != nil || !bytes.Equal(decoded, expected) || droppedBits != CountDroppedBits(count) {
+		decoded, droppedBits, err := Decode(nil, encoded)
+		if err != nil || !bytes.Equal(decoded, expected) || droppedBits != CountDroppedBits(count) {
 			t.Errorf("%d hints decode to others, or with the error %v", count, err)
 		}
 		if maxSize := count*21/8 + 4; len(encoded) > maxSize {

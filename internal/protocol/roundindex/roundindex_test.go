@@ -28,7 +28,8 @@ func newFixture() fixture {
 	_, onionKey := onion.GenerateKey()
 	onionKeys := slices.Repeat([][]byte{onionKey[:]}, network.OnionKeyCount())
 	hopKeys := network.Sign(key, &hushpb.HopKeys{FrankingKey: make([]byte, 32), OnionKeys: onionKeys})
-	keys := &hushpb.Directory{Serial: 1, ModerationKey: make([]byte, 32), HopKeys: slices.Repeat([]*hushpb.Signed{hopKeys}, len(directory.Hops))}
+	keys := &hushpb.Directory{Serial: 1, ModerationKey: make([]byte, 32)}
+	keys.HopKeys = slices.Repeat([]*hushpb.Signed{hopKeys}, len(directory.Hops))
 	store := directory.NewStore(network)
 	testutil.PanicOnError(store.Merge(&hushpb.PublicState{Directories: []*hushpb.Signed{network.Sign(key, keys)}}))
 	return fixture{store, key}

@@ -127,9 +127,12 @@ type indexPublisher struct {
 	source *indexSource
 }
 
-func newIndexPublisher(env *role.Environment, decisions *decisionFeed, members *memberTable, flushes *flushSchedule, workers *sync.WaitGroup) *indexPublisher {
+func newIndexPublisher(
+	env *role.Environment, decisions *decisionFeed, members *memberTable, flushes *flushSchedule, workers *sync.WaitGroup,
+) *indexPublisher {
 	source := newIndexSource(env.Network, newControlDigestSource(env))
-	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "hush_entry_digest_cache_bytes", Help: "Memory of the cached digests."},
+	promauto.With(env.Metrics).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "hush_entry_digest_cache_bytes", Help: "Memory of the cached digests."},
 		func() float64 { return float64(source.digests.recent.getSize() + source.digests.history.getSize()) })
 	return &indexPublisher{env, decisions, members, flushes, workers, source}
 }

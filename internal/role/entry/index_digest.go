@@ -54,7 +54,8 @@ func measureSpan(span *hushpb.DigestSpan) int { return proto.Size(span) + cached
 
 func newSpanCache(maxSize int) *spanCache {
 	c := &spanCache{maxSize: maxSize}
-	c.spans, _ = simplelru.NewLRU(math.MaxInt, func(_ spanKey, span *hushpb.DigestSpan) { c.size -= measureSpan(span) }) // The size is valid.
+	releaseSpan := func(_ spanKey, span *hushpb.DigestSpan) { c.size -= measureSpan(span) }
+	c.spans, _ = simplelru.NewLRU(math.MaxInt, releaseSpan) // The size is valid.
 	return c
 }
 
@@ -222,10 +223,11 @@ type controlDigestSource struct {
 }
 
 func newControlDigestSource(env *role.Environment) *controlDigestSource {
-	return &controlDigestSource{env, semaphore.NewWeighted(maxConcurrentLookups), promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
+	fetchCount := promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "hush_entry_digest_fetches_total",
 		Help: "Calls to the mailbox tier for an issue of digests, or for a bucket's history that the cache lacks.",
-	}, []string{"kind"})}
+	}, []string{"kind"})
+	return &controlDigestSource{env, semaphore.NewWeighted(maxConcurrentLookups), fetchCount}
 }
 
 type digestStream = grpc.ServerStreamingClient[hushpb.DigestSpan]
@@ -250,7 +252,7 @@ func (s *controlDigestSource) fetchSpans(
 	ctx context.Context, kind string, open func(context.Context, hushrpc.MailboxDigestsClient) (digestStream, error),
 ) ([]*hushpb.DigestSpan, error) {
 	s.fetchCount.WithLabelValues(kind).Inc()
-	return callControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) ([]*hushpb.DigestSpan, error) {
+	receiveSpans := func(ctx context.Context, connection grpc.ClientConnInterface) ([]*hushpb.DigestSpan, error) {
 		var spans []*hushpb.DigestSpan
 		stream, err := open(ctx, hushrpc.NewMailboxDigestsClient(connection))
 		for err == nil {
@@ -261,5 +263,6 @@ func (s *controlDigestSource) fetchSpans(
 			spans = append(spans, span)
 		}
 		return nil, err
-	})
+	}
+	return callControl(ctx, s.env, directory.Mailbox, receiveSpans)
 }

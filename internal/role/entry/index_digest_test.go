@@ -65,7 +65,8 @@ func (s *indexSource) publishIssue(t *testing.T, lastRound uint64) {
 // checkReturn requires that a member of bucket 1 gets the group digests and then its own, from about firstRound to lastRound.
 func checkReturn(t *testing.T, source *indexSource, request *hushpb.IndexRequest, firstRound, lastRound uint64) {
 	t.Helper()
-	cursor, nextRounds := &indexCursor{request: request, nextRound: request.FirstRound}, map[uint32]uint64{1: firstRound, onion.BucketBroadcast: firstRound}
+	cursor := &indexCursor{request: request, nextRound: request.FirstRound}
+	nextRounds := map[uint32]uint64{1: firstRound, onion.BucketBroadcast: firstRound}
 	for frames := []*hushpb.ServerFrame{nil}; len(frames) > 0; {
 		frames = testutil.RequireValue(source.listFrames(t.Context(), cursor))
 		for _, frame := range frames {

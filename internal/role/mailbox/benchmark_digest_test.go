@@ -9,7 +9,8 @@ import (
 )
 
 // BenchmarkDigestIssue builds the largest issue of 400,000 daily members: that of a day's last round. The day has 3.5 million
-// posts in 140,000 mailboxes, in fewer and larger rounds than a real one. Its last 10 minutes have 1.2 writes a second to each of 256 buckets.
+// posts in 140,000 mailboxes, in fewer and larger rounds than a real one.
+// Its last 10 minutes have 1.2 writes a second to each of 256 buckets.
 func BenchmarkDigestIssue(b *testing.B) {
 	spans := digest.Spans{ShortRounds: 60, LongRounds: 1200, DayRounds: 172_800}
 	h, groups := newDigestHistory(b, spans, 1), make([]onion.Operation, 140_000)

@@ -26,6 +26,8 @@ const (
 	cachedDayCount = 33
 )
 
+type digestStream = grpc.ServerStreamingServer[hushpb.DigestSpan]
+
 // issueCache holds one kind of digests of some issues, by their last round.
 type issueCache struct {
 	loads *lru.Cache[uint64, func() ([]*hushpb.DigestSpan, error)]
@@ -79,7 +81,7 @@ func (s *digestService) waitForRound(ctx context.Context, round uint64) error {
 	return s.waitForRelease(ctx, round)
 }
 
-func (s *digestService) GetIssuedDigests(request *hushpb.GetIssuedDigestsRequest, stream grpc.ServerStreamingServer[hushpb.DigestSpan]) error {
+func (s *digestService) GetIssuedDigests(request *hushpb.GetIssuedDigestsRequest, stream digestStream) error {
 	round, spans := request.LastRound, s.config.Spans
 	if spans.FindShort(round).LastRound != round && spans.FindDay(round).LastRound != round {
 		return status.Errorf(codes.InvalidArgument, "last_round is %d, expected the last of a short span or of a day", round)
@@ -109,14 +111,14 @@ func (s *digestService) GetIssuedDigests(request *hushpb.GetIssuedDigestsRequest
 	return sendIssue(s.buckets, "buckets", s.config.ListBucketSpans)
 }
 
-func (s *digestService) GetBucketDigests(request *hushpb.GetBucketDigestsRequest, stream grpc.ServerStreamingServer[hushpb.DigestSpan]) error {
+func (s *digestService) GetBucketDigests(request *hushpb.GetBucketDigestsRequest, stream digestStream) error {
 	if s.config.Spans.FindLong(request.LastRound).LastRound != request.LastRound {
 		return status.Errorf(codes.InvalidArgument, "last_round is %d, expected the last of a long span", request.LastRound)
 	}
 	if err := s.waitForRound(stream.Context(), request.LastRound); err != nil {
 		return err
 	}
-	signed, err := s.signSpans(stream.Context(), "history", func(reader *kv.Reader, head *controlstate.Head) (contents []controlstate.SpanContent) {
+	readHistory := func(reader *kv.Reader, head *controlstate.Head) (contents []controlstate.SpanContent) {
 		for nextRound, size := request.FirstRound, 0; nextRound <= request.LastRound && size < maxIndexResponseBytes; {
 			content := s.config.ReadLongSpan(reader, head, request.BucketPrefix, nextRound, request.LastRound)
 			if content.LastRound < nextRound { // The reader has an error.
@@ -128,7 +130,8 @@ func (s *digestService) GetBucketDigests(request *hushpb.GetBucketDigestsRequest
 			}
 		}
 		return contents
-	})
+	}
+	signed, err := s.signSpans(stream.Context(), "history", readHistory)
 	if err != nil {
 		return err
 	}
@@ -159,7 +162,8 @@ func (s *digestService) signSpans(
 	signed := directory.SignBatch(s.env.Network, s.env.IdentityKey, documents)
 	for _, content := range contents {
 		span := &hushpb.DigestSpan{
-			Bucket: content.Bucket, BucketBits: content.BucketBits, FirstRound: content.FirstRound, LastRound: content.LastRound, IsLong: content.IsLong,
+			Bucket: content.Bucket, BucketBits: content.BucketBits,
+			FirstRound: content.FirstRound, LastRound: content.LastRound, IsLong: content.IsLong,
 		}
 		if content.Digest != nil {
 			span.Digest, signed = signed[0], signed[1:]
@@ -170,7 +174,7 @@ func (s *digestService) signSpans(
 	return spans, nil
 }
 
-func sendSpans(stream grpc.ServerStreamingServer[hushpb.DigestSpan], spans []*hushpb.DigestSpan) error {
+func sendSpans(stream digestStream, spans []*hushpb.DigestSpan) error {
 	for _, span := range spans {
 		if err := stream.Send(span); err != nil {
 			return err

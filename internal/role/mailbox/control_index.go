@@ -76,7 +76,9 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 }
 
 // addIndexes adds the forms of decision's indexes that request asks for, unless digests have replaced them.
-func (c *Control) addIndexes(response *hushpb.WatchDecisionsResponse, request *hushpb.WatchDecisionsRequest, decision *hushpb.Decision) (err error) {
+func (c *Control) addIndexes(
+	response *hushpb.WatchDecisionsResponse, request *hushpb.WatchDecisionsRequest, decision *hushpb.Decision,
+) (err error) {
 	if request.WithRoundIndexes {
 		response.RoundIndexes, err = c.roundIndexes.getValue(decision.Round, func() (*hushpb.RoundIndexSet, error) {
 			indexes, err := c.buildIndexes(decision)

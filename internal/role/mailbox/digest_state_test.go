@@ -59,14 +59,17 @@ func (h *digestHistory) drawWrite(bucketValue byte, isGroup bool) onion.Operatio
 func (h *digestHistory) decideRound(isCommitted bool, writes ...onion.Operation) {
 	h.round++
 	open := &controlstate.Open{
-		Plan: &hushpb.RoundPlan{Round: h.round}, BucketBits: h.bucketBits, DirectoryDigest: []byte{byte(h.bucketBits)}, HasDigests: h.hasDigests,
-		NoiseSeed: mailboxtest.GenerateBytes(h.random, controlstate.NoiseSeedSize), ActiveShards: []uint32{1}, PaddingLevel: 1,
+		Plan: &hushpb.RoundPlan{Round: h.round}, BucketBits: h.bucketBits, DirectoryDigest: []byte{byte(h.bucketBits)},
+		HasDigests: h.hasDigests,
+		NoiseSeed:  mailboxtest.GenerateBytes(h.random, controlstate.NoiseSeedSize), ActiveShards: []uint32{1}, PaddingLevel: 1,
 	}
 	h.ApplyCommand(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Open_{Open: open}})
 	planDigest := dataflow.HashPlan(open.Plan)
-	report := &hushpb.StagedReport{Shard: 1, Round: h.round, PlanDigest: planDigest[:], AddressPartitions: allPartitions, Refused: !isCommitted}
+	report := &hushpb.StagedReport{Shard: 1, Round: h.round, PlanDigest: planDigest[:], AddressPartitions: allPartitions}
+	report.Refused = !isCommitted
 	for _, write := range writes {
-		report.Hints, report.Tokens = controlstate.AppendStagedHint(report.Hints, &write), controlstate.AppendStagedToken(report.Tokens, &write)
+		report.Hints = controlstate.AppendStagedHint(report.Hints, &write)
+		report.Tokens = controlstate.AppendStagedToken(report.Tokens, &write)
 	}
 	for _, part := range controlstate.SplitReport(report) {
 		h.ApplyCommand(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Staged{Staged: part}})
@@ -96,7 +99,8 @@ func (h *digestHistory) readLongSpan(bucketValue byte, firstRound uint64) contro
 
 // readAbsence returns what the entry would send of one bucket.
 func (h *digestHistory) readAbsence(bucketValue byte, firstRound uint64) (contents []controlstate.SpanContent) {
-	for issueRound := h.config.Spans.FindIssueRound(h.round); firstRound <= issueRound; firstRound = contents[len(contents)-1].LastRound + 1 {
+	issueRound := h.config.Spans.FindIssueRound(h.round)
+	for ; firstRound <= issueRound; firstRound = contents[len(contents)-1].LastRound + 1 {
 		span := h.config.Spans.FindBucketSpan(firstRound, issueRound)
 		if span == h.config.Spans.FindLong(firstRound) {
 			contents = append(contents, h.readLongSpan(bucketValue, span.FirstRound))
@@ -173,7 +177,8 @@ func TestDigestsCoverEveryAbsence(t *testing.T) {
 			case choice < 7:
 				h.bucketBits = h.random.Uint32N(6)
 			}
-			h.decideRound(h.random.IntN(8) != 0, h.drawWrite(drawBucketValue(), false), h.drawWrite(drawBucketValue(), h.random.IntN(2) == 0))
+			isCommitted, isGroup := h.random.IntN(8) != 0, h.random.IntN(2) == 0
+			h.decideRound(isCommitted, h.drawWrite(drawBucketValue(), false), h.drawWrite(drawBucketValue(), isGroup))
 			if step%5 == 0 {
 				h.checkAbsence(drawBucketValue(), max(h.round-min(h.round, h.random.Uint64N(1<<h.random.IntN(12))), 1))
 			}
@@ -197,7 +202,8 @@ func TestDigestsAreImmutableAndReplaceTheRoundsHints(t *testing.T) {
 			t.Fatalf("in round %d, the digest of rounds 30 to 59 differs from the issued one", h.round)
 		}
 	}
-	if !slices.EqualFunc(groups, h.listGroupSpans(59), func(a, b controlstate.SpanContent) bool { return proto.Equal(a.Digest, b.Digest) }) {
+	isEqual := func(a, b controlstate.SpanContent) bool { return proto.Equal(a.Digest, b.Digest) }
+	if !slices.EqualFunc(groups, h.listGroupSpans(59), isEqual) {
 		t.Error("the group digests of round 59 differ from the issued ones")
 	}
 	if index := buildRangeIndex(h.Machine, 1, controlstate.SegmentRounds); len(index.Hints) > 0 || controlstate.HasRoundHints(h.Head, 1) {

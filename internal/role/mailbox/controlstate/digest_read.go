@@ -27,7 +27,9 @@ type SpanContent struct {
 }
 
 func wrapDigest(document *hushpb.Digest, isLong bool) SpanContent {
-	return SpanContent{Span: digest.GetSpan(document), Bucket: document.Bucket, BucketBits: document.BucketBits, IsLong: isLong, Digest: document}
+	return SpanContent{
+		Span: digest.GetSpan(document), Bucket: document.Bucket, BucketBits: document.BucketBits, IsLong: isLong, Digest: document,
+	}
 }
 
 // digestPlan is what the bucket digests of one decided span share.

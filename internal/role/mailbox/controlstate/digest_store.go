@@ -96,7 +96,8 @@ func (t transaction) storeTokens(decision *hushpb.Decision, open *Open, staged [
 	bucketCount, load := 1<<open.BucketBits, t.head.Digests.Load
 	padding := Padding{MinBucketLoad: max(t.MinDigestLoad, t.Padding.MinBucketLoad/int64(bucketCount))}
 	padding.UpdateLoad(load, NewNoise(open, noiseLoad, 0), writeCount, bucketCount)
-	t.Set(kv.BuildKey(digestLoadTable, decision.Round), binary.BigEndian.AppendUint64(nil, uint64(padding.getPlannedLoad(load, bucketCount))))
+	planned := padding.getPlannedLoad(load, bucketCount)
+	t.Set(kv.BuildKey(digestLoadTable, decision.Round), binary.BigEndian.AppendUint64(nil, uint64(planned)))
 }
 
 func buildLongDigestKey(span digest.Span, bucket uint32) []byte {
