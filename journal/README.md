@@ -15,6 +15,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [padding-level](padding-level.md) | A padding level that follows the load without showing who writes |
 | [privacy-statistics](privacy-statistics.md) | Two intervals that excluded chance: sampling error, a confounded test, and the size of the real leak |
 | [presence](presence.md) | The days that the entry and the exit need to link phones, and why no defence is built |
+| [digests](digests.md) | The digests that replace an absence's indexes: their levels, dummies and bytes, and shorter round indexes |
 | [review-live-reads](review-live-reads.md) | A model's review of live reads and the catch-up: four leaks, and their fixes |
 | [time-and-directories](time-and-directories.md) | Agreed time, and directories that survive a rollback |
 
