@@ -106,17 +106,26 @@ func TestOverloadRefusesUploadsBeforeWrites(t *testing.T) {
 	cluster.WaitReady()
 	link := newMember(t, cluster, 1).connectNode("hop1-1")
 	link.submitUntil(hushpb.LaneReplies_OUTCOME_ANSWERED, 1, 0)
-	// The round has room for one slot of each member, and so for no boost.
 	changeTopology(cluster, func(topology *hushpb.Topology) { topology.RoundCapacity = 2 })
-	boosted := newMember(t, cluster, 1).connectNode("hop1-1")
+	var others []*testLink
+	for range 4 {
+		others = append(others, newMember(t, cluster, 1).connectNode("hop1-1"))
+	}
 	nodetest.WaitUntil(t, "an upload is refused while a write is saved", func() bool {
 		link.updateClockOffset()
-		write := link.buildSubmission(link.getCurrentRound()+1, 1)
-		for offset := range uint64(2) {
-			boosted.sendSubmission(boosted.buildSubmission(write.Round+offset, 8))
+		// An allowance follows the demand of several consecutive rounds.
+		round := link.getCurrentRound() + 1
+		for end := round + 8; round < end; round++ {
+			for _, other := range others {
+				other.sendSubmission(other.buildSubmission(round, 1))
+			}
+			for link.getCurrentRound() < round {
+				time.Sleep(cluster.Network.RoundInterval / 10)
+			}
 		}
-		link.sendChunks(write.Round, 1, 0)
+		write := link.buildSubmission(round, 1)
+		link.sendChunks(round, 1, 0)
 		isSaved := link.trySave(write)
-		return link.takeChunkReplies(write.Round).Outcome == hushpb.LaneReplies_OUTCOME_OVERLOADED && isSaved
+		return link.takeChunkReplies(round).Outcome == hushpb.LaneReplies_OUTCOME_OVERLOADED && isSaved
 	})
 }
