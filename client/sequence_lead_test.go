@@ -26,3 +26,16 @@ func TestTextOfAFastClockIsNotWrittenBeforeItsLeadIsLogged(t *testing.T) {
 		s.expectTexts(alice, id, "first", "second")
 	}
 }
+
+func TestTextThatWaitsUntilALeadHasEndedFollowsThoseOfTheFastClock(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	s.setClockError(bob, time.Minute)
+	s.exchangeTexts(id, "fast ", 1, bob)
+	bob.isOffline = true
+	bob = s.restoreItems(backup)
+	bob.sendText(id, "restored")
+	s.skipTime(time.Hour)
+	s.runUntilIdle()
+	s.expectTexts(alice, id, "fast 0", "restored")
+}

@@ -48,6 +48,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A second restore lost a report that was made just after the first](second-restore-loses-report.md)
 - [A wrong clock put a restored profile’s messages before its earlier ones](sequence-wrong-clock.md)
 - [A restored profile’s text preceded one that a fast clock had dated](unlogged-sequence-lead.md)
+- [A logged deletion erased a text that followed the restore](deletion-erases-restored-text.md)
 - [Short runs never refreshed the last settings of a large profile](short-runs-refresh.md)
 - [Short runs logged no checkpoint, so a restore lost a group](short-runs-log-no-checkpoint.md)
 - [Copied files missed a text that was sent right after a restore of the servers](text-before-repeated-log-entry.md)

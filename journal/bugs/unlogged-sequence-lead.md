@@ -7,3 +7,6 @@ Found by `TestModel`, with seed 9046 of the mix `clockRestores`.
 - **Fix:** No envelope is written while the log lacks a lead, as for a conversation's keys.
 - **Cost:** The first texts after such a correction wait for one log entry.
 - **Test:** `TestTextOfAFastClockIsNotWrittenBeforeItsLeadIsLogged`
+
+Seed 11018 had the same symptom. The restored profile queued its text while the lead applied, and read the log only after that had ended, so it resealed nothing.
+Each envelope is now judged by the round of its sealing: `TestTextThatWaitsUntilALeadHasEndedFollowsThoseOfTheFastClock`.

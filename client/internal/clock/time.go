@@ -112,9 +112,9 @@ func (c *Clock) IsSequenceDated() bool {
 	return c.Estimator.IsReliable() && c.SequenceLead <= c.GetOpenRound()
 }
 
-// RaiseSequenceLead takes the SequenceLead of this profile or of another copy, and reports whether it applies from now on.
+// RaiseSequenceLead takes the SequenceLead of this profile or of another copy, and reports whether that is higher.
 func (c *Clock) RaiseSequenceLead(lead uint64) (isRaised bool) {
-	isRaised = lead > max(c.SequenceLead, c.GetOpenRound())
+	isRaised = lead > c.SequenceLead
 	c.SequenceLead = max(c.SequenceLead, lead)
 	c.SaveProgress()
 	return isRaised

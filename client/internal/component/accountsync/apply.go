@@ -87,7 +87,7 @@ func (a *Applier) applyRegister(record *account.Record) (isApplied bool) {
 		return a.applyLink(id)
 	case account.KindSequenceLead:
 		if a.Clock.RaiseSequenceLead(record.Key.ChangeID) && a.Profile.Replay != nil {
-			a.outbox.MarkMisdatedEntries(func(*schema.OutboxEntry) bool { return true })
+			a.outbox.MarkMisdatedEntries(func(entry *schema.OutboxEntry) bool { return entry.SealedRound < record.Key.ChangeID })
 		}
 	case account.KindRetainedTexts:
 		a.applyRetainedTexts(id)

@@ -91,6 +91,14 @@ func (a *Applier) findReadRound(conversation *schema.Conversation) uint64 {
 	return round
 }
 
+// isUnknownToOtherCopies reports whether message was queued by this process, or after the restore of a backup.
+// Its time cannot show that, because a step of the clock can make a correction date it as early as the backup.
+func (a *Applier) isUnknownToOtherCopies(message *schema.Message) bool {
+	return slices.ContainsFunc(a.outbox.Entries, func(entry *schema.OutboxEntry) bool {
+		return entry.MessageID == message.ID && (entry.IsFromThisProcess || a.Profile.Restoration != nil && entry.SealedRound != 0)
+	})
+}
+
 // applyChatDeletion erases the chat. If this copy has used it since, or has not left it, it erases only the deleted texts.
 func (a *Applier) applyChatDeletion(id schema.ID, record *account.Record) {
 	a.Account.EvictChat(id, record.Timestamp)
@@ -103,7 +111,7 @@ func (a *Applier) applyChatDeletion(id schema.ID, record *account.Record) {
 	textCount := len(texts)
 	texts = slices.DeleteFunc(texts, func(message *schema.Message) bool {
 		if message.Round == 0 { // This copy has not sent it.
-			return record.IsForeign && message.TimeMs > record.Timestamp.Time().UnixMilli()
+			return record.IsForeign && (a.isUnknownToOtherCopies(message) || message.TimeMs > record.Timestamp.Time().UnixMilli())
 		}
 		// Copied files can write a queued text again before they have read the log.
 		wasQueued := message.Author == a.Profile.MemberKey && projection.GetSequenceRound(message.Sequence) <= deletion.ReadRound
