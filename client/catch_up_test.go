@@ -120,7 +120,7 @@ func TestDataUsageIsKept(t *testing.T) {
 	}
 }
 
-// With low data, each slot beyond the catch-up takes 1.5 s.
+// With low data, each page beyond the catch-up takes 2 s.
 func TestCatchUpReadsEachGroupsPostsBeforeItsChanges(t *testing.T) {
 	const groupCount = 10
 	s := newSimulation(t)

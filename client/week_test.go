@@ -11,7 +11,7 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// The catch-up after a week has 512 pages, in waves of 40. Each further page takes 1.5 s on low.
+// The catch-up after a week has 512 pages, in waves of 40. Each further page takes 2 s on low.
 func TestWeekOfBacklogFitsItsCatchUp(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it sends 1,200 texts")

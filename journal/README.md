@@ -100,6 +100,8 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [send-predicate](send-predicate.md) | One predicate for what may be sent |
 | [retransmission](retransmission.md) | One rule for retransmission |
 | [phone-schedule](phone-schedule.md) | The slot schedule of phones |
+| [phone-latency](phone-latency.md) | Send to read on `low`: its stages, four schedules, and compression |
+| [busy-meetings](busy-meetings.md) | Sharing 12 posts a second between live reads and pages |
 | [web-transport](web-transport.md) | The browser's transport and store |
 | [client-suspected-faults](client-suspected-faults.md) | Suspected faults of the client |
 | [client-packages](client-packages.md) | Turning the components into packages, with the API and the stored keys unchanged |
