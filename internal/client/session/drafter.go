@@ -64,7 +64,7 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 		waveCount := r.schedule.catchUp.planWave(next.sendAt)
 		writeCount, readCount = r.schedule.takeSlots(next.round, now), max(r.schedule.countReadSlots(next.round, now), waveCount)
 		next.acceptsReads, next.isWave = r.schedule.acceptsReads(next.round, now), waveCount > 0
-		next.prefersWrites = !r.schedule.isBackground && now >= r.schedule.boostEnd
+		next.prefersWrites = r.schedule.hasLowDataFrames(now)
 	}
 	if writeCount+readCount > 0 && next.keys != nil {
 		if next.slots, next.reads = resizeSlice(spareSlots, writeCount), make([]onion.Request, readCount); writeCount > 0 {

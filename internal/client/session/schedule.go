@@ -87,7 +87,7 @@ func (s *schedule) countFrameRounds(now instant) uint64 {
 	case s.isBackground:
 		return s.BackgroundRounds
 	case s.isLowData:
-		return experimentFrameRounds
+		return s.countRounds(lowDataInterval)
 	}
 	return 1
 }
@@ -110,8 +110,7 @@ func (s *schedule) hasLowDataFrames(now instant) bool {
 
 // acceptsReads reports whether the write slots of round may hold reads. Their replies are then as long as a record.
 func (s *schedule) acceptsReads(round uint64, now instant) bool {
-	return s.isBackground || now < s.boostEnd || !s.isLowData && experimentReads == "normal" ||
-		s.isLowData && (experimentReads == "all" || experimentReads == "idle" && s.countReadSlots(round, now) == 0)
+	return s.isBackground || now < s.boostEnd || s.isLowData && s.countReadSlots(round, now) == 0
 }
 
 func (s *schedule) isFrameRound(round, periodRounds uint64) bool {
@@ -151,10 +150,7 @@ func (s *schedule) countReadSlots(round uint64, now instant) int {
 	case s.isBackground && periodRounds == s.BackgroundRounds:
 		return 0 // A page would more than double the background's traffic.
 	case !s.isBackground && s.isLowData:
-		if experimentPages[(round+uint64(s.phase))%uint64(len(experimentPages))] == 'p' {
-			return 1
-		}
-		return 0
+		periodRounds *= lowDataPageFrames
 	case !s.isBackground:
 		interval := readInterval
 		if s.catchUpRoundsLeft > 0 && now-s.onlineAt < burstDuration {
