@@ -66,9 +66,15 @@ func Measure(network *directory.Network, memberCount int, bottleneck *Bottleneck
 		if err != nil {
 			return nil, err
 		}
-		recorded, violationCount, err := readRecording(network, bottleneck, historyPath)
-		result.ViolationCount += violationCount
-		return recorded, err
+		recorded, checked, err := readRecording(network, bottleneck, historyPath)
+		if err != nil {
+			return nil, err
+		}
+		result.ViolationCount += checked.ViolationCount
+		for kind, violation := range checked.Violations {
+			result.Violations = append(result.Violations, fmt.Sprintf("%s: %d, for example: %s", kind, violation.Count, violation.Example))
+		}
+		return recorded, nil
 	}
 
 	for range maxRampCount {

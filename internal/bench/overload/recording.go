@@ -47,12 +47,12 @@ type round struct {
 
 type message struct{ sent, latency time.Duration }
 
-func readRecording(network *directory.Network, bottleneck *Bottleneck, historyPath string) (recorded *recording, violationCount int, err error) {
+func readRecording(network *directory.Network, bottleneck *Bottleneck, historyPath string) (recorded *recording, checked *check.Result, err error) {
 	recorded, checker := newRecording(network, bottleneck), check.New()
 	if err := history.VisitFiles([]string{historyPath}, recorded, checker); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	return recorded, checker.FinishRun().ViolationCount, nil
+	return recorded, checker.FinishRun(), nil
 }
 
 func newRecording(network *directory.Network, bottleneck *Bottleneck) *recording {

@@ -18,12 +18,14 @@ type Result struct {
 	PeakCPU     CPUUsage `json:"peak_cpu"`
 	OverloadCPU CPUUsage `json:"overload_cpu"`
 	// UnansweredCount estimates the onions that had a receipt and no reply.
-	UnansweredCount   int     `json:"unanswered_count"`
-	AbortedRoundCount int     `json:"aborted_round_count"`
-	PeakMemory        uint64  `json:"peak_memory_bytes"`
-	ViolationCount    int     `json:"violation_count"`
-	Rounds            []Round `json:"rounds"`
-	RampRounds        []Round `json:"ramp_rounds"`
+	UnansweredCount   int    `json:"unanswered_count"`
+	AbortedRoundCount int    `json:"aborted_round_count"`
+	PeakMemory        uint64 `json:"peak_memory_bytes"`
+	ViolationCount    int    `json:"violation_count"`
+	// Violations describes each kind in each run.
+	Violations []string `json:"violations"`
+	Rounds     []Round  `json:"rounds"`
+	RampRounds []Round  `json:"ramp_rounds"`
 }
 
 // Latency describes one percentile of the time from send to read.
@@ -97,6 +99,9 @@ func (r *Result) WriteText(output io.Writer) error {
 	}
 	text += fmt.Sprintf("peak memory of a node: %d MB\n%d onions with a receipt and no reply, %d aborted rounds, %d violations\n",
 		r.PeakMemory/1e6, r.UnansweredCount, r.AbortedRoundCount, r.ViolationCount)
+	for _, violation := range r.Violations {
+		text += violation + "\n"
+	}
 	_, err := io.WriteString(output, text)
 	return err
 }
