@@ -41,20 +41,22 @@ type Attempt struct {
 	Round         uint64
 	FragmentIndex int
 	FragmentCount int
+	// SlotIndex is set for Trace.Attempt. A receipt covers the attempt if this is below its slot count.
+	SlotIndex int
 }
 
-func (p *eventPublisher) TraceAttempt(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64) {
-	traceFragment(p.trace.Attempt, entry, fragment, round)
+func (p *eventPublisher) TraceAttempt(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64, slotIndex int) {
+	traceFragment(p.trace.Attempt, entry, fragment, round, slotIndex)
 }
 
 func (p *eventPublisher) TraceStored(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64) {
-	traceFragment(p.trace.Stored, entry, fragment, round)
+	traceFragment(p.trace.Stored, entry, fragment, round, 0)
 }
 
 // traceFragment calls hook, which may be nil, if entry is a text.
-func traceFragment(hook func(Attempt), entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64) {
+func traceFragment(hook func(Attempt), entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64, slotIndex int) {
 	if hook != nil && !entry.MessageID.IsZero() {
-		hook(Attempt{entry.MessageID.String(), round, slices.Index(entry.Fragments, fragment), len(entry.Fragments)})
+		hook(Attempt{entry.MessageID.String(), round, slices.Index(entry.Fragments, fragment), len(entry.Fragments), slotIndex})
 	}
 }
 

@@ -41,7 +41,7 @@ type EventSink interface {
 	CountEvents() int
 
 	// The remaining methods call the hooks of a Trace. The record of TraceRecord has caused the events from firstEventIndex on.
-	TraceAttempt(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64)
+	TraceAttempt(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64, slotIndex int)
 	TraceStored(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, round uint64)
 	TraceLiveRow(round uint64, offerTime, answerTime time.Time)
 	TraceRecord(round uint64, isLive bool, firstEventIndex int)

@@ -84,6 +84,11 @@ type channelOrdinal struct {
 // AcceptsWrites reports whether a task may be a write or a query.
 func (p *Plan) AcceptsWrites() bool { return p.Class == onion.ClassWrite }
 
+// FindNextWriteIndex returns the slot of the next task, if that is no read. Reads take a round's last slots.
+func (p *Plan) FindNextWriteIndex() int { return len(slices.DeleteFunc(slices.Clone(p.tasks), isRead)) }
+
+func isRead(task *Task) bool { return task.Slot.Operation.Kind == onion.OperationRead }
+
 // AcceptsPages reports whether a read may count from the end of its mailbox.
 func (p *Plan) AcceptsPages() bool { return p.Class == onion.ClassRead }
 

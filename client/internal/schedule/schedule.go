@@ -49,7 +49,6 @@ func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slot
 		}
 		s.fillPlan(plan, slotCount, planFlows, planDeferred)
 		if class == onion.ClassWrite && plan.AcceptsReads { // The last slots may be a boost's, which the entry refuses first.
-			isRead := func(task *Task) bool { return task.Slot.Operation.Kind == onion.OperationRead }
 			writes := slices.DeleteFunc(slices.Clone(plan.tasks), isRead)
 			plan.tasks = append(writes, slices.DeleteFunc(plan.tasks, func(task *Task) bool { return !isRead(task) })...)
 		}

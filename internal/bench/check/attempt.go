@@ -27,6 +27,7 @@ func (f *fragment) hasReceipt() bool { return f.firstReceiptAt != never }
 type attempt struct {
 	fragment              *fragment
 	round                 uint64
+	slotIndex             int
 	hasReceipt, isRefused bool
 }
 
@@ -50,7 +51,7 @@ func (c *Checker) addFragmentEvent(message *message, event history.Event) {
 		c.setStoredRound(message, event.Fragment, event.Round)
 		return
 	}
-	key, started := submissionKey{event.Member, event.Round}, &attempt{fragment: fragment, round: event.Round}
+	key, started := submissionKey{event.Member, event.Round}, &attempt{fragment: fragment, round: event.Round, slotIndex: event.SlotIndex}
 	fragment.attempts, c.submissions[key] = append(fragment.attempts, started), append(c.submissions[key], started)
 }
 
@@ -67,7 +68,9 @@ func (c *Checker) setStoredRound(message *message, index int, round uint64) {
 // addReceipt ignores a receipt that follows the outcome: the client filled its slots too late, and sent cover.
 func (c *Checker) addReceipt(event history.Event) {
 	for _, attempt := range c.submissions[submissionKey{event.Member, event.Round}] {
-		attempt.hasReceipt, attempt.fragment.firstReceiptAt = true, min(attempt.fragment.firstReceiptAt, event.Time)
+		if attempt.slotIndex < max(event.SlotCount, 1) { // The entry may have refused the later slots, which are a boost's.
+			attempt.hasReceipt, attempt.fragment.firstReceiptAt = true, min(attempt.fragment.firstReceiptAt, event.Time)
+		}
 	}
 }
 

@@ -42,11 +42,11 @@ const (
 	// TypeSend is a message given to Member's client: Message, Recipients, Group, Size, Hash.
 	// Time is the scheduled time, even if the generator was late.
 	TypeSend Type = "send"
-	// TypeAttempt is a write of one fragment by Member: Message, Round, Fragment (from 0), FragmentCount.
+	// TypeAttempt is a write of one fragment by Member: Message, Round, Fragment (from 0), FragmentCount, SlotIndex.
 	TypeAttempt Type = "attempt"
 	// TypeStored is the mailbox's acknowledgement of a fragment, with the fields of the attempt that stored it.
 	TypeStored Type = "stored"
-	// TypeReceipt is a verified receipt for all of Member's slots in Round: SlotCount, Latency, and for
+	// TypeReceipt is a verified receipt for Member's first SlotCount slots in Round: Latency, and for
 	// a foreground member IsIndexLate, if it filled them before it had the previous round's index.
 	// For a round of cover, Time may be up to a round after the receipt arrived. Latency is exact.
 	TypeReceipt Type = "receipt"
@@ -151,6 +151,7 @@ type Event struct {
 	IsCommitted   bool              `json:"committed,omitempty"`
 	Fragment      int               `json:"fragment,omitempty"`
 	FragmentCount int               `json:"fragment_count,omitempty"`
+	SlotIndex     int               `json:"slot_index,omitempty"`
 	SlotCount     int               `json:"slot_count,omitempty"`
 	IsOverloaded  bool              `json:"overloaded,omitempty"`
 	IsStalled     bool              `json:"stalled,omitempty"`

@@ -164,6 +164,7 @@ func (m *member) recordAttempt(eventType history.Type, attempt client.Attempt) {
 		Round:         attempt.Round,
 		Fragment:      attempt.FragmentIndex,
 		FragmentCount: attempt.FragmentCount,
+		SlotIndex:     attempt.SlotIndex,
 	})
 }
 

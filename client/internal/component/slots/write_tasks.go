@@ -229,7 +229,7 @@ func (s *WriteScheduler) startWrite(plan *schedule.Plan, entry *schema.OutboxEnt
 	isDaily := fragment.Mailbox.Period == channel.FindPeriod(s.Network, plan.Round, true)
 	operation.Hint = fragment.Mailbox.Key.DeriveHintKey().ComputeHint(plan.Round, ordinal, isDaily)
 
-	s.Events.TraceAttempt(entry, fragment, plan.Round)
+	s.Events.TraceAttempt(entry, fragment, plan.Round, plan.FindNextWriteIndex())
 	return started
 }
 
