@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -158,7 +159,11 @@ func TestMoveToAPhoneAndBack(t *testing.T) {
 	phone.waitUntil("hasText('.message', 'From the computer') && hasText('.message', 'During the move')")
 	computer.exchangeTexts(phone, "the phone")
 	phone.waitUntil("!hasText('.banners', 'not sent yet')")
-	phone.fillField("Write a message", strings.Repeat("Long. ", 400))
+	var longText strings.Builder // It is random, so that it needs several slots after compression.
+	for range 120 {
+		longText.WriteString(rand.Text() + " ")
+	}
+	phone.fillField("Write a message", longText.String())
 	phone.clickControls("Send")
 	phone.waitForText(".banners", "1 message is not sent yet. Keep Hush open.")
 	phone.checkPhoneScreen("unsent")

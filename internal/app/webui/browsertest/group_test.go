@@ -24,6 +24,7 @@ func TestGroupEventsAndAuthors(t *testing.T) {
 	page.waitForText(".history", "added Tenant.")
 
 	page.sendMessage("Welcome")
+	page.waitForText(".metadata", "Delivered")
 	nodetest.WaitUntil(t, "the tenant can post", func() bool { return testutil.RequireValue(tenant.FindConversation(groupID)).CanSend })
 	testutil.RequireValue(tenant.Send(groupID, "Before"))
 	page.waitForText(".history", "Before")
