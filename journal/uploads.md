@@ -53,7 +53,7 @@ A store that does not answer would then fail the whole read round, texts include
 ### Growth
 
 Copying a new shard's share would move terabytes that expire within a month. Most reads are of new chunks, so old ones stay, and a miss asks the other shards. A miss therefore costs a call to each shard, which is fine for tens of shards and not for hundreds.
-Only a draining shard moves its chunks.
+Only a draining shard moves its chunks. Control first permitted its removal unless it had reported chunks, which lost them if control restarted while that shard was down. It now needs a report of none.
 
 ### The budget
 
@@ -83,5 +83,4 @@ No interval within the target of 3 s gives a small network a useful set. Filler 
 ## What is still open
 
 - A loss of only chunks uses the records' announcement, so clients write texts again that were never lost. A flag in `AcceptedLoss` would save that.
-- Control learns from memory that a draining shard holds chunks. If control restarts while that shard is down, it can be removed with them, and no loss is announced.
 - The limit of 100 ms on the writes' p99 was measured only on a shared machine. The mailbox shards do not yield to a write round, and the test network had one disk.

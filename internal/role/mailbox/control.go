@@ -65,6 +65,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 	hushrpc.RegisterMailboxDigestsServer(env.Server.AllowCallers(directory.Entry), newDigestService(c, config))
 	hushrpc.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), service)
 	hushrpc.RegisterMailboxControlServer(env.Server.AllowCallers(directory.Mailbox), service)
+	c.chunkHoldings.getTopology = env.Topology
 	hushrpc.RegisterChunkHoldingsServer(env.Server.AllowCallers(directory.Mailbox), &c.chunkHoldings)
 
 	group.registerGauge(env, "hush_mailbox_decided_round", "The last decided round.",

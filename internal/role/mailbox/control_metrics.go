@@ -7,7 +7,7 @@ import (
 )
 
 var shardPartitionsDesc = prometheus.NewDesc("hush_mailbox_shard_partitions",
-	"Address partitions that a shard owns or is importing, and at least 1 while it holds chunks. A shard without any can be removed.",
+	"Address partitions that a shard owns or is importing, and at least 1 while it may hold chunks. A shard without any can be removed.",
 	[]string{"shard"}, nil)
 
 var shardFirstRoundDesc = prometheus.NewDesc("hush_mailbox_shard_first_round",
@@ -30,7 +30,7 @@ func (c partitionCollector) Collect(samples chan<- prometheus.Metric) {
 		}
 	}
 	for _, shard := range c.env.Topology().Shards {
-		if c.chunkHoldings.holdsChunks(shard.Number) {
+		if c.group.head.Load().FirstCommittedRounds[shard.Number] != 0 && !c.chunkHoldings.isKnownEmpty(shard.Number) {
 			counts[shard.Number] = max(counts[shard.Number], 1)
 		}
 	}

@@ -292,3 +292,26 @@ func TestChunksExpire(t *testing.T) {
 		t.Errorf("an expired file gave %v, expected ErrFileUnavailable", err)
 	}
 }
+
+func TestSilentDrainingShardCountsAsHoldingChunks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Mailbox}, ShardCount: 2})
+	joinCluster(t, cluster).sendFile(12 * onion.ChunkSize)
+	// The chunks cannot move, because their new owner is full.
+	cluster.ChangeTopology(directory.Mailbox, func(topology *hushpb.Topology) { topology.ChunkReserveMib = math.MaxUint32 })
+	nodetest.WaitUntil(t, "shard 1 is full", func() bool { return cluster.GetMetric("mailbox-1", "hush_chunk_store_full_replicas", "") == 3 })
+	cluster.ChangeTopology(directory.Mailbox, func(topology *hushpb.Topology) { topology.Shards[1].Draining = true })
+	hasMigrated := func() bool {
+		return cluster.GetMetric("mailbox-1", "hush_mailbox_shard_partitions", "1") == 1024 &&
+			cluster.GetMetric("mailbox-1", "hush_mailbox_migration_id", "") == 0
+	}
+	nodetest.WaitUntil(t, "the addresses have moved", hasMigrated)
+	for _, name := range []string{"mailbox-4", "mailbox-5", "mailbox-6", "mailbox-1"} {
+		cluster.StopNode(name)
+	}
+	cluster.StartNode("mailbox-1")
+	nodetest.WaitUntil(t, "the control replica has restarted", hasMigrated)
+	if cluster.GetMetric("mailbox-1", "hush_mailbox_shard_partitions", "2") == 0 {
+		t.Error("the restarted control replica permits the removal of shard 2")
+	}
+}
