@@ -65,9 +65,9 @@ func TestReturningMemberPostsAnyway(t *testing.T) {
 	cluster, console := startNetwork(t)
 	steward, traveler := joinMember(t, console, "Steward"), joinMember(t, console, "Traveler")
 	groupID := createGroupByLink(t, steward, traveler)
+	bystander := joinMember(t, console, "Bystander") // Later, moderation's clock could jump between issuing and checking its invite.
 	skipTime(t, cluster, 33*24*time.Hour)
 	// The entry replays its last 16 rounds. Just after a jump of the clock, those would include the traveler's last visit.
-	bystander := joinMember(t, console, "Bystander")
 	runMember(t, func() *client.Client { return bystander })
 	for range 20 {
 		testutil.PanicOnError(bystander.Sync(t.Context()))
