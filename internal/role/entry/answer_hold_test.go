@@ -52,3 +52,40 @@ func TestHeldAnswersShareOneWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestIndexOfAHeldRoundLeavesWithTheNextIndex(t *testing.T) {
+	const round, interval, indexDelay = 7, 500 * time.Millisecond, 840 * time.Millisecond
+	buildIndex := func(hint byte) *hushpb.ServerFrame {
+		return &hushpb.ServerFrame{RoundIndex: &hushpb.RoundIndex{BroadcastHints: [][]byte{{hint}}}}
+	}
+	for name, test := range map[string]struct {
+		nextIndexes      []*hushpb.ServerFrame
+		expectedDuration time.Duration
+	}{
+		"on time": {[]*hushpb.ServerFrame{buildIndex(3)}, interval},
+		"late":    {nil, indexDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				conn, flushes, start := newPipeConnection(t), new(flushSchedule), time.Now()
+				conn.holdAnswers(answerHold{round: round, deadline: start.Add(time.Second)})
+				conn.setDeadlines(start.Add(indexDelay), time.Time{})
+				_ = conn.startSubmission() // A new connection refuses nothing.
+				earlier, own, replies := buildIndex(1), buildIndex(2), &hushpb.ServerFrame{Replies: &hushpb.Replies{Round: round}}
+				flushes.scheduleFlush(conn, conn.sendIndex(earlier, interval))
+				flushes.scheduleFlush(conn, conn.sendIndex(own, interval))
+				flushes.scheduleFlush(conn, conn.sendReplies(replies))
+				expectFrames(t, conn, earlier, replies)
+				time.Sleep(interval)
+				for _, next := range test.nextIndexes {
+					flushes.scheduleFlush(conn, conn.sendIndex(next, interval))
+				}
+				expectFrames(t, conn, append([]*hushpb.ServerFrame{own}, test.nextIndexes...)...)
+				synctest.Wait()
+				if count := conn.link.(*pipeLink).writeCount; count != 2 || time.Since(start) != test.expectedDuration {
+					t.Errorf("%d writes ended after %v, expected 2 after %v", count, time.Since(start), test.expectedDuration)
+				}
+			})
+		})
+	}
+}
