@@ -788,7 +788,7 @@ type Submission struct {
 	// The same for the replies to any submission. At most 2 rounds apply.
 	ReplyDelayMs uint32 `protobuf:"varint,8,opt,name=reply_delay_ms,json=replyDelayMs,proto3" json:"reply_delay_ms,omitempty"`
 	// For this long after a first attempt's arrival, the entry may hold its receipt, its replies and the pages of the same
-	// frame. It writes them together once it has them all. submission_age_ms includes that wait.
+	// frame. It writes them together, with the delayed indexes, once it has them all. submission_age_ms includes that wait.
 	// At most 4 rounds apply. It must not depend on the member's conversations, and neither must the following fields.
 	AnswerDelayMs uint32 `protobuf:"varint,9,opt,name=answer_delay_ms,json=answerDelayMs,proto3" json:"answer_delay_ms,omitempty"`
 	// No slot is a read, so the entry cuts each reply to onion.Layout.ShortReplySize.

@@ -1,7 +1,6 @@
 package entry
 
 import (
-	"slices"
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -12,8 +11,6 @@ type answerHold struct {
 	round                      uint64
 	deadline                   time.Time
 	awaitsReplies, awaitsPages bool
-	// awaitsIndex means that the answers have been written, and their round's index waits for the next one.
-	awaitsIndex bool
 }
 
 // coversRound reports whether an answer of round may wait.
@@ -33,27 +30,9 @@ func (c *connection) sendHeldLocked(frame *hushpb.ServerFrame) (deadline time.Ti
 	if c.hold.awaitsReplies || c.hold.awaitsPages {
 		return c.delayLocked(frame, c.hold.deadline)
 	}
-	index := c.takeNewestIndexLocked()
-	c.hold = answerHold{awaitsIndex: index != nil}
-	if c.sendAnswerLocked(frame); index == nil {
-		return time.Time{}
-	}
-	return c.delayLocked(index, c.indexDeadline)
-}
-
-// takeNewestIndexLocked removes the last delayed index, if it may wait longer. The member needs it only for its next submission,
-// before which the next round's index takes a write anyway. Beside the answers it would take a further packet.
-func (c *connection) takeNewestIndexLocked() *hushpb.ServerFrame {
-	if c.isCorked || time.Until(c.indexDeadline) < flushInterval {
-		return nil
-	}
-	for position, message := range slices.Backward(c.unsent) {
-		if frame, _ := message.(*hushpb.ServerFrame); frame.GetRoundIndex() != nil {
-			c.unsent = slices.Delete(c.unsent, position, position+1)
-			return frame
-		}
-	}
-	return nil
+	c.hold = answerHold{}
+	c.sendAnswerLocked(frame)
+	return time.Time{}
 }
 
 // sendPages ends a submission of the read class. The deadline is as for sendIndex.

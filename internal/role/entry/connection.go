@@ -101,9 +101,7 @@ func (c *connection) setDeadlines(indexDeadline, replyDeadline time.Time) {
 func (c *connection) sendIndex(frame *hushpb.ServerFrame, roundInterval time.Duration) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isIdle := c.pendingCount+len(c.unsent) == 0 || c.hold.awaitsIndex
-	c.hold.awaitsIndex = false
-	if delay := time.Until(c.indexDeadline); delay < flushInterval || isIdle && delay < roundInterval {
+	if delay := time.Until(c.indexDeadline); delay < flushInterval || c.pendingCount+len(c.unsent) == 0 && delay < roundInterval {
 		c.writeLocked(frame)
 		return time.Time{}
 	}
