@@ -50,7 +50,8 @@ Each was built, and ran once with 500 phones and the same 264 deliveries, at a l
 The second has the same onions as the first, but its texts of two records took 3.9 s on average. The third keeps the download's target of 75 s, and costs 32 MB more in a month.
 The fourth reads as many records a second as the first, and from 1.5 times as many mailboxes. It costs:
 
-- **Downloads.** Only a page can hold a file's bytes, so a photo takes 98 s instead of 74, and a preview 7.4 s instead of 5.6. A write round must not wait for the chunk store.
+- **Downloads.** Only a page can hold a file's bytes, so a photo takes 98 s instead of 74, and a preview 7.4 s instead of 5.6. That misses the target of 75 s.
+  If idle write slots could read a piece of a file, it would be met exactly. But a round's replies would then wait for the chunk store, which commits before it calls a chunk absent, and a timeout would break I5.
 - **Servers.** An online phone sends 1 write and 0.5 read onions a second, instead of 0.67 of each. The hops move 5% more bytes. A write costs about 1.5 reads, so the CPU rises by a fifth (computed).
 - **Privacy.** While a phone reads one mailbox in every frame, the exit sees a gap where that phone writes, as it does for a member in the background. In return, a write's round narrows its author to a half of the phones instead of a third.
   A write slot never reads a backlog from its start, which would link the member's opens: it waits for a page to give the mailbox's size, and then counts back.
@@ -76,6 +77,12 @@ The ratio is at most 4. Otherwise a flooder could make a recipient store 8 KB fo
 | --- | --- |
 | A receipt omits its root, which the member computes | 41 bytes a frame, or 0.15 MB an hour. An answer without a page then has about 1,390 bytes, and is one packet |
 | In a write slot, a text's read and a verdict's probe precede bulk writes | A report's five writes of its copy no longer delay its verdict by a frame (not measured by itself) |
+
+## What failed
+
+In the phones' workload, an answer exceeds a whole number of packets by 70 to 170 bytes, which costs a packet and its acknowledgement. So the entry kept a round's index back from its answer, and sent it with the next index.
+On paper that saves 0.37 MB an hour. The same 626 opens took 161.9 MB without it and 162.0 MB with it, at a load average of about 165. Presumably the next index was often too late, and the postponed one then took a packet of its own.
+A large network's index is as late, so it is reverted. The commit "Send a phone's index with the next round's, not with its answers" has it.
 
 ## Not built
 
