@@ -157,6 +157,6 @@ const (
 	DataNormal DataUsage = "normal"
 	// DataLow sends one record a second, reads up to two, and uses about 18 MB an hour.
 	DataLow DataUsage = "low"
-	// DataSaver keeps the background schedule, and uses about 14 MB a day, or more while the network is busy.
+	// DataSaver keeps the background schedule, and uses about 7 MB a day, or more while the network is busy.
 	DataSaver DataUsage = "saver"
 )
