@@ -162,7 +162,7 @@ func newProfileCommand() *cobra.Command {
 			run: func(i *invocation) error { return i.confirmSent(i.ConfirmRestore(), "Confirmed.") },
 		},
 		action{
-			use: "data normal|low|saver", short: "Choose between speed and data use: low is 18 MB an hour, and saver 15 MB a day", example: "profile data low",
+			use: "data normal|low|saver", short: "Choose between speed and data use: low is 18 MB an hour, and saver 7 MB a day", example: "profile data low",
 			run: func(i *invocation) error {
 				usage := client.DataUsage(strings.ToLower(strings.TrimSpace(i.arguments[0])))
 				return i.confirmChange(i.SetDataUsage(usage), "Saved. The entry server can tell which setting you use.")

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -275,16 +278,29 @@ func TestChunksOutlastADrainAndAnAddedShard(t *testing.T) {
 	waitForChunkCount(t, cluster, 0, nodeNames[3:]...)
 }
 
+// setClockOffset returns once moderation's agreed time has followed. An invite from before that would have expired.
+func setClockOffset(t *testing.T, cluster *nodetest.Cluster, offset time.Duration) {
+	expectedMs := uint64(time.Now().Add(offset).UnixMilli())
+	cluster.SetClockOffset(offset)
+	credential := modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))
+	console := testutil.RequireValue(modclient.New(credential))
+	defer console.Close()
+	nodetest.WaitUntil(t, "moderation has the new time", func() bool {
+		summary, err := console.GetSummary(t.Context(), new(emptypb.Empty))
+		return err == nil && summary.NowUnixMs >= expectedMs
+	})
+}
+
 func TestChunksExpire(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, nodetest.Options{IsUnreplicated: true})
 	file := joinCluster(t, cluster).sendFile(100)
-	cluster.SetClockOffset(directory.ChunkLifetime - time.Hour)
+	setClockOffset(t, cluster, directory.ChunkLifetime-time.Hour)
 	member := joinCluster(t, cluster)
 	file.messageRound = member.sendMessage()
 	member.requireDownload(file)
 
-	cluster.SetClockOffset(directory.ChunkLifetime + time.Hour)
+	setClockOffset(t, cluster, directory.ChunkLifetime+time.Hour)
 	waitForChunkCount(t, cluster, 0, "mailbox-1")
 	member = joinCluster(t, cluster)
 	file.messageRound = member.sendMessage()

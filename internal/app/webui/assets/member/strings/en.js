@@ -502,7 +502,7 @@ export const english = {
   coverTrafficHint: 'Hush sends the same amount of data whether or not you write, so nobody can tell when you do.',
   dataSaver: 'Data saver',
   dataUsage: 'Data use',
-  dataUsages: { normal: 'Normal', low: 'Low: 18 MB an hour', saver: 'Data saver: 15 MB a day' },
+  dataUsages: { normal: 'Normal', low: 'Low: 18 MB an hour', saver: 'Data saver: 7 MB a day' },
   dataUsageHint: 'With Low, busy chats fall behind. With Data saver, messages take a few minutes. The server that you connect to sees your choice.',
   boostSpentHint: 'You have used today’s time for speeding up. It comes back gradually.',
   boost: 'Speed up for one minute',

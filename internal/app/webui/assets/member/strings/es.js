@@ -497,7 +497,7 @@ export const spanish = {
   coverTrafficHint: 'Hush envía la misma cantidad de datos escribas o no, para que nadie sepa cuándo lo haces.',
   dataSaver: 'Ahorro de datos',
   dataUsage: 'Uso de datos',
-  dataUsages: { normal: 'Normal', low: 'Bajo: 18 MB por hora', saver: 'Ahorro de datos: 15 MB al día' },
+  dataUsages: { normal: 'Normal', low: 'Bajo: 18 MB por hora', saver: 'Ahorro de datos: 7 MB al día' },
   dataUsageHint: 'Con Bajo, los chats muy activos se retrasan. Con Ahorro de datos, los mensajes tardan unos minutos. El servidor al que te conectas ve tu elección.',
   boostSpentHint: 'Ya usaste el tiempo de hoy para acelerar. Se recupera poco a poco.',
   boost: 'Acelerar durante un minuto',
