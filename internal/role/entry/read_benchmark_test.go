@@ -32,7 +32,7 @@ func BenchmarkWritesBesideReads(b *testing.B) {
 	for index := range links {
 		links[index] = newMember(b, cluster, 1).connectNode(firstShard[index%len(firstShard)])
 	}
-	for _, readCount := range []int{0, 1, 4} {
+	for _, readCount := range []int{0, 1, 4, 0} { // The repetition shows the effect of the order.
 		b.Run(fmt.Sprint("reads=", readCount), func(b *testing.B) {
 			roundCount := warmUpRoundCount + b.N
 			frames, firstRound := buildFutureFrames(links, roundCount, slices.Repeat([]onion.Operation{read}, readCount))
