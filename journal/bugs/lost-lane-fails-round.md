@@ -8,6 +8,9 @@
 A first version bound only the elements of its own partition. A refusal would then have told hop 2 which partitions held the onions of a changed lane.
 A lane that was only suspected, and is missing from some partition, answers `OUTCOME_FAILED` to its own members. A round now has P bindings at hop 1, and not one for each lane.
 
+That version also let a repeated Shuffle task choose its lanes again, so a false suspicion made its binding fail. The binding now lists the omitted lanes, and a refusal returns it.
+The task then drops those lanes, and waits up to 3 s for the others (`TestRepeatedShuffleMixesTheBoundLanes`).
+
 **What cannot be fixed without replicating the lanes.** If one node holds a lane and has released a shuffle of it, its loss takes the only copy of that permutation's input.
 No other node can route the replies, and the round fails. Members read again in their next slot. Dedicated workers at hop 1 avoid this.
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/dataflow"
@@ -39,6 +41,8 @@ type testChain struct {
 	lanes        [dataflow.LaneCount][][]byte
 	// recordCount is what the fake mailbox reports in every result.
 	recordCount uint64
+	// laneLossCount is the number of further requests for lane 0 that fail.
+	laneLossCount int
 }
 
 // startChain replicates every operator if replicatedOperators is empty.
@@ -156,6 +160,10 @@ func (f *fakeOperator) WatchDecisions(request *hushpb.WatchDecisionsRequest, str
 func (f *fakeOperator) getLane(_ context.Context, _ *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
 	f.chain.mutex.Lock()
 	defer f.chain.mutex.Unlock()
+	if partition == 0 && f.chain.laneLossCount > 0 {
+		f.chain.laneLossCount--
+		return nil, status.Error(codes.Aborted, "the test has lost the lane")
+	}
 	return dataflow.Parts{{Elements: f.chain.lanes[partition]}}, nil
 }
 

@@ -92,7 +92,13 @@ func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.Bi
 	}
 	if len(refusal) > 0 {
 		c.env.Logger.Warn("refused an input", "class", binding.Round>>dataflow.RoundBits, "round", round, "reply_pass", binding.ReplyPass, "reason", string(refusal))
-		return nil, status.Errorf(codes.FailedPrecondition, "round %d: %s", round, refusal)
+		failure := status.Newf(codes.FailedPrecondition, "round %d: %s", round, refusal)
+		if held := c.state.FindBinding(binding); held != nil { // Details do not cross a bulk connection, and so stay within the operator.
+			if detailed, err := failure.WithDetails(held); err == nil {
+				failure = detailed
+			}
+		}
+		return nil, failure.Err()
 	}
 	return &hushpb.BindResponse{Leader: c.group.Status().Leader}, nil
 }

@@ -109,7 +109,8 @@ func (p *pipeline) runExitWrap(ctx context.Context, plan *hushpb.RoundPlan, part
 	if err != nil {
 		return nil, err
 	}
-	if err := p.bindInput(ctx, plan, true, partition, hashResults(results)); err != nil {
+	digest := hashResults(results)
+	if err := p.bindInput(ctx, plan, true, partition, digest[:]); err != nil {
 		return nil, err
 	}
 	return peeled.sealResults(partition, results), nil

@@ -13,7 +13,6 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/onion"
 )
 
 // chunkProcessor does a stage's work on the input that another operator sends.
@@ -45,7 +44,7 @@ func (p *pipeline) processInput(ctx context.Context, plan *hushpb.RoundPlan, sta
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	input := &boundInput{processor: processor, bindDigest: func(digest [sha256.Size]byte) error {
-		return p.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest)
+		return p.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest[:])
 	}}
 	if stage == dataflow.Peel && p.env.Operator == directory.Entry {
 		// In the write class the seal is this binding: the shard has committed the lane and its plan, and seals a round only once.
@@ -60,21 +59,6 @@ func (p *pipeline) processInput(ctx context.Context, plan *hushpb.RoundPlan, sta
 		return nil, err
 	}
 	return input.manifests, input.finishBinding()
-}
-
-// bindsLanes reports whether the Shuffle tasks, and not the Peel tasks, bind this hop's input.
-func (p *pipeline) bindsLanes() bool {
-	return p.env.Operator == directory.Entry && p.class != onion.ClassWrite
-}
-
-// bindLanes binds the inputs of the Peel tasks that yielded parts. No Peel output leaves the operator, so binding
-// this late is safe, and it lets the round continue without a lost lane, whose part has no manifest.
-func (p *pipeline) bindLanes(ctx context.Context, plan *hushpb.RoundPlan, partition uint32, parts []dataflow.Part) error {
-	laneDigests := make([]byte, len(parts)*sha256.Size)
-	for index, part := range parts {
-		copy(laneDigests[index*sha256.Size:][:sha256.Size], part.Manifest.GetUpstream().GetDigest())
-	}
-	return p.bindInput(ctx, plan, false, partition, sha256.Sum256(laneDigests))
 }
 
 func (b *boundInput) ConsumePartCount(partCount int) {

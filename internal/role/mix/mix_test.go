@@ -127,7 +127,7 @@ func TestAnnouncedInputIsBound(t *testing.T) {
 	_, elements := chain.buildMessages(plan, 50)
 	chain.setInput(elements, 1)
 	worker := &Worker{env: chain.getEnvironment("hop2-1")}
-	testutil.RequireNoError(t, worker.bindInput(t.Context(), plan, false, 1, [32]byte{}))
+	testutil.RequireNoError(t, worker.bindInput(t.Context(), plan, false, 1, make([]byte, 32)))
 	for partition, expected := range []codes.Code{codes.OK, codes.FailedPrecondition} {
 		task := dataflow.Task{Operator: hop2, Stage: dataflow.Peel, Partition: uint32(partition)}
 		part, err := worker.env.Dataflow.Fetch(t.Context(), plan, task, nil)

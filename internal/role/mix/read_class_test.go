@@ -134,6 +134,33 @@ func TestReadRoundIsBoundAndRepeatable(t *testing.T) {
 	expectRefusal("lane without one onion", "hop2-1", plan, firstOutput)
 }
 
+func TestRepeatedShuffleMixesTheBoundLanes(t *testing.T) {
+	const readCount = 2 * dataflow.LaneCount
+	chain := startChain(t, newLongTimeoutParameters(), directory.Entry)
+	time.Sleep(time.Until(chain.Network.OpenTime(2)))
+	for _, firstLossCount := range []int{1, 0} {
+		plan := planReadRound(chain.planRound(1))
+		elements, _ := buildReads(t, chain.Network, chain.GetNodeStore("hop1-1").FindDirectory(plan.DirectorySerial), plan.Round, readCount)
+		chain.setInput(elements, 1)
+		fetchOutput := func(lossCount int) [][]byte {
+			chain.mutex.Lock()
+			chain.laneLossCount = lossCount
+			chain.mutex.Unlock()
+			output, err := chain.fetchAs("hop2-1", plan, dataflow.Task{Operator: directory.Entry, Stage: dataflow.Shuffle})
+			testutil.RequireNoError(t, err)
+			return output
+		}
+		first := fetchOutput(firstLossCount)
+		if firstLossCount == 1 && len(first) > readCount-2 {
+			t.Fatalf("the output has %d onions, expected none of the lost lane", len(first))
+		}
+		chain.restartNodes(directory.Entry)
+		if !slices.EqualFunc(first, fetchOutput(1-firstLossCount), bytes.Equal) {
+			t.Fatalf("the repetition differs from the output that lacked %d lanes", firstLossCount)
+		}
+	}
+}
+
 func TestClassesShareNoRoundKey(t *testing.T) {
 	keys, writePlan := new(hopKeys), &hushpb.RoundPlan{Round: 7}
 	for _, purpose := range []string{"sort", "filler"} {

@@ -37,6 +37,9 @@ func (p *pipeline) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, parti
 	}
 	sources := dataflow.ListTasks(p.env.Operator, dataflow.Peel, dataflow.CountInputPartitions(plan, p.env.Operator))
 	parts, err := p.engine.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
+	if err == nil && p.bindsLanes() {
+		err = p.bindLanes(ctx, plan, partition, parts)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -47,9 +50,6 @@ func (p *pipeline) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, parti
 	p.droppedCount.WithLabelValues("duplicate").Add(float64(duplicateCount))
 	manifest := &hushpb.Manifest{OutputCount: uint32(len(task.order)), DroppedCount: uint32(duplicateCount)}
 	if p.bindsLanes() {
-		if err := p.bindLanes(ctx, plan, partition, parts); err != nil {
-			return nil, err
-		}
 		manifest.InputCount = uint32(len(task.origins)) // A lane may have reached only some of the partitions.
 	} else {
 		// Each Peel task's counts go into exactly one output partition's manifest.

@@ -17,7 +17,6 @@ package mix
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"sync"
 	"sync/atomic"
 
@@ -85,11 +84,11 @@ func (w *Worker) registerPipeline(class onion.Class) {
 }
 
 // bindInput returns nil only once the control group has committed this input, and no other.
-func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyPass bool, partition uint32, inputDigest [sha256.Size]byte) error {
+func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyPass bool, partition uint32, inputDigest []byte) error {
 	planDigest := dataflow.HashPlan(plan)
 	return w.requestBinding(ctx, &hushpb.Binding{
 		Round:      hopstate.EncodeRound(dataflow.GetClass(plan), plan.Round),
-		PlanDigest: planDigest[:], ReplyPass: isReplyPass, Partition: partition, InputDigest: inputDigest[:],
+		PlanDigest: planDigest[:], ReplyPass: isReplyPass, Partition: partition, InputDigest: inputDigest,
 	})
 }
 

@@ -136,6 +136,16 @@ func (s *State) IsBound(binding *hushpb.Binding) bool {
 	return isBound
 }
 
+// FindBinding returns the immutable binding with the class, round, pass and partition of key, or nil.
+func (s *State) FindBinding(key *hushpb.Binding) *hushpb.Binding {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index, found := slices.BinarySearchFunc(s.state.Bindings, key, compareBindingKeys); found {
+		return s.state.Bindings[index]
+	}
+	return nil
+}
+
 func (s *State) eraseBelowFloor() {
 	floor := s.state.Floor
 	s.state.Bindings = slices.DeleteFunc(s.state.Bindings, func(binding *hushpb.Binding) bool { return GetRound(binding) < floor })
