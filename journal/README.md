@@ -103,6 +103,9 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [phone-latency](phone-latency.md) | Send to read on `low`: its stages, four schedules, and compression |
 | [busy-meetings](busy-meetings.md) | Sharing 12 posts a second between live reads and pages |
 | [web-transport](web-transport.md) | The browser's transport and store |
+| [web-updates](web-updates.md) | Opening the web app offline, updating it, and resuming |
+| [web-send-timing](web-send-timing.md) | Send times in a browser, with a small second worker |
+| [web-app-cost](web-app-cost.md) | The web app's download, memory and idle CPU |
 | [client-suspected-faults](client-suspected-faults.md) | Suspected faults of the client |
 | [client-packages](client-packages.md) | Turning the components into packages, with the API and the stored keys unchanged |
 | [group-finality](group-finality.md) | Why a lost change keeps its place for one day, and why no rule is right in both cases |

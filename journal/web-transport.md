@@ -18,7 +18,7 @@ The client keeps identifying replicas by `public_address`, and maps that to the 
 
 ## The client's WebSocket
 
-The server first used coder/websocket. Its port to WebAssembly (v1.8.15, `ws_js.go`) was rejected after reading it: it links `net/http`, queues received messages without a bound, blocks in `Close` until the peer answers, and can drop messages that arrived just before a close, such as a refusal. `browsersocket` relays to a `net.Pipe` instead.
+The server first used coder/websocket. Its port to WebAssembly (v1.8.15, `ws_js.go`) was rejected after reading it: it links `net/http`, queues received messages without a bound, blocks in `Close` until the peer answers, and can drop messages that arrived just before a close, such as a refusal. `browsersocket` has its own `net.Conn` instead.
 
 ## The store
 
@@ -35,6 +35,4 @@ The module has 33.0 MB, 7.9 MB with gzip, and 6.4 MB with `brotli -q 9`. Without
 
 The renderer peaks at about 700 MB during a join, as in the prototype. The cause is not known. A join runs Argon2id with 64 MiB twice, and linear memory never shrinks, but that explains only a part.
 
-## What remains
-
-Two workers, a manifest and a service worker, joining by link, persistent storage, `low` by default, Brotli, the memory, and any real phone.
+Later entries cover [the size and the memory](web-app-cost.md), [send times](web-send-timing.md) and [updates](web-updates.md).

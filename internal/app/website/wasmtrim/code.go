@@ -105,8 +105,7 @@ func (d dispatch) findForwardLabel(code []instruction, depth int) (label int, is
 	return depth - d.loopDepth - blockDepth, 1 <= blockDepth && blockDepth <= d.openCount
 }
 
-// rewriteFunction turns each forward jump into a branch. Otherwise every jump is a back edge of one loop: V8 then takes a large
-// function for a hot one after a few calls, and needs hundreds of megabytes to optimize it.
+// rewriteFunction turns each forward jump into a branch, which is shorter and bypasses the table.
 func rewriteFunction(r *reader) []byte {
 	start := r.data
 	for count := r.readInteger(); count > 0 && r.err == nil; count-- {

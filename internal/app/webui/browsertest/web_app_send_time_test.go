@@ -140,7 +140,7 @@ func moveSocketsIntoClient(name string, contents []byte) []byte {
 // and the next query. The AUCs say how well those times show whether the frames held a message. Chance is 0.5.
 func BenchmarkWebAppSendTimes(b *testing.B) {
 	for _, layout := range []string{"two-workers", "one-worker"} {
-		for _, lead := range []time.Duration{5 * time.Millisecond, 12 * time.Millisecond, 105 * time.Millisecond} {
+		for _, lead := range []time.Duration{5 * time.Millisecond, 105 * time.Millisecond} {
 			b.Run(layout+"/lead="+lead.String(), func(b *testing.B) {
 				p := newPhone(b)
 				if layout == "one-worker" {
