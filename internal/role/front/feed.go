@@ -72,10 +72,10 @@ type feed struct {
 	startedRound uint64
 	// queues holds the fetches whose results are not in an update yet, ascending.
 	queues [fetchKindCount][]*roundFetches
-	// next becomes due when it gets a round after offeredRound, which happened at nextTime.
-	next         update
-	nextTime     time.Time
-	offeredRound uint64
+	// next becomes due when it gets a round after offeredRound, which happened at nextTime. It got its newest round at newestTime.
+	next                 update
+	nextTime, newestTime time.Time
+	offeredRound         uint64
 }
 
 func (f *feed) addPlan(plan *hushpb.RoundPlan) {
@@ -135,8 +135,10 @@ func (f *feed) takeUpdate(now, earliest time.Time) (_ *update, wakeTime time.Tim
 	if f.next.plan.GetRound() <= f.offeredRound {
 		return nil, wakeTime
 	}
+	// A round has only one offer, so a segment that misses it waits for the next round. The bound covers rounds that are close together.
+	lateTime := getEarlier(f.newestTime.Add(lateTimeout), f.nextTime.Add(2*lateTimeout))
 	for _, queue := range f.queues {
-		if lateTime := f.nextTime.Add(lateTimeout); len(queue) > 0 && queue[0].plan.Round <= f.next.plan.Round && lateTime.After(earliest) {
+		if len(queue) > 0 && queue[0].plan.Round <= f.next.plan.Round && lateTime.After(earliest) {
 			earliest = lateTime
 		}
 	}
@@ -169,7 +171,7 @@ func (f *feed) advanceQueue(kind int, now time.Time) (skipTime time.Time) {
 		} else if len(result.segments) > 0 {
 			f.next.segments = append(f.next.segments, result.segments...)
 			if pendingRound := f.next.plan.GetRound(); queue[0].plan.Round > pendingRound {
-				if f.next.plan, f.next.bucketBits = queue[0].plan, result.bucketBits; pendingRound <= f.offeredRound {
+				if f.next.plan, f.next.bucketBits, f.newestTime = queue[0].plan, result.bucketBits, now; pendingRound <= f.offeredRound {
 					f.nextTime = now
 				}
 			}

@@ -90,6 +90,23 @@ func TestLateSegmentsDelayNoOfferForLong(t *testing.T) {
 	f.expectUpdate(t, "none")
 }
 
+// After a failover, two rounds arrive within lateTimeout. An offer of the second would leave the late segments of both to the third.
+func TestEachPendingRoundWaitsForItsOtherSegment(t *testing.T) {
+	f := newTestFeed(1, 2, 3)
+	addLater := func(round uint64, kind int) {
+		if update, _ := f.takeUpdate(f.now, time.Time{}); update != nil {
+			t.Fatalf("round %d was offered before the segment of round %d", update.plan.Round, round)
+		}
+		f.now = f.now.Add(lateTimeout * 2 / 3)
+		f.addSegment(round, kind, 1, nil)
+	}
+	addLater(1, broadcastFetch)
+	addLater(2, broadcastFetch)
+	addLater(1, bucketFetch)
+	addLater(3, broadcastFetch)
+	f.expectUpdate(t, "round 3 after 0s: broadcast 1 broadcast 2 bucket 1 broadcast 3")
+}
+
 // The chain takes up to 5 s to refuse a decided round that it no longer holds.
 func TestFetchOfAStaleRoundBarelyDelaysAnOffer(t *testing.T) {
 	for _, hasMissedPlans := range []bool{false, true} {
