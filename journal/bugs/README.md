@@ -261,6 +261,8 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [The chat list showed a held text as sent](held-text-in-chat-list.md)
 - [Padding hid a threat from the moderator](padding-hides-threat.md)
 - [A tab kept showing chats after the program had stopped, and a deletion did not show its message](stopped-program-leaves-chats.md)
+- [Back with a dialog over the chat list left the page](back-leaves-the-page.md)
+- [An admin who stayed in a group saw no sign of waiting requests](requests-not-visible.md)
 
 ## Command input, output and local files
 

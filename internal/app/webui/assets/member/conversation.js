@@ -16,6 +16,7 @@ import { openRequestDialog } from './home.js';
 import { renderHeader } from './layout.js';
 import { openNewLinkDialog } from './links.js';
 import { getConversationName, renderContactId, renderConversationAvatar } from './names.js';
+import { renderJoinRequestsBanner } from './requests.js';
 import { findConversation, getDraft, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -32,8 +33,8 @@ export function renderConversation() {
         h('small', { class: 'truncate' }, renderContactId(conversation), ' ', describeConversation(conversation))),
       conversation.is_admin && renderButton(strings.invite, () => openNewLinkDialog(chat.id), { class: 'button small' }),
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
-    h('div', { role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation),
-      renderBacklog(conversation)),
+    h('div', { role: 'status' }, renderConversationBanner(conversation), renderJoinRequestsBanner(conversation),
+      renderUnsharedNameBanner(conversation), renderBacklog(conversation)),
     isAwaitingAdmin(conversation) && chat.history.messages.length === 0 ? renderPendingRequest() : renderHistory(chat, conversation),
     renderUnsentTexts(listUnsentTexts(chat.id, !conversation.can_send)),
     conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),

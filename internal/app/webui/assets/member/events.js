@@ -140,9 +140,10 @@ async function handleEvents(events) {
     const sender = describeMember(getSenderName(message), showsSenderId(message) ? message.sender : '');
     announceText(message.conversation_id === state.chat?.id ? `${sender}: ${isolateText(message.text)}` : strings.messageFrom(sender));
     showNotification(strings.newMessage);
-  } else if (state.overview.request_count > previousRequestCount) {
-    announceText(strings.newRequest);
-    showNotification(strings.newRequest);
+  }
+  if (state.overview.request_count > previousRequestCount) {
+    showToast(strings.newRequest); // A dialog, or a phone's open view, covers the count in the chat list.
+    if (!message) showNotification(strings.newRequest);
   }
   if (events.some(({ report }) => report?.resolution)) showToast(strings.reportResolved);
 }

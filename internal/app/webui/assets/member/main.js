@@ -7,6 +7,7 @@ import { watchPlatform } from '../shared/platform.js';
 import { h } from '../shared/vendor/preact.js';
 import { renderBanners } from './banners.js';
 import { renderConversation } from './conversation.js';
+import { updateDialogEntry } from './dialog_history.js';
 import { loadSession, showDisconnection, watchIdleTime } from './events.js';
 import { renderHome, showOpenedLink } from './home.js';
 import { renderLinks } from './links.js';
@@ -42,7 +43,7 @@ function renderContent() {
 
 adoptLink();
 setLanguage('');
-startPage({ renderContent, describeError, captureScroll });
+startPage({ renderContent, describeError, captureScroll, onDialogsChange: updateDialogEntry });
 watchInput(markVisibleRead);
 watchInput(reportActivity);
 watchVisibility(loadSession);

@@ -12,9 +12,9 @@ import { renderPane } from './layout.js';
 import { getConversationName, renderAvatar } from './names.js';
 import { isReported, openReportDialog } from './reports.js';
 import { findConversation, state } from './state.js';
-import { applyChange, openConversation, watchNavigation } from './store.js';
+import { applyChange, openConversation, openView, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { Message, Request } from './api.js' */
+/** @import { Conversation, Message, Request } from './api.js' */
 
 export function renderRequests() {
   const { requests, request_count } = state.overview;
@@ -25,6 +25,13 @@ export function renderRequests() {
       : h('div', { class: 'empty' }, renderIcon('inbox'), strings.noRequests),
     request_count > requests.length && h('p', { class: 'hint' }, strings.moreRequests(request_count - requests.length)),
     renderDismissedRequestsButton());
+}
+
+/** @param {Conversation} conversation */
+export function renderJoinRequestsBanner({ id }) {
+  const requestCount = state.overview.requests.filter(({ is_group, conversation_id }) => is_group && conversation_id === id).length;
+  return requestCount > 0 && renderBanner('neutral', strings.waitingJoinRequests(requestCount),
+    renderButton(strings.reviewRequests, () => openView('requests'), { class: 'button small' }));
 }
 
 /** @param {Request[]} requests */

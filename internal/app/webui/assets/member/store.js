@@ -5,6 +5,7 @@ import { closeDialogs, focusElement, renderPage, showToast } from '../shared/pag
 import { coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
 import { clearNames, hasStaleNames, loadGroupNames, recordHistoryNames, recordOverviewNames } from './confusable_names.js';
+import { finishDialogEntryRemoval, isDialogEntryRemovalPending, updateDialogEntry } from './dialog_history.js';
 import { loadDrafts } from './drafts.js';
 import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
 import { refreshSearch } from './search.js';
@@ -195,9 +196,11 @@ function readRoute() {
 /** Adds a history entry, unless the current one is for the open view. */
 function pushRoute() {
   const { view, id } = readRoute();
-  if (view === state.view && id === state.chat?.id) return;
+  if (isDialogEntryRemovalPending() || (view === state.view && id === state.chat?.id)) return;
   const depth = state.view === 'home' ? 0 : (history.state?.depth ?? 0) + 1;
-  history.pushState({ view: state.view, routeKey: findConversation(state.chat?.id)?.route_key, depth }, '');
+  const route = { view: state.view, routeKey: findConversation(state.chat?.id)?.route_key, depth };
+  if (history.state?.isDialog) history.replaceState(route, '');
+  else history.pushState(route, '');
 }
 
 /** The Back button goes back in the browser's history too. Otherwise the back gesture would then reopen the view. */
@@ -209,17 +212,20 @@ export function returnHome() {
 
 /** On a phone, a dialog fills the screen, so the back gesture closes only that. */
 export async function handleTraversal() {
-  if (!state.isLoaded) return;
-  const dialog = [...document.querySelectorAll('dialog')].at(-1);
-  if (!dialog || !phoneWidthQuery.matches) return restoreRoute();
-  dialog.close();
-  pushRoute();
+  if (!finishDialogEntryRemoval()) {
+    const dialog = [...document.querySelectorAll('dialog')].at(-1);
+    if (state.isLoaded && !(dialog && phoneWidthQuery.matches)) return restoreRoute();
+    dialog?.close();
+  }
+  if (state.isLoaded) pushRoute();
+  updateDialogEntry();
 }
 
 /** Opens the history entry's view, after a reload, Back or Forward. */
 export async function restoreRoute() {
   const { view, id } = readRoute();
   closeDialogs();
+  updateDialogEntry();
   if (id) await openConversation(id);
   else openView(view);
 }

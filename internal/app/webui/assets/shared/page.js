@@ -13,6 +13,7 @@ import { h, render } from './vendor/preact.js';
  * @property {() => Content} renderContent
  * @property {(error: CallError) => string} describeError
  * @property {() => () => void} [captureScroll] Runs before a render, and its result runs after it.
+ * @property {() => void} [onDialogsChange] Runs after a dialog has opened or closed.
  */
 /** @typedef {(closeDialog: () => void) => Content} DialogBody */
 /** @typedef {{id: number, title: string, renderBody: DialogBody, onClose: () => void}} OpenDialog */
@@ -123,10 +124,12 @@ export function openDialog(title, renderBody) {
     const onClose = () => {
       dialogs = dialogs.filter((dialog) => dialog.id !== id);
       renderPage();
+      page.onDialogsChange?.();
       resolve();
     };
     dialogs.push({ id, title, renderBody, onClose });
     showToast('');
+    page.onDialogsChange?.();
   });
 }
 

@@ -201,6 +201,8 @@ export const english = {
   sendRequest: 'Send request',
   requests: 'Requests',
   requestsHint: 'People are not told if you decline, block or report them.',
+  waitingJoinRequests: (/** @type {number} */ count) => `${count} ${count === 1 ? 'request to join is' : 'requests to join are'} waiting.`,
+  reviewRequests: 'Review',
   noRequests: 'No requests are waiting.',
   earlierRequests: 'Earlier from this member',
   dismissedRequests: 'Declined and blocked requests',

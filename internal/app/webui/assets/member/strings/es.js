@@ -199,6 +199,8 @@ export const spanish = {
   sendRequest: 'Enviar solicitud',
   requests: 'Solicitudes',
   requestsHint: 'Nadie recibe un aviso si rechazas, bloqueas o denuncias su solicitud.',
+  waitingJoinRequests: (count) => `Hay ${count} ${count === 1 ? 'solicitud de ingreso pendiente' : 'solicitudes de ingreso pendientes'}.`,
+  reviewRequests: 'Revisar',
   noRequests: 'No hay solicitudes pendientes.',
   earlierRequests: 'Anteriores de este miembro',
   dismissedRequests: 'Solicitudes rechazadas y bloqueadas',
