@@ -35,7 +35,7 @@ Spare slots are divided evenly among the mailboxes of unknown size. Equal depths
 | Two thirds of the remainder each time | An hour's 30 pages took three passes, the last for 2 pages |
 | The second wave on a fixed timer | Rejected earlier: it is [wasted whenever the read pass is slow](phone-schedule.md#decisions) |
 | A wave of 40 in every round | Kept for `normal`. On `low`, the real client took **60 s** for a week's backlog on a machine with a load average of 80. We attribute that to waves that left as cover, and did not trace it |
-| **On `low`, a wave a second, and at most 24 early texts in a transaction** | 12.6 s, at a load average of about 40. The two changes were not measured separately |
+| **On `low`, a wave a second, and at most 24 early texts in a transaction** | 12.1 to 12.6 s in three runs, at load averages of 40 to 105. The two changes were not measured separately |
 
 The cliff is steep: one lost wave of a full catch-up costs 40 regular slots, which is a minute. Repeating such a wave would show the entry how long the client had worked, so the only remedy is not to be late.
 A slow phone may still be, because it builds an onion in about 20 ms. No phone was measured.
@@ -56,3 +56,25 @@ A second submission alone gains little, because a full round refuses both. The g
 That rule is checked before the proposal, as the budget is, so concurrent batches on several replicas can still overdraw it.
 
 The peak quota was part of the replicated state machine. A log of the previous version can hold a submission that the new one refuses, and replaying that round without it would give hop 1 a second input (I4). The replay abandons such a round.
+
+## What is missed, and why
+
+[Performance](../docs/performance.md#phones) has the figures. A run cannot contain the digests of a real absence, so each phone first downloads as many bytes over its emulated link.
+
+- **The month is 450 to 453 MB, against 450.** Twenty hours in the foreground take about 347 MB, the opens 73 MB, and the digests 32 MB. An open is nearly all pages: the handshake is about 5 kB (computed), so shortening it could gain only 3 MB.
+- **Some opens never become current.** The catch-up's size may not depend on the backlog (I10). After a short absence it has 12 pages, so 300 posts still take about 130 s on `low` (computed), although the newest now come first.
+  Each run had such opens, and in one they came close enough to 1% to raise the p99 to 9.1 s.
+- **The week has little margin.** Its backlog needs about 470 of 512 pages. More direct messages in more ten-minute periods, or one lost wave, would exceed 20 s.
+- **Phone to phone p99** is that of the busiest phones, which receive more than their slots can read.
+
+The open's median is 1.4 s, and its bound on these links is about 0.8 s:
+
+| Step | Bound | What the implementation adds (computed) |
+| --- | --- | --- |
+| TCP, TLS, and `Hello` with the first digests | 270 ms | |
+| The other digests, about 40 kB, in slow start | 90 ms | 45 ms in the benchmark |
+| Matching them | | A fixed 100 ms |
+| The wait for a round, and the way to the entry | 295 ms | A send lead of about 140 ms more, for jitter and the spread |
+| The read pass, and the way back | About 170 ms | A further round when the wave was not prepared in time |
+
+None of these was shortened. TLS resumption with early data would save a round trip, but `crypto/tls` has no early data over TCP.

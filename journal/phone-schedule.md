@@ -35,6 +35,8 @@ The scheduler also discards a page that is older than any result that a task has
 
 ## What is missed, and why
 
+These were the misses before digests. [Reading newest first](newest-first.md#what-is-missed-and-why) has the later ones.
+
 - **The month.** Opens and foreground time take about 430 MB, and the absences' indexes 250 MB more. Digests must replace those.
 - **Open to current.** Probes take 10 of the smallest catch-up's 12 pages with five groups, so on `low` the channels of changes now yield to all other reads for a minute. A backlog beyond the catch-up is read at 2 records a second, and sets the p99.
   300 posts after a minute's absence took 148 s, against 75 s with the old burst. No schedule can know that, and a boost is the remedy.
