@@ -49,4 +49,4 @@ Stack traces keep only the functions' names. `wasmtrim` depends on the layout of
 | --- | --- |
 | Memory at rest and at the peak | SQLite as its own WebAssembly build, instead of through Go. It needs a second binding of the encrypting VFS |
 | Idle CPU. Half of the client's is X25519 for cover, and a sixth is signature checks | WebCrypto's X25519 is 7 times faster. `crypto/hpke` takes no external key exchange for a sender, so members would have to run the project's own key schedule |
-| The start, which was measured only on an overloaded machine. Argon2id takes 0.6 s or more in Go's WebAssembly | A C build of Argon2id in the job worker |
+| The start, which was measured only on an overloaded machine. At a load average of 40, four starts without drawing the chat list took 1.4 to 2.0 s, of which Argon2id and its worker took 0.7 to 1.0 s | Start that worker with the page, or use a C build of Argon2id in it |
