@@ -10,8 +10,8 @@ import (
 // ErrDraftChanged means that [Client.SaveDraft] would replace text that its caller has not seen.
 var ErrDraftChanged = errors.New("the stored draft has changed")
 
-// Draft is the unsent text of a conversation. It is stored in the profile, and is not in a backup,
-// from which it could return after it was sent.
+// Draft is the unsent text of a conversation. It is stored in the profile, and is not in a result of
+// [Client.WriteBackup], from which it could return after it was sent.
 type Draft struct {
 	ConversationID string
 	Text           string

@@ -16,6 +16,7 @@ func (c *Client) GetProfile() Profile {
 		profile = Profile{
 			Member: franking.FormatFingerprint(c.env.Profile.MemberKey), Name: c.env.Profile.Name, RestoredFrom: c.env.Profile.GetBackupTime(),
 			IsRecovering: c.env.Profile.Replay != nil, IsCopied: c.env.Profile.IsCopied,
+			IsMoved: c.env.Profile.Restoration != nil && c.env.Profile.Restoration.IsMove,
 		}
 	})
 	return profile

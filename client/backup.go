@@ -26,8 +26,21 @@ type backupItem struct {
 // backupTimeKey is that of the last item, in Unix milliseconds. Older backups lack it.
 var backupTimeKey = schema.TableDocuments.BuildKey([]byte("backup-time"))
 
+// backupMoveKey is present in a result of WriteMoveBackup.
+var backupMoveKey = schema.TableDocuments.BuildKey([]byte("backup-move"))
+
 // WriteBackup writes the whole profile, keys and evidence included, encrypted under passphrase.
 func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
+	return c.writeBackup(output, passphrase, false)
+}
+
+// WriteMoveBackup is [Client.WriteBackup] for a profile that the caller erases next. The backup includes the drafts,
+// and restoring it sets [Profile.IsMoved].
+func (c *Client) WriteMoveBackup(output io.Writer, passphrase string) error {
+	return c.writeBackup(output, passphrase, true)
+}
+
+func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) error {
 	recipient, err := store.NewBackupPassphrase(passphrase)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
@@ -38,9 +51,13 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	// The copy keeps a slow output from holding the profile lock.
 	items, err := database.Evaluate(&c.env.DB, func() (items []backupItem, _ error) {
 		for key, value := range c.env.DB.Scan(store.Span{Start: schema.TableProfile.BuildKey(), End: []byte{0xff}}) {
-			if schema.Table(key[0]) != schema.TableDrafts && schema.Table(key[0]) != schema.TableExpiredTexts {
+			if (isMove || schema.Table(key[0]) != schema.TableDrafts) && schema.Table(key[0]) != schema.TableExpiredTexts {
 				items = append(items, backupItem{Key: key, Value: value})
 			}
+		}
+		// A restore that the member has not confirmed is still one on the next device.
+		if restoration := c.env.Profile.Restoration; isMove && (restoration == nil || restoration.IsMove) {
+			items = append(items, backupItem{Key: backupMoveKey, Value: store.Encode(true)})
 		}
 		return append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.env.Clock.GetNetworkTime().UnixMilli())}), nil
 	})
@@ -129,5 +146,7 @@ func (c *Client) importBackup(items []backupItem, shared *session.Shared) error 
 	backupMs := c.env.Network.CloseTime(c.env.Clock.IndexRound).UnixMilli()
 	c.env.DB.LoadValue(backupTimeKey, &backupMs)
 	c.env.DB.Delete(backupTimeKey)
-	return c.recovery.BeginRestoration(backupMs)
+	isMove := c.env.DB.HasKey(backupMoveKey)
+	c.env.DB.Delete(backupMoveKey)
+	return c.recovery.BeginRestoration(schema.Restoration{BackupMs: backupMs, IsMove: isMove})
 }

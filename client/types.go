@@ -45,6 +45,8 @@ type Profile struct {
 	Name   string `json:"name"`
 	// RestoredFrom is the time of the backup, from [Restore] until [Client.ConfirmRestore].
 	RestoredFrom time.Time `json:"restored_from,omitzero"`
+	// IsMoved is set with RestoredFrom, if the backup came from [Client.WriteMoveBackup].
+	IsMoved bool `json:"is_moved,omitzero"`
 	// IsRecovering is set until a restored profile has read its later settings. A local name may then pass to another conversation.
 	IsRecovering bool `json:"is_recovering,omitzero"`
 	// IsCopied is set if the profile's files were copied since it last read its log, so its local names may be outdated.

@@ -135,6 +135,8 @@ type Restoration struct {
 	BackupMs int64
 	// IsNameConfirmed is set by SetDisplayName.
 	IsNameConfirmed bool
+	// IsMove is set for a backup from WriteMoveBackup.
+	IsMove bool
 }
 
 // IsOwnDeparture reports whether sent repeats a result of AnnounceMembershipEnd.

@@ -11,13 +11,13 @@ import (
 // The profile log lacks whatever the lost profile did after it was last online. So a restored profile
 // holds back its outbox, its links and its name until the member has looked at them.
 
-// BeginRestoration follows the import of a backup of the Unix time backupMs.
-func (p *Recovery) BeginRestoration(backupMs int64) error {
+// BeginRestoration follows the import of a backup.
+func (p *Recovery) BeginRestoration(restoration schema.Restoration) error {
 	firstRound := p.holdOutbox(p.Clock.IndexRound)
 	if unfinished := p.Profile.Replay; unfinished != nil {
 		firstRound = min(firstRound, unfinished.FirstRound)
 	}
-	p.Profile.Restoration, p.Profile.Replay = &schema.Restoration{BackupMs: backupMs}, &schema.Replay{FirstRound: firstRound}
+	p.Profile.Restoration, p.Profile.Replay = &restoration, &schema.Replay{FirstRound: firstRound}
 	p.Clock.ForgetDevice()
 	p.Profile.RestoredRound = p.Network.RoundAt(p.Clock.GetNetworkTime())
 	p.Profile.Replay.NoticeRound = max(p.Profile.RestoredRound, 1)

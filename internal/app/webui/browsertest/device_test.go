@@ -109,7 +109,7 @@ func (b *tab) restoreFile(path string) {
 	b.fillField("Passphrase of the backup", passphrase)
 	b.runActions(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{path}))
 	b.clickControls("Restore")
-	b.waitForText(".banners", "You restored a backup of")
+	b.waitForText(".banners", "Your account is now on this device")
 }
 
 func TestMoveCanBeRefusedOrCancelled(t *testing.T) {

@@ -49,7 +49,7 @@ func (a *API) moveProfile(_ context.Context, given credentials) (any, error) {
 		return nil, err
 	}
 	var backup bytes.Buffer
-	if err := member.WriteBackup(&backup, given.Passphrase); err != nil {
+	if err := member.WriteMoveBackup(&backup, given.Passphrase); err != nil {
 		return nil, err
 	}
 	if err := durable.WriteFile(a.getMovedPath(), backup.Bytes()); err != nil {

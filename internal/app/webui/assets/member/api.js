@@ -62,7 +62,8 @@ import { postJSON } from '../shared/rpc.js';
  */
 /**
  * @typedef {{
- *   profile: {member: string, name: string, restored_from?: string}, conversations: Conversation[], requests: Request[], request_count: number,
+ *   profile: {member: string, name: string, restored_from?: string, is_moved?: boolean},
+ *   conversations: Conversation[], requests: Request[], request_count: number,
  *   notices: Notice[], links: Link[], reports: Report[], blocked: string[],
  * }} Overview
  */

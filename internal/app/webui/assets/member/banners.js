@@ -12,7 +12,7 @@ import { openBackupDialog } from './backup.js';
 import { renderOtherUnsentTexts } from './conversation.js';
 import { renderUpdateButton } from './install.js';
 import { getConversationName } from './names.js';
-import { renderRestoreBanner } from './recovery.js';
+import { listShownNotices, renderRestoreBanner } from './recovery.js';
 import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -47,17 +47,18 @@ function renderUnsent({ unsent_text_count = 0, is_suspended }) {
 }
 
 function renderNotices() {
-  return [state.overview.notices.map(renderNotice), renderRestoreBanner()];
+  return [listShownNotices().map(renderNotice), renderRestoreBanner()];
 }
 
 /** On a phone, the notices would cover the open view, so one line stands for them. */
 function renderNoticeSummary() {
-  const { notices, profile } = state.overview;
+  const { profile } = state.overview, notices = listShownNotices();
+  const restoreText = profile.is_moved ? strings.moveArrived : strings.linksPaused;
   const newest = notices.at(-1), count = notices.length + (profile.restored_from ? 1 : 0);
   const openNotices = () => openDialog(strings.noticesTitle, () =>
     (state.overview.notices.length > 0 || state.overview.profile.restored_from ? renderNotices() : h('p', {}, strings.noNotices)));
   return count > 0 && renderButton([
-    renderIcon('alert'), h('span', { class: 'grow truncate' }, newest ? describeNotice(newest) : strings.linksPaused),
+    renderIcon('alert'), h('span', { class: 'grow truncate' }, newest ? describeNotice(newest) : restoreText),
     h('strong', {}, strings.showNotices(count)),
   ], openNotices, { class: 'banner warning' });
 }

@@ -5,6 +5,7 @@ import { isClientInPage, postRequest } from '../shared/rpc.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { downloadBackup } from './backup.js';
+import { saveDrafts } from './drafts.js';
 import { loadSession } from './events.js';
 import { passphraseAttributes } from './fields.js';
 import { state } from './state.js';
@@ -20,15 +21,13 @@ async function leaveProfile() {
 export async function openMoveDialog() {
   await openFormDialog(strings.moveProfile, {
     submitLabel: strings.startMove,
-    onSubmit: (values) => callMethod('moveProfile', { passphrase: values.getText('passphrase') }).then(leaveProfile),
+    onSubmit: (values) => saveDrafts().then(() => callMethod('moveProfile', { passphrase: values.getText('passphrase') }))
+      .then(leaveProfile),
   },
   h('p', {}, strings.moveHint),
   () => {
     const unsentCount = state.status?.unsent_text_count ?? 0;
-    return [
-      unsentCount > 0 && renderBanner('warning', strings.moveUnsent(unsentCount)),
-      Object.values(state.drafts).some(({ text }) => text) && renderBanner('warning', strings.moveDrafts),
-    ];
+    return unsentCount > 0 && renderBanner('warning', strings.moveUnsent(unsentCount));
   },
   renderField(strings.passphrase, passphraseAttributes));
 }
