@@ -27,4 +27,4 @@ So the socket worker only closes every socket, which the session takes for a fai
 
 It detects a suspension as a gap of 3 s in its own heartbeat. Visibility would be wrong on a computer, whose hidden tabs keep running. The client's thread would mistake long work for a suspension, and so reveal that work.
 
-A device that is offline dials only every 30 s after six failures, because browsers delay new WebSockets after many failures. That rule has no test.
+A device that is offline dials only every 30 s after six failures, because browsers delay new WebSockets after many failures. At first that rule trusted `navigator.onLine`, which is false on a machine with only loopback, so the app stayed offline for about 25 s after an outage of the entry. Now the flag counts only if it was true when a socket last opened. The rule has no test in CI.

@@ -30,6 +30,8 @@ const offlineRetryIntervalMs = 30_000;
 const sockets = new Map();
 let heartbeatAt = Date.now();
 let failures = { count: 0, lastAt: 0 };
+/** navigator.onLine is false on some devices that reach the entry. So it counts only if it was true when a socket last opened. */
+let isOnLineReliable = false;
 
 /** All workers of a page share this clock. */
 const readClock = () => performance.timeOrigin + performance.now();
@@ -48,13 +50,15 @@ function closeSocket(id) {
  * @param {string} url
  */
 function openSocket(id, url) {
-  const isThrottled = !navigator.onLine && failures.count >= maxOfflineFailureCount && readClock() - failures.lastAt < offlineRetryIntervalMs;
+  const isOffline = isOnLineReliable && !navigator.onLine;
+  const isThrottled = isOffline && failures.count >= maxOfflineFailureCount && readClock() - failures.lastAt < offlineRetryIntervalMs;
   if (isThrottled) throw new Error('the device is offline');
   const webSocket = new WebSocket(url); // It throws for a URL that the browser forbids.
   sockets.set(id, { webSocket, writes: [], queuedSize: 0 });
   webSocket.binaryType = 'arraybuffer';
   webSocket.onopen = () => {
     failures.count = 0;
+    isOnLineReliable = navigator.onLine;
     postMessage({ kind: 'opened', id });
   };
   webSocket.onmessage = ({ data }) => {
