@@ -401,6 +401,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [`TestScripts/sites` sometimes had a gap of 3 to 11 s (reproduced only by a lack of CPU)](site-outage-gap.md)
 - [After a reconnect storm, the entry refused messages for minutes](storm-refuses-messages.md)
 - [One failed entry replica failed a read round for every member](lost-lane-fails-round.md)
+- [After a mailbox leader's failure, texts were sometimes a round later](late-segment-misses-offer.md)
 
 ## Moderation's rules and server clocks
 
@@ -431,3 +432,4 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [The model's oracle excused faults that a client could avoid](model-excuses-too-much.md)
 - [The privacy analysis passed small leaks](privacy-threshold.md)
 - [Five tests no longer failed for the faults that they were written for](weakened-tests.md)
+- [The checker reported partial rounds under overload](partial-receipt-in-checker.md)
