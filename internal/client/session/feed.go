@@ -115,6 +115,10 @@ func (f *roundFeed) deliverIndex(verified *bucketIndex, index Index) error {
 		if len(index.Rounds) > 0 && (len(verified.directoryDigests) == 0 || slices.ContainsFunc(verified.directoryDigests, isMissing)) {
 			return fmt.Errorf("the entry withheld the directory of rounds %d to %d", index.FirstRound, index.LastRound)
 		}
+		// The broadcast hints go first. Otherwise the entry could omit them all, and leave no gap.
+		if count := len(index.Rounds); count > 0 && index.Rounds[count-1].Round >= f.nextBroadcastRound {
+			return fmt.Errorf("the entry withheld the broadcast hints of rounds %d to %d", f.nextBroadcastRound, index.LastRound)
+		}
 	}
 	ageRounds := max(f.lastDecidedRound, index.LastRound) - index.FirstRound
 	if index.FirstRound > *nextRound && ageRounds < f.member.network.CountRounds(minIndexRetention) {

@@ -60,10 +60,15 @@ func TestDigestsAreVerifiedAndContiguous(t *testing.T) {
 		}
 	}
 
+	// The group digests of both spans precede the invalid bucket digests, so each of those has only its own defect.
 	third := spans.FindShort(second.LastRound + 1)
+	both := digest.Span{FirstRound: second.FirstRound, LastRound: third.LastRound}
+	sendDigest(directory.Mailbox, digesttest.NewDraft(spans, both).BuildGroupDigest(false))
+	testutil.ReceiveValue(t, handler.Indexes)
+	fifth := spans.FindShort(spans.FindShort(third.LastRound+1).LastRound + 1)
 	for name, sendInvalid := range map[string]func(){
 		"a withheld span":         func() { sendDigest(directory.Mailbox, buildDigest(third, 0xa, held)) },
-		"a withheld group digest": func() { sendDigest(directory.Mailbox, digesttest.NewDraft(spans, third).BuildGroupDigest(false)) },
+		"a withheld group digest": func() { sendDigest(directory.Mailbox, digesttest.NewDraft(spans, fifth).BuildGroupDigest(false)) },
 		"another bucket":          func() { sendDigest(directory.Mailbox, buildDigest(second, 0xb, held)) },
 		"a forgery":               func() { sendDigest(directory.Entry, buildDigest(second, 0xa, held)) },
 		"a withheld directory":    func() { sendDigest(directory.Mailbox, buildDigest(second, 0xa, held, make([]byte, 32))) },

@@ -280,6 +280,8 @@ func TestIndexesAreContiguous(t *testing.T) {
 	}
 
 	expectSubscription(10, true)
+	sendIndex(directory.Mailbox, onion.BucketBroadcast, 8, 10)
+	expectIndex(Index{IsBroadcast: true, FirstRound: 10, LastRound: 10, Rounds: []RoundHints{{Round: 10, Hints: hints}}})
 	sendIndex(directory.Mailbox, 0xa, 8, 10)
 	sendIndex(directory.Mailbox, 0xa, 8, 10)
 	expectIndex(Index{FirstRound: 10, LastRound: 10, Rounds: []RoundHints{{Round: 10, Hints: hints}}})
@@ -294,7 +296,9 @@ func TestIndexesAreContiguous(t *testing.T) {
 	sendIndex(directory.Mailbox, 0xa, oldest, recent)
 	expectIndex(Index{FirstRound: oldest, LastRound: recent, FollowsGap: true, Rounds: []RoundHints{{Round: recent - 1, Hints: hints}, {Round: recent, Hints: hints}}})
 
-	// A withheld round, another bucket, a forgery and a withheld directory each end the connection.
+	// A withheld round, another bucket, a forgery and a withheld directory each end the connection, although the broadcast hints precede them.
+	sendIndex(directory.Mailbox, onion.BucketBroadcast, recent+1, recent+3)
+	testutil.ReceiveValue(t, handler.Indexes)
 	sendIndex(directory.Mailbox, 0xa, recent+2, recent+3)
 	expectSubscription(recent+1, true)
 	sendIndex(directory.Mailbox, 0xb, recent+1, recent+3)
@@ -306,7 +310,7 @@ func TestIndexesAreContiguous(t *testing.T) {
 	expectSubscription(recent+1, true)
 
 	// So does a withheld round of the broadcast index, which would make the member probe its groups.
-	sendIndex(directory.Mailbox, onion.BucketBroadcast, recent+2, recent+3)
+	sendIndex(directory.Mailbox, onion.BucketBroadcast, recent+5, recent+6)
 	expectSubscription(recent+1, true)
 	session.SetBackground(true)
 	// A return to the home replica during the catch-up repeats the foreground subscription.
