@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/rendition"
 	"hushmarket.example/hush/onion"
 )
 
@@ -33,6 +34,16 @@ type Upload struct {
 	Progress UploadProgress
 	// SaveProgress, if set, is called after each change of Progress. It delays the upload, and an error ends it.
 	SaveProgress func(UploadProgress) error
+
+	// refusedIndexes are those in Operations of the chunks that the store has refused.
+	refusedIndexes []int
+}
+
+// isFinished is false after a refusal if a cover upload has this size class. The store refuses no slot of that, so
+// an early end would show the entry that the upload is real.
+func (u *Upload) isFinished() bool {
+	refusedCount := len(u.refusedIndexes)
+	return u.Progress.CountRemaining() == refusedCount || refusedCount > 0 && len(u.Operations) > rendition.MaxCoverSlotCount
 }
 
 // UploadProgress records the acknowledged slots.
@@ -92,7 +103,7 @@ func (u *uploader) runUpload(ctx context.Context, upload *Upload) (UploadProgres
 	}
 	dialer, retries := u.member.newDialer(), backoff{}
 	var cause error
-	for progress.CountRemaining() > 0 {
+	for !upload.isFinished() {
 		if err := retries.waitForRetry(ctx); err != nil {
 			return *progress, errors.Join(err, cause)
 		}
@@ -107,6 +118,9 @@ func (u *uploader) runUpload(ctx context.Context, upload *Upload) (UploadProgres
 		if cause = err; transfer.hasProgress {
 			retries = backoff{}
 		}
+	}
+	if len(upload.refusedIndexes) > 0 {
+		return *progress, ErrChunkRefused
 	}
 	return *progress, nil
 }

@@ -62,7 +62,7 @@ type chunkSubmission struct {
 	replyKeys []onion.ReplyKeys
 }
 
-// sendChunks returns nil once every slot is acknowledged.
+// sendChunks returns nil once the upload is finished.
 func (t *uploadTransfer) sendChunks(ctx context.Context) error {
 	defer t.connection.closeWithContext(ctx)()
 	helloSentAt := readMonotonic()
@@ -87,7 +87,7 @@ func (t *uploadTransfer) sendChunks(ctx context.Context) error {
 			}
 		}
 	}()
-	for t.upload.Progress.CountRemaining() > 0 {
+	for !t.upload.isFinished() {
 		delay, err := t.submitIfDue()
 		if err != nil {
 			return err
@@ -178,10 +178,11 @@ func (t *uploadTransfer) hasSent() bool {
 	return len(t.pending) > 0 || t.hasProgress || t.failedCount > 0
 }
 
-// listUnsent returns the indexes of the operations that are neither acknowledged nor pending.
+// listUnsent returns the indexes of the operations that are not acknowledged, refused or pending.
 func (t *uploadTransfer) listUnsent() (indexes []int) {
 	for index, isAcknowledged := range t.upload.Progress.IsAcknowledged {
-		if !isAcknowledged && !slices.ContainsFunc(t.pending, func(sent *chunkSubmission) bool { return slices.Contains(sent.indexes, index) }) {
+		if !isAcknowledged && !slices.Contains(t.upload.refusedIndexes, index) &&
+			!slices.ContainsFunc(t.pending, func(sent *chunkSubmission) bool { return slices.Contains(sent.indexes, index) }) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -243,7 +244,7 @@ func (t *uploadTransfer) handleReplies(replies *hushpb.LaneReplies) error {
 	return t.failure
 }
 
-// openReplies takes the replies of a prefix of the slots, and reports whether any is a new acknowledgement.
+// openReplies takes the replies of a prefix of the slots, and reports whether any is a new acknowledgement or refusal.
 func (t *uploadTransfer) openReplies(answered *chunkSubmission, data []byte) (hasProgress bool) {
 	progress, replySize := &t.upload.Progress, answered.layout.ReplySize()
 	for position, index := range answered.indexes[:min(len(answered.indexes), len(data)/replySize)] {
@@ -252,7 +253,7 @@ func (t *uploadTransfer) openReplies(answered *chunkSubmission, data []byte) (ha
 		case err != nil:
 			continue
 		case isChunk && result.Kind == onion.ResultRefused:
-			t.failure = ErrChunkRefused
+			t.upload.refusedIndexes, hasProgress = append(t.upload.refusedIndexes, index), true
 			continue
 		case isChunk && (result.Kind != onion.ResultChunkStored || result.Round == 0):
 			continue

@@ -11,8 +11,11 @@ import (
 // preview, and the last a rendition of MaxSize and its preview. Every client must use the same numbers.
 var sizeClasses = []int{2, 12, 36, 96, 288}
 
+// MaxCoverSlotCount is the size class of the largest cover upload.
+const MaxCoverSlotCount = 36
+
 // coverSlotCounts holds equally likely sizes of a cover upload. Larger ones would cost too much of a phone's data.
-var coverSlotCounts = [...]int{2, 2, 2, 12, 12, 12, 12, 12, 12, 12, 12, 12, 12, 12, 12, 36}
+var coverSlotCounts = [...]int{2, 2, 2, 12, 12, 12, 12, 12, 12, 12, 12, 12, 12, 12, 12, MaxCoverSlotCount}
 
 // ListUploadSlots returns the operations of one upload: the chunks of renditions, and then no-ops up to a size class.
 func ListUploadSlots(renditions ...*Sealed) (operations []onion.Operation, _ error) {
