@@ -72,3 +72,29 @@ func TestIdleWriteSlotReadsABacklogNewestFirst(t *testing.T) {
 	// Pages alone would take 7 reads, in 14 frames.
 	expectEqual(t, "read count", len(reads), backlogCount/2)
 }
+
+func TestNewTextIsNotStarvedByBusyGroupsDuringACatchUp(t *testing.T) {
+	s, alice, bob, contactID := newContactPair(t)
+	groupIDs := []string{s.createGroup(alice, bob), s.createGroup(alice, bob)}
+	s.runUntilIdle()
+	postToGroups := func() {
+		for _, id := range groupIDs {
+			alice.sendText(id, "post")
+		}
+		s.runRound()
+	}
+	bob.isOffline = true
+	for range 40 {
+		postToGroups()
+	}
+	s.returnOnLowData(bob, time.Minute, 1)
+	for range 6 {
+		postToGroups()
+	}
+	alice.sendText(contactID, "direct")
+	// The text is written, and then waits for at most one turn of each group.
+	for range 2 + len(groupIDs) {
+		postToGroups()
+	}
+	s.expectTexts(bob, contactID, "direct")
+}

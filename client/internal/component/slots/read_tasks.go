@@ -68,6 +68,8 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *readers.Reader,
 		reads.IsBulk = false
 	case r.Kind == schema.ChannelContact && isCatchingUp && r.CountMissing() > readpolicy.MaxInOrderCount:
 		reads.IsBulk = true
+	case r.Kind == schema.ChannelContact && isCatchingUp: // Busy groups always lack their newest post, which is urgent.
+		reads.IsUrgent = true
 	}
 }
 
