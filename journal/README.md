@@ -166,3 +166,4 @@ Language models that wrote none of the code made these. None is an audit.
 | [model-checker](model-checker.md) | What members see, against a model and against workloads with their actions |
 | [final-check](final-check.md) | Each promise, against new fault runs and the command line |
 | [upgrade-rehearsal](upgrade-rehearsal.md) | The order of an upgrade, and what mixed replicas and mixed clients do |
+| [review-phone-protocol](review-phone-protocol.md) | A model's review of digests, newest-first reads and uploads: four faults, and the changed tests |
