@@ -25,7 +25,9 @@ type Entry struct {
 	_ struct{} `cbor:",toarray"`
 	// RunID is drawn when the profile is opened, and Nonce for each entry.
 	RunID, Nonce ID
-	Registers    []Register
+	// BranchID is the writer's Branch.ID.
+	BranchID  ID
+	Registers []Register
 }
 
 // AddRecords adds the longest prefix of records that maxEntrySize allows, and returns the others.

@@ -14,6 +14,8 @@ type Record struct {
 	LoggedRound uint64
 	// IsForeign means that another copy wrote the register. IsUnapplied is then set until the profile reflects it.
 	IsForeign, IsUnapplied bool
+	// Origin is zero for a register that was imported, or read from the log.
+	Origin
 }
 
 // State is the map of registers. Its zero value is empty. Callers must not modify the records that it returns.

@@ -52,7 +52,8 @@ func (t *AccountTable) StoreRegisters() {
 func (t *AccountTable) PutRegister(key account.Key, value any) *account.Record {
 	clock := &t.env.Clock
 	now := max(account.NewTimestamp(clock.GetNetworkTime()), t.GetRoundTimestamp(clock.GetOpenRound()))
-	record, _ := t.Merge(account.Record{Register: account.NewRegister(key, value, t.NextTimestamp(now))})
+	register := account.NewRegister(key, value, t.NextTimestamp(now))
+	record, _ := t.Merge(account.Record{Register: register, Origin: t.env.Profile.Branch.NewOrigin()})
 	return record
 }
 

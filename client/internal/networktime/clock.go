@@ -49,6 +49,11 @@ func NewBootReading(bootID []byte, uptimeMs int64) BootReading {
 
 func (s Span) getEndMs() int64 { return s.StartMs + s.DurationMs }
 
+// isDatedByBootClock takes the current boot, and the network's time minus its boot clock.
+func (s Span) isDatedByBootClock(bootID uint64, bootOffsetMs int64) bool {
+	return bootID != 0 && s.Boot.ID == bootID && isClose(s.Boot.UptimeMs+bootOffsetMs, s.StartMs)
+}
+
 // Clock is the stored state. The names of its fields and of Span's are part of the disk format.
 // After New, ForgetDevice or decoding, Advance must precede every other method.
 type Clock struct {
@@ -57,6 +62,9 @@ type Clock struct {
 	HasOffset bool
 	// Spans is ascending and disjoint. The first starts at the last sample, and no correction moves it.
 	Spans []Span
+	// MeasuredFromMs is the end of the newest gap that only the wall clock has measured, as of the last sample.
+	// A corrected estimate is exact from then on. Of an earlier one, only that upper bound is certain.
+	MeasuredFromMs int64 `cbor:",omitzero"`
 
 	// startMonotonicMs is the monotonic clock at the start of the last span, if isRunning.
 	startMonotonicMs int64
@@ -132,6 +140,11 @@ func (c *Clock) Confirm(networkMs int64) *Correction {
 	last := *c.getLastSpan()
 	correction, wallMs := c.redateSpans(networkMs), last.WallMs+last.DurationMs
 	c.OffsetMs, c.HasOffset = networkMs-wallMs, true
+	for index, span := range c.Spans[1:max(len(c.Spans)-1, 1)] {
+		if !span.isDatedByBootClock(last.Boot.ID, networkMs-last.Boot.UptimeMs-last.DurationMs) {
+			c.MeasuredFromMs = c.Spans[index+2].StartMs
+		}
+	}
 	last.Boot.UptimeMs += last.DurationMs
 	c.Spans = append(c.Spans[:0], Span{StartMs: networkMs, WallMs: wallMs, Boot: last.Boot})
 	c.startMonotonicMs += last.DurationMs

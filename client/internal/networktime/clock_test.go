@@ -188,3 +188,25 @@ func TestEstimatesOfAnotherDeviceIgnoreThisDevicesError(t *testing.T) {
 	d.connect()
 	d.expectErrorsWithin(t, 0)
 }
+
+func TestMeasuredFromFollowsTheLastGapWithoutABootClock(t *testing.T) {
+	const startMs = 1_700_000_000_000
+	for name, test := range map[string]struct {
+		bootIDs    [3]uint64
+		expectedMs int64
+	}{
+		"no boot clock": {[3]uint64{0, 0, 0}, startMs + 30_000},
+		"one boot":      {[3]uint64{1, 1, 1}, 0},
+		"early reboot":  {[3]uint64{1, 2, 2}, startMs + 20_000},
+	} {
+		clock := New(startMs)
+		for index, bootID := range test.bootIDs { // The device sleeps for 10 s before each span.
+			uptimeMs := int64(index+1) * 10_000
+			clock.Advance(Reading{WallMs: startMs + uptimeMs})
+			clock.SetBoot(BootReading{ID: bootID, UptimeMs: uptimeMs})
+		}
+		if clock.Confirm(startMs + 30_000); clock.MeasuredFromMs != test.expectedMs {
+			t.Errorf("%s: MeasuredFromMs is %d, expected %d", name, clock.MeasuredFromMs, test.expectedMs)
+		}
+	}
+}

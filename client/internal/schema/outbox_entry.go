@@ -3,6 +3,7 @@ package schema
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -66,13 +67,13 @@ type OutboxEntry struct {
 	SealedRound uint64 `cbor:",omitzero"`
 	// OfferedLinkID is set on an offer.
 	OfferedLinkID ID `cbor:",omitzero"`
+	// Origin is that of the sealing.
+	account.Origin
 
 	ReadyRound uint64 `cbor:"-"`
 	// RefusedRound is 0, or the round of the last attempt since a refusal that no acknowledgement has followed.
 	RefusedRound uint64 `cbor:"-"`
 	IsRemoved    bool   `cbor:"-"`
-	// IsFromThisProcess means that no earlier copy of the profile has the entry.
-	IsFromThisProcess bool `cbor:"-"`
 	// AwaitsRetransmission marks a finished post that a new member cannot read. Its retransmission makes it MessageDelivered.
 	AwaitsRetransmission bool `cbor:"-"`
 	// Message is nil, or equals the stored record of MessageID. Only UpdateMessage changes that

@@ -56,6 +56,8 @@ type Profile struct {
 	// FileID is the store.GetFileID of the last opening. IsCopied holds from its change until the log has been read.
 	FileID   string `cbor:",omitzero"`
 	IsCopied bool   `cbor:",omitzero"`
+	// Branch orders what this copy writes before it has read the log.
+	Branch account.Branch `cbor:",omitzero"`
 	// Replay and Restoration are normally nil.
 	Replay      *Replay
 	Restoration *Restoration

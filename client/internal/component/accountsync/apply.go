@@ -46,6 +46,8 @@ type Applier struct {
 	// awaitedRounds holds the round through which each group must be read before ApplyForeignRegisters can continue.
 	// It is nil until this run first calls that.
 	awaitedRounds map[schema.ID]uint64
+	// openedSequences holds each schema.Conversation.Sequence as of the opening of the profile.
+	openedSequences map[schema.ID]uint64
 }
 
 // applyRegister returns false if record must wait for a group's history. Applying a record again changes nothing.

@@ -91,11 +91,22 @@ func (a *Applier) findReadRound(conversation *schema.Conversation) uint64 {
 	return round
 }
 
-// isUnknownToOtherCopies reports whether message was queued by this process, or after the restore of a backup.
+// RecordOpenedSequences follows the loading of the conversations.
+func (a *Applier) RecordOpenedSequences() {
+	a.openedSequences = map[schema.ID]uint64{}
+	for id, conversation := range a.conversations.ByID {
+		a.openedSequences[id] = conversation.Sequence
+	}
+}
+
+// isUnknownToOtherCopies reports whether message was queued by this process, or after a restore or a copy of the files.
 // Its time cannot show that, because a step of the clock can make a correction date it as early as the backup.
 func (a *Applier) isUnknownToOtherCopies(message *schema.Message) bool {
+	if message.Round != 0 { // Only a snapshot writes a text before its replay.
+		return a.Profile.Replay != nil && message.Sequence > a.openedSequences[message.ConversationID]
+	}
 	return slices.ContainsFunc(a.outbox.Entries, func(entry *schema.OutboxEntry) bool {
-		return entry.MessageID == message.ID && (entry.IsFromThisProcess || a.Profile.Restoration != nil && entry.SealedRound != 0)
+		return entry.MessageID == message.ID && a.Profile.Branch.IsAfterCopy(entry.Origin)
 	})
 }
 
@@ -114,7 +125,8 @@ func (a *Applier) applyChatDeletion(id schema.ID, record *account.Record) {
 			return record.IsForeign && (a.isUnknownToOtherCopies(message) || message.TimeMs > record.Timestamp.Time().UnixMilli())
 		}
 		// Copied files can write a queued text again before they have read the log.
-		wasQueued := message.Author == a.Profile.MemberKey && projection.GetSequenceRound(message.Sequence) <= deletion.ReadRound
+		wasQueued := message.Author == a.Profile.MemberKey && !a.isUnknownToOtherCopies(message) &&
+			projection.GetSequenceRound(message.Sequence) <= deletion.ReadRound
 		return !wasQueued && !deletion.CoversStoredText(message.ID, message.Round)
 	})
 	beginning := a.Account.Find(id.BuildRegisterKey(account.KindContact))

@@ -163,7 +163,7 @@ func isCheckpoint(record *account.Record) bool { return record.Key.Kind == accou
 
 // buildLogWrite returns an entry with a prefix of records, and the other records.
 func (l *Log) buildLogWrite(round uint64, records []*account.Record) (*logWrite, []*account.Record) {
-	entry := account.Entry{RunID: l.Account.RunID, Nonce: schema.GenerateID()}
+	entry := account.Entry{RunID: l.Account.RunID, Nonce: schema.GenerateID(), BranchID: l.Profile.Branch.ID}
 	records = entry.AddRecords(records)
 	envelope := l.Profile.LogKey.AdvanceTo(l.Clock.FindDay(round)).SealEntry(entry)
 	database.PutTransient(&l.DB, schema.BuildScopedKey(readers.LogOwnerID, schema.DeriveID(envelope)), round, true)

@@ -59,7 +59,7 @@ func (o *Outbox) EnqueueEnvelope(
 	if payloads.FindPayloadName(payload) == o.Profile.Name {
 		entry.Name, entry.HasContactState = o.Profile.Name, payload.GetContactState() != nil
 	}
-	entry.SealedRound, entry.IsFromThisProcess = o.Clock.GetOpenRound(), true
+	entry.SealedRound, entry.Origin = o.Clock.GetOpenRound(), o.Profile.Branch.NewOrigin()
 	entry.IsOrdered = payloads.IsOrderedPayload(payload) && payload.Sequence != 0 || destination.Kind == schema.RouteRequest
 	return entry
 }

@@ -18,6 +18,7 @@ func (p *Recovery) BeginRestoration(restoration schema.Restoration) error {
 		firstRound = min(firstRound, unfinished.FirstRound)
 	}
 	p.Profile.Restoration, p.Profile.Replay = &restoration, &schema.Replay{FirstRound: firstRound}
+	p.openBranch()
 	p.Clock.ForgetDevice()
 	p.Profile.RestoredRound = p.Network.RoundAt(p.Clock.GetNetworkTime())
 	p.Profile.Replay.NoticeRound = max(p.Profile.RestoredRound, 1)

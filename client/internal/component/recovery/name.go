@@ -27,13 +27,14 @@ func (p *Recovery) markNamePending(conversation *schema.Conversation) {
 func (p *Recovery) replaceQueuedName() {
 	renamedMs := p.Account.Find(account.Key{Kind: account.KindName}).Timestamp.Time().UnixMilli()
 	for _, entry := range slices.Clone(p.outbox.Entries) {
+		isAfterCopy := p.Profile.Branch.IsAfterCopy(entry.Origin)
 		switch message := p.outbox.FindEntryMessage(entry); {
 		case entry.IsRemoved || entry.IsAttempted():
-		case entry.Introduction != nil && entry.Introduction.QueuedMs >= renamedMs:
+		case entry.Introduction != nil && (isAfterCopy || entry.Introduction.QueuedMs >= renamedMs):
 			p.outbox.RemoveEntries(entry)
 			p.RepeatIntroduction(p.conversations.ByID[entry.ConversationID], entry)
 		// A text's ID depends on its envelope, so only a retry can replace it. The other copy may have sent an older one.
-		case entry.IsAnnouncement && message != nil && message.TimeMs >= renamedMs:
+		case entry.IsAnnouncement && message != nil && (isAfterCopy || message.TimeMs >= renamedMs):
 			entry.HasOutdatedName = true
 			p.outbox.HoldEntry(entry)
 		}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
@@ -55,6 +56,7 @@ func (p *Recovery) LoadRecoveryState() error {
 	p.openedIndexRound = p.Clock.IndexRound
 	p.Account.LoadRegisters()
 	p.applier.ImportProfile()
+	p.applier.RecordOpenedSequences()
 	if !p.Profile.HasLog {
 		return nil
 	}
@@ -65,7 +67,7 @@ func (p *Recovery) LoadRecoveryState() error {
 // AdvanceRecovery precedes the filling of each round.
 func (p *Recovery) AdvanceRecovery(round uint64) {
 	p.log.RecordAttempts(round)
-	p.confirmFiles()
+	p.closeBranch()
 	if p.Profile.Replay != nil {
 		p.log.RetryLostEntry()
 		p.reportBackups.BeginSeries(round)
@@ -79,17 +81,34 @@ func (p *Recovery) AdvanceRecovery(round uint64) {
 func (p *Recovery) OpenFiles(fileID string, isNew bool) error {
 	if fileID != p.Profile.FileID {
 		p.Profile.FileID, p.Profile.IsCopied = fileID, !isNew && (p.Profile.IsCopied || p.Profile.FileID != "")
+		if p.Profile.IsCopied {
+			p.openBranch()
+		}
 		p.DB.SaveRecord(&p.Profile)
 	}
 	return p.log.EnableProfileLog()
 }
 
-// confirmFiles clears schema.Profile.IsCopied once the log has been read.
-func (p *Recovery) confirmFiles() {
-	if p.Profile.IsCopied && !p.log.MayLackSettings() {
-		p.Profile.IsCopied = false
+// openBranch follows a restore or a copy of the files. The caller saves the profile.
+func (p *Recovery) openBranch() {
+	p.Profile.Branch = account.Branch{ID: schema.GenerateID(), IsOpen: true}
+}
+
+// closeBranch clears schema.Profile.IsCopied and account.Branch.IsOpen once the log has been read.
+func (p *Recovery) closeBranch() {
+	if (p.Profile.IsCopied || p.Profile.Branch.IsOpen) && !p.log.MayLackSettings() {
+		p.Profile.IsCopied, p.Profile.Branch.IsOpen = false, false
 		p.DB.SaveRecord(&p.Profile)
 	}
+}
+
+// orderAfterEntry takes another copy's entry that precedes this run. This copy's writes follow it, whatever the wall clock said.
+func (p *Recovery) orderAfterEntry(entry account.Entry) {
+	if branch := &p.Profile.Branch; branch.IsOpen && entry.BranchID == branch.ID {
+		branch.IsOpen = false // These files are a snapshot, and the writer has continued from them.
+		p.DB.SaveRecord(&p.Profile)
+	}
+	p.Account.OrderAfter(entry.Registers, p.Profile.Branch, account.NewTimestamp(time.UnixMilli(p.Clock.Estimator.MeasuredFromMs)))
 }
 
 // noteOtherCopy follows an entry that another copy's run wrote to the log in round.
@@ -206,6 +225,9 @@ func (p *Recovery) ReceiveLogEntry(envelope *schema.ReceivedEnvelope) bool {
 			p.finishReplay(round)
 		}
 		return true
+	}
+	if p.log.FirstRound == 0 {
+		p.orderAfterEntry(entry)
 	}
 	for _, register := range entry.Registers {
 		p.Account.Merge(account.Record{Register: register, LoggedRound: max(round, 1), IsForeign: true, IsUnapplied: true})

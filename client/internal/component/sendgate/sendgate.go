@@ -112,7 +112,7 @@ func (g *Gate) collectFacts(entry *schema.OutboxEntry) sendpolicy.Facts {
 		facts.IsWithdrawn = link == nil || g.Profile.IsBlocked(link.Offer.MemberKey)
 	}
 	if entry.IsOutdated(g.Profile.Name) {
-		facts.IsOutdated, facts.Progress = true, getProgress(entry, g.Profile.OtherCopyRound)
+		facts.IsOutdated, facts.Progress = true, getProgress(entry, &g.Profile)
 		facts.MayLackSettings = g.log.MayLackSettings() || entry.HasReplacedName(g.Profile.Name) && g.Profile.IsNameHeld()
 	}
 	return facts
@@ -182,14 +182,14 @@ func getKind(e *schema.OutboxEntry) sendpolicy.Kind {
 	return sendpolicy.KindControl
 }
 
-// getProgress takes the last round in which another copy of the profile is known to have run.
-func getProgress(e *schema.OutboxEntry, otherCopyRound uint64) sendpolicy.Progress {
+// getProgress allows for the writes of another copy of the profile that may have had e.
+func getProgress(e *schema.OutboxEntry, p *schema.Profile) sendpolicy.Progress {
 	mayBeRead := slices.ContainsFunc(e.Fragments, func(fragment *schema.OutboxFragment) bool {
 		return fragment.IsStored || fragment.MayBeRead
 	})
 	switch {
 	case mayBeRead || e.WasHeld || e.HasStaleTransmissions || e.LostRounds != schema.RoundRange{} ||
-		!e.IsFromThisProcess && e.SealedRound <= otherCopyRound:
+		!p.Branch.IsAfterCopy(e.Origin) && e.SealedRound <= p.OtherCopyRound:
 		return sendpolicy.MayBeRead
 	case e.IsAttempted():
 		return sendpolicy.Unanswered
