@@ -31,7 +31,7 @@ func TestModelRegressions(t *testing.T) {
 		"groupRollbacks":       {189, 321, 411, 565, 10028, 10096, 10104, 10107, 10133, 3100072, 3100683, 5200103},
 		"restoresAndRollbacks": {10060, 10062, 11068, 3100216, 3100236, 3100252},
 		"rollbacks":            {7001118},
-		"clockRestores":        {9046, 11018, 11036, 20164},
+		"clockRestores":        {9046, 11018, 11036, 20164, 9300046, 9300169},
 		"restores":             {800057},
 		"contactRestores":      {700052, 950129, 3100085, 6300184},
 		"contactRollbacks":     {3100042, 3100103},

@@ -19,10 +19,15 @@ A write of the open branch, or of the running process, is in no other copy. So n
 | Always follow the log | Rejected. The original profile may run on, and its later choice should win. A timestamp that the monotonic or the boot clock has measured stays, and so does its order against every later one |
 | Raise every write above the whole log | Rejected for blocks and revocations, whose timestamps are also their start. They follow only their own series |
 
+The same rule orders envelopes that only the wall clock has dated. One that follows the copy, and whose date precedes the other copy's last entry, is resealed with the latest possible date (seed 9300046, a wrong order).
+One that may precede the copy is not resealed for its date, because the other copy may have sent it (seed 9300169, a duplicate).
+
 ## Cost
 
 Suppose that a member chooses offline on the restored copy, chooses otherwise on the original device, and only then connects the copy. If a gap without a boot clock precedes that connection, the copy's choice now wins.
 Its inputs equal those of a restore under a slow clock, so one of the two must be ordered wrongly. A profile runs on one device at a time, so the rule favours the restore.
+
+A post causes no log entry. So a text that is dated too early, but after the lost profile's last entry, can still be shown before that profile's last posts.
 
 ## Wrong guess
 

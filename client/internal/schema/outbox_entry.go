@@ -69,6 +69,8 @@ type OutboxEntry struct {
 	OfferedLinkID ID `cbor:",omitzero"`
 	// Origin is that of the sealing.
 	account.Origin
+	// MayBeInOtherCopy means that another copy has run, and that only the wall clock dates the sealing after that run.
+	MayBeInOtherCopy bool `cbor:",omitzero"`
 
 	ReadyRound uint64 `cbor:"-"`
 	// RefusedRound is 0, or the round of the last attempt since a refusal that no acknowledgement has followed.

@@ -111,6 +111,25 @@ func (p *Recovery) orderAfterEntry(entry account.Entry) {
 	p.Account.OrderAfter(entry.Registers, p.Profile.Branch, account.NewTimestamp(time.UnixMilli(p.Clock.Estimator.MeasuredFromMs)))
 }
 
+// orderOutbox ends a replay. It orders each envelope that only the wall clock has dated against the other copies' runs.
+func (p *Recovery) orderOutbox() {
+	if p.Profile.OtherCopyRound < p.Profile.Replay.FirstRound {
+		return
+	}
+	measuredRound, isEarly := p.Network.RoundAt(time.UnixMilli(p.Clock.Estimator.MeasuredFromMs)), map[*schema.OutboxEntry]bool{}
+	for _, entry := range p.outbox.Entries {
+		switch {
+		case entry.SealedRound > measuredRound:
+		case !p.Profile.Branch.IsAfterCopy(entry.Origin):
+			entry.MayBeInOtherCopy = true
+		case entry.SealedRound <= p.Profile.OtherCopyRound && entry.SealedRound < measuredRound:
+			// The other copy may have sent texts after its last entry, so only the upper bound follows all of them.
+			entry.SealedRound, isEarly[entry] = measuredRound, true
+		}
+	}
+	p.outbox.MarkMisdatedEntries(func(entry *schema.OutboxEntry) bool { return isEarly[entry] }) // It saves every entry.
+}
+
 // noteOtherCopy follows an entry that another copy's run wrote to the log in round.
 func (p *Recovery) noteOtherCopy(runID schema.ID, round uint64) {
 	runKey := schema.BuildScopedKey(readers.LogOwnerID, runID)
@@ -150,6 +169,7 @@ func (p *Recovery) finishReplay(round uint64) {
 	})
 	p.Profile.RestoredRound = round
 	previousName, previousNicknames := p.Profile.Name, p.listOutboxNicknames()
+	p.orderOutbox()
 	p.applier.ApplyForeignRegisters(firstRound)
 	p.holdRenamedTexts(previousNicknames)
 	for _, conversation := range schema.ScanByID(p.conversations.ByID) {

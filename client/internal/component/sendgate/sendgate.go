@@ -189,7 +189,8 @@ func getProgress(e *schema.OutboxEntry, p *schema.Profile) sendpolicy.Progress {
 	})
 	switch {
 	case mayBeRead || e.WasHeld || e.HasStaleTransmissions || e.LostRounds != schema.RoundRange{} ||
-		!p.Branch.IsAfterCopy(e.Origin) && e.SealedRound <= p.OtherCopyRound:
+		!p.Branch.IsAfterCopy(e.Origin) && e.SealedRound <= p.OtherCopyRound ||
+		e.MayBeInOtherCopy && !e.HasReplacedName(p.Name):
 		return sendpolicy.MayBeRead
 	case e.IsAttempted():
 		return sendpolicy.Unanswered
