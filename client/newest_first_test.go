@@ -228,3 +228,24 @@ func TestChangeInTheBacklogDoesNotDelayTheNewestPosts(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(reader, id, append(backlog, newest)...)
 }
+
+func TestNewestPostFollowsThreeRemovalsWithoutTheirBacklogs(t *testing.T) {
+	s := newSimulation(t)
+	admin, reader := s.addMember("Admin"), s.addMember("Reader")
+	others := []*member{s.addMember("First"), s.addMember("Second"), s.addMember("Third")}
+	id := s.createGroup(admin, append(others, reader)...)
+	reader.isOffline = true
+	for _, removed := range others {
+		s.sendBacklog(admin, id, 15)
+		testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+		s.runUntilIdle()
+	}
+	admin.sendText(id, "newest")
+	s.runUntilIdle()
+	s.returnOnLowData(reader, time.Hour, 1)
+	if pageCount := s.runUntil(func() bool { return slices.Contains(reader.listTexts(id), "newest") }); pageCount > 10 {
+		t.Errorf("the newest post took %d pages, expected at most 10", pageCount)
+	}
+	s.runUntilIdle()
+	expectEqual(t, "the number of posts", len(reader.listTexts(id)), 3*15+1)
+}

@@ -75,6 +75,9 @@ func (o *GroupOrder) awaitsChanges(r *readers.Reader, round uint64) bool {
 func (o *GroupOrder) awaitsPosts(r *readers.Reader, round uint64) bool {
 	g := o.conversations.ByID[r.OwnerID].Group
 	posts := o.readers.FindReader(r.OwnerID, g.State.Key)
+	if o.Profile.DataUsage == schema.DataLow && slices.ContainsFunc(posts.Cursors, (*channel.Cursor).HasBacklog) && posts.CountMissing() > 0 {
+		return false // Each page would delay the next version's posts by 2 s.
+	}
 	// A post can wait for a later retransmission, which waits for this change.
 	return posts.HasPendingRecord(round) && posts.CountPending() <= MaxBacklogCount &&
 		!o.IsPostAwaitingRetransmission(o.conversations.ByID[r.OwnerID])

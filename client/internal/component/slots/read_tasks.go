@@ -65,7 +65,7 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *readers.Reader,
 	case s.groupOrder.IsChangeExpected(r):
 		reads.IsBulk = false
 	case r.Kind == schema.ChannelChange && isCatchingUp: // The newest posts wait for it.
-		reads.IsBulk = false
+		reads.IsBulk, reads.IsUrgent = false, true
 	case r.Kind == schema.ChannelContact && isCatchingUp && r.CountMissing() > readpolicy.MaxInOrderCount:
 		reads.IsBulk = true
 	case r.Kind == schema.ChannelContact && isCatchingUp: // Busy groups always lack their newest post, which is urgent.
@@ -92,6 +92,10 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 				continue
 			}
 		}
+		if isCatchingUp && s.isBehindLaterVersion(r) {
+			deferred = append(deferred, reads)
+			continue
+		}
 		isCongested := s.readPolicy.IsCongested(r, isCatchingUp)
 		if s.readPolicy.ReadsNewestFirst(r) {
 			spare, newest := reads, reads
@@ -117,6 +121,18 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 	}
 	random.Shuffle(unpinned)
 	return append(flows, unpinned...), deferred
+}
+
+// isBehindLaterVersion reports whether r reads the posts of a retired version, while a channel of the current one has an unknown size.
+// Each version reveals the next, so the newest posts wait for all of those reads in turn.
+func (s *readScheduler) isBehindLaterVersion(r *readers.Reader) bool {
+	if r.Kind != schema.ChannelGroup {
+		return false
+	}
+	g := s.conversations.ByID[r.OwnerID].Group
+	return g.FindRetired(r.Key) != nil && slices.ContainsFunc(s.readers.Pending, func(other *readers.Reader) bool {
+		return other.OwnerID == r.OwnerID && g.IsCurrentChannel(other.Key) && slices.ContainsFunc(other.Cursors, (*channel.Cursor).IsSizeUnknown)
+	})
 }
 
 // startRead returns the next read that r needs, or nil.
