@@ -35,9 +35,10 @@ export async function loadSession() {
   applySession(session);
   if (session.phase === 'screen_locked') void followEvents();
   if (session.phase !== 'open' || wasOpen) return;
+  const hasRoute = Boolean(history.state); // The member can open a dialog, which adds an entry, before the drafts have loaded.
   await Promise.all([loadDrafts(), refreshState()]).finally(() => void followEvents()); // After a failure, the stream says why.
   void saveDrafts();
-  if (history.state) await restoreRoute().catch(ignoreCallError); // The event stream reports a lost connection.
+  if (hasRoute) await restoreRoute().catch(ignoreCallError); // The event stream reports a lost connection.
   showOpenedLink();
 }
 
