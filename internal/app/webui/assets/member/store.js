@@ -11,11 +11,13 @@ import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessa
 import { refreshSearch } from './search.js';
 import { createEmptyOverview, findConversation, state } from './state.js';
 import { phoneWidthQuery, touchQuery } from './touch.js';
-/** @import { Caller, Overview, OverviewList, Preferences } from './api.js' */
+/** @import { Caller, History, Overview, OverviewList, Preferences } from './api.js' */
 /** @import { Chat, View } from './state.js' */
 
 const refreshIntervalMs = 80;
 const minRowHeightPixels = 30;
+/** The time of a render is proportional to its new rows, so scrolling adds at most this many on each side. */
+const scrollStepRowCount = 10;
 
 /** Counts navigations, so that a slow one cannot replace a later one. */
 let navigationCount = 0;
@@ -75,7 +77,7 @@ async function loadParts(parts) {
     state.chat = null;
     state.view = 'home';
   } else if (chat && (parts.history || isStale(chat.id))) {
-    await loadHistory(chat);
+    await loadHistory(chat, isStale(chat.id) ? Infinity : scrollStepRowCount);
     if (chat === detailsChat) chat.details &&= details || chat.details;
   }
   if (generation !== unloadCount) return;
@@ -120,9 +122,33 @@ function fetchHistory(conversation_id, anchor_ids) {
   return callMethod('getHistory', { conversation_id, anchor_ids, screen_row_count: Math.ceil(innerHeight / minRowHeightPixels) });
 }
 
-/** @param {Chat} chat An unchanged message keeps its identity, so that its row is not rendered again. */
-async function loadHistory(chat) {
-  const history = await fetchHistory(chat.id, isFollowingNewest() ? [] : listVisibleMessageIds());
+/**
+ * Returns history with at most maxNewRowCount messages before, and as many after, those that it shares with previous.
+ * @param {History} history
+ * @param {History} previous
+ * @param {number} maxNewRowCount
+ * @returns {History}
+ */
+function trimHistory(history, previous, maxNewRowCount) {
+  const previousIds = new Set(previous.messages.map(({ id }) => id));
+  const isShared = history.messages.map(({ id }) => previousIds.has(id));
+  if (!isShared.includes(true)) return history;
+  const startIndex = Math.max(isShared.indexOf(true) - maxNewRowCount, 0), endIndex = isShared.lastIndexOf(true) + 1 + maxNewRowCount;
+  const isEndTrimmed = endIndex < isShared.length;
+  return {
+    ...history, messages: history.messages.slice(startIndex, endIndex),
+    events: history.events.filter(({ before_id }) => before_id || !isEndTrimmed),
+    has_earlier: history.has_earlier || startIndex > 0, has_later: history.has_later || isEndTrimmed,
+  };
+}
+
+/**
+ * @param {Chat} chat An unchanged message keeps its identity, so that its row is not rendered again.
+ * @param {number} maxNewRowCount
+ */
+async function loadHistory(chat, maxNewRowCount) {
+  const fetched = await fetchHistory(chat.id, isFollowingNewest() ? [] : listVisibleMessageIds());
+  const history = trimHistory(fetched, chat.history, maxNewRowCount);
   const previous = new Map(chat.history.messages.map((message) => [JSON.stringify(message), message]));
   chat.history = { ...history, messages: history.messages.map((message) => previous.get(JSON.stringify(message)) ?? message) };
 }
