@@ -34,6 +34,10 @@ use that one query. A list that only grows (on paper) cannot jump to an old sear
 | 100 on each side of the first visible message | 70 ms, and 16 tasks over 50 ms (1 run) | 542 ms, and 261 tasks over 100 ms (1 run) |
 | **30 on each side of the screen** | No task over 50 ms (3 runs) | 146 ms, and 49 tasks over 100 ms (1 run) |
 
+At `-slowdown 4`, a render took about 3 ms for each new row, and a load added up to 28. Scrolling now adds at most 10 (`trimHistory`).
+In three concurrent pairs of runs with 1,500 messages, at load averages of 60 to 126, the longest task went from 115, 127 and 98 ms to 75, 99 and 154 ms,
+so the gain is not established. The cost is that scrolling through all of them at 400 pixels a frame took 21 to 24 s instead of 14 to 17 s.
+
 The smaller window exposed an old gap: a late disappearing text above it was marked as read. An unloaded first unread message now counts as one.
 
 The next table is from the window of 201 messages and `dom.js`. It was measured in headless Chromium 156, from the input to the text in the document, with an encrypted profile of 120 conversations, one of which had

@@ -263,6 +263,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A tab kept showing chats after the program had stopped, and a deletion did not show its message](stopped-program-leaves-chats.md)
 - [Back with a dialog over the chat list left the page](back-leaves-the-page.md)
 - [An admin who stayed in a group saw no sign of waiting requests](requests-not-visible.md)
+- [A catch-up replaced the visible posts every 2 s](backlog-replaces-visible-posts.md)
 - [A move to another device dropped drafts, and warned of a restore](move-looks-like-a-restore.md)
 
 ## Command input, output and local files

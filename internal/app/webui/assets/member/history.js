@@ -58,7 +58,7 @@ export function renderHistory(chat, conversation) {
   rows.push(...gapsByIndex.get(messages.length)?.map(renderGap) ?? [], ...renderEvents(conversation, eventsByMessage.get(undefined)));
   const emptyText = conversation.is_admin && conversation.member_count === 1 ? strings.emptyGroup : strings.noMessages;
   return h('div', { class: 'history-frame' },
-    h('div', { class: 'history', 'data-has-later': has_later || undefined, onScroll },
+    h('div', { class: 'history', 'data-has-later': has_later || undefined, 'data-is-behind': conversation.is_behind || undefined, onScroll },
       rows.length ? h('ol', { 'aria-label': strings.messageList, onKeyDown: moveFocus }, rows)
         : h('div', { class: 'empty' }, renderIcon('shield'), emptyText)),
     renderIconButton('down', strings.jumpToNewest, () => openConversation(chat.id, ''), { class: 'icon-button jump' }));

@@ -51,10 +51,19 @@ export function listVisibleMessageIds() {
   return listVisibleMessages().map((element) => element.getAttribute('data-message') ?? '');
 }
 
+/** Returns the messages whose position a render keeps, in order of priority. A catch-up inserts older messages above the newer ones. */
+function listAnchors() {
+  if (isFollowingNewest()) return [];
+  return getScroller()?.hasAttribute('data-is-behind') ? listVisibleMessages().reverse() : listVisibleMessages();
+}
+
+export function listAnchorIds() {
+  return listAnchors().map((element) => element.getAttribute('data-message') ?? '');
+}
+
 /** Returns a function that puts the visible messages back at their offsets, after a render. If all are gone, it shows the first unread one. */
 export function captureScroll() {
-  const anchors = isFollowingNewest() ? []
-    : listVisibleMessages().map((element) => ({ element, top: element.getBoundingClientRect().top }));
+  const anchors = listAnchors().map((element) => ({ element, top: element.getBoundingClientRect().top }));
   return () => {
     const anchor = anchors.find(({ element }) => element.isConnected);
     const distance = anchor ? anchor.element.getBoundingClientRect().top - anchor.top : 0;

@@ -7,7 +7,7 @@ import { callMethod } from './api.js';
 import { clearNames, hasStaleNames, loadGroupNames, recordHistoryNames, recordOverviewNames } from './confusable_names.js';
 import { finishDialogEntryRemoval, isDialogEntryRemovalPending, updateDialogEntry } from './dialog_history.js';
 import { loadDrafts } from './drafts.js';
-import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
+import { isMemberActive, listAnchorIds, listVisibleMessageIds, scrollToMessage } from './scroll.js';
 import { refreshSearch } from './search.js';
 import { createEmptyOverview, findConversation, state } from './state.js';
 import { phoneWidthQuery, touchQuery } from './touch.js';
@@ -147,7 +147,7 @@ function trimHistory(history, previous, maxNewRowCount) {
  * @param {number} maxNewRowCount
  */
 async function loadHistory(chat, maxNewRowCount) {
-  const fetched = await fetchHistory(chat.id, isFollowingNewest() ? [] : listVisibleMessageIds());
+  const fetched = await fetchHistory(chat.id, listAnchorIds());
   const history = trimHistory(fetched, chat.history, maxNewRowCount);
   const previous = new Map(chat.history.messages.map((message) => [JSON.stringify(message), message]));
   chat.history = { ...history, messages: history.messages.map((message) => previous.get(JSON.stringify(message)) ?? message) };
@@ -273,7 +273,9 @@ export function openView(view) {
  */
 export async function openConversation(id, messageId) {
   const navigation = ++navigationCount;
-  const conversation = findConversation(id), firstUnreadId = conversation?.first_unread_id;
+  const conversation = findConversation(id);
+  // During a catch-up, the first unread post is at the edge of the missing range. In a direct chat, skipping texts would start timers.
+  const firstUnreadId = conversation?.is_group && conversation.is_behind ? undefined : conversation?.first_unread_id;
   const targetId = messageId ?? firstUnreadId;
   const [history] = await Promise.all([
     fetchHistory(id, targetId ? [targetId] : []),
