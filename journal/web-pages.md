@@ -35,8 +35,14 @@ use that one query. A list that only grows (on paper) cannot jump to an old sear
 | **30 on each side of the screen** | No task over 50 ms (3 runs) | 146 ms, and 49 tasks over 100 ms (1 run) |
 
 At `-slowdown 4`, a render took about 3 ms for each new row, and a load added up to 28. Scrolling now adds at most 10 (`trimHistory`).
-In three concurrent pairs of runs with 1,500 messages, at load averages of 60 to 126, the longest task went from 115, 127 and 98 ms to 75, 99 and 154 ms,
-so the gain is not established. The cost is that scrolling through all of them at 400 pixels a frame took 21 to 24 s instead of 14 to 17 s.
+Five concurrent pairs of runs had 1,500 messages, at load averages of 60 to 270. A sixth timed out.
+
+| New rows in a render | Tasks over 100 ms | Longest task, in ms | Whole run, at 400 pixels a frame |
+| --- | --- | --- | --- |
+| Up to 28 | 2, 6, 0, 44, 19 | 115, 127, 98, 456, 147 | 14 to 24 s |
+| **Up to 10** | 0, 0, 5, 23, 4 | 75, 99, 154, 395, 182 | 21 to 30 s |
+
+So long tasks became rarer in four pairs, the longest did not reliably shrink, and a very fast scroll waits longer for rows. It needs a run on an idle machine.
 
 The smaller window exposed an old gap: a late disappearing text above it was marked as read. An unloaded first unread message now counts as one.
 
