@@ -9,6 +9,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/component/resends"
 	"hushmarket.example/hush/client/internal/environment"
@@ -22,6 +23,7 @@ type conversationViews struct {
 	conversations *conversations.Table
 	authors       *conversations.Authors
 	messages      *messages.Table
+	readers       *readers.Table
 	resends       *resends.Table
 	timeline      *conversations.Timeline
 	requests      *requests.Table
@@ -93,6 +95,9 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 		DisplayName: stored.DisplayName, DisplayNameID: stored.DisplayNameID.String(), UnreadCount: stored.UnreadCount,
 		UpdatedAt: time.UnixMilli(stored.UpdatedMs), IsPinned: stored.IsPinned, CanSend: v.Profile.CheckCanSend(stored) == nil,
 		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.CountHeldTexts(stored.ID), IsBehind: stored.IsBehind,
+	}
+	if stored.IsBehind {
+		conversation.BacklogEndRound = v.readers.FindBacklogEndRound(stored.ID)
 	}
 	if contact := stored.Contact; contact != nil {
 		conversation.Member, conversation.IsVerified = franking.FormatFingerprint(contact.MemberKey), contact.IsVerified

@@ -89,6 +89,8 @@ type Conversation struct {
 	HeldCount int `json:"held_count,omitempty"`
 	// IsBehind means that a backlog is being read, newest first, so the history may lack earlier messages for now.
 	IsBehind bool `json:"is_behind,omitempty"`
+	// BacklogEndRound, if not 0, is a [Message.Round]: the backlog's missing messages belong just before the first message that reaches it.
+	BacklogEndRound uint64 `json:"backlog_end_round,omitempty"`
 
 	// Member is the contact's fingerprint.
 	Member    string `json:"member,omitempty"`

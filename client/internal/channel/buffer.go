@@ -65,6 +65,14 @@ func (c *Cursor) DropRecords() { c.dropRecords(0, len(c.buffered)) }
 // CountBuffered returns the number of records that have arrived, and await their turn.
 func (c *Cursor) CountBuffered() uint64 { return uint64(len(c.buffered)) }
 
+// GetFirstBufferedRound returns the round of the first record that awaits its turn, or 0.
+func (c *Cursor) GetFirstBufferedRound() uint64 {
+	if len(c.buffered) == 0 {
+		return 0
+	}
+	return c.buffered[0].Round
+}
+
 // CountMissing returns the number of pending records that have not arrived.
 func (c *Cursor) CountMissing() uint64 {
 	return c.CountPending() - min(c.CountBuffered(), c.CountPending())

@@ -57,3 +57,18 @@ func (t *Table) SetBehind(r *Reader, isBehind bool) {
 		t.conversations.EmitConversation(conversation)
 	}
 }
+
+// FindBacklogEndRound returns the oldest round among the buffered records of ownerID's readers that are behind, or 0.
+func (t *Table) FindBacklogEndRound(ownerID schema.ID) (endRound uint64) {
+	for _, r := range t.Pending {
+		if r.OwnerID != ownerID || !r.IsBehind {
+			continue
+		}
+		for _, cursor := range r.Cursors {
+			if round := cursor.GetFirstBufferedRound(); round != 0 && (endRound == 0 || round < endRound) {
+				endRound = round
+			}
+		}
+	}
+	return endRound
+}

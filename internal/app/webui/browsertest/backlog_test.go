@@ -52,3 +52,23 @@ func TestGroupWithABacklogOpensAtTheNewestPostAndKeepsItsPosition(t *testing.T) 
 		t.Errorf("the last visible post moved by %v pixels, expected 0", shiftPixels)
 	}
 }
+
+func TestChatMarksWhereTheMissingPostsBelong(t *testing.T) {
+	_, console := startNetwork(t)
+	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
+	groupID := testutil.RequireValue(harness.IntroduceGroup("Building", steward, []*client.Client{tenant}))
+	for _, member := range []*client.Client{steward, tenant} {
+		runMember(t, func() *client.Client { return member })
+	}
+	var newest client.Message
+	for _, text := range []string{"Before", "After"} {
+		newest = testutil.RequireValue(tenant.WaitMessage(t.Context(), testutil.RequireValue(tenant.Send(groupID, text)).ID))
+	}
+	fields := fmt.Sprintf(`"is_behind":true,"backlog_end_round":%d`, newest.Round)
+	page := openTab(t, webui.MemberPage, addField(memberapi.New(t.TempDir(), steward), `"route_key"`, fields))
+	page.openChat("Building")
+	page.waitForText(".message", "After")
+	if !evaluateScript[bool](page, "hasText('.message + .backlog', 'Earlier messages') && hasText('.backlog + .message', 'After')") {
+		t.Error("no marker is between the posts Before and After")
+	}
+}

@@ -20,6 +20,7 @@ import { postJSON } from '../shared/rpc.js';
  *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'retrying' | 'delivered' | 'failed' | 'cancelled' | 'held',
  *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
  *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean, is_late?: boolean, reportable_until?: string,
+ *   round?: number,
  * }} Message
  */
 /**
@@ -28,6 +29,7 @@ import { postJSON } from '../shared/rpc.js';
  *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number, held_count?: number,
  *   is_behind?: boolean, member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean, is_name_unshared?: boolean,
+ *   backlog_end_round?: number,
  * }} Conversation
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean}} Request */

@@ -35,15 +35,18 @@ export function renderHistory(chat, conversation) {
     void markVisibleRead();
   };
   const gapsByIndex = groupGaps(chat.history), eventsByMessage = Map.groupBy(events, ({ before_id }) => before_id);
+  const backlogEndIndex = messages.findIndex(({ round = 0 }) => round >= (conversation.backlog_end_round ?? Infinity));
   const rows = messages.flatMap((message, index) => {
     const previous = messages[index - 1];
     const startsDay = !previous || !isSameDay(previous.time, message.time);
     const isFirstUnread = message.id === chat.firstUnreadId;
     const eventRows = renderEvents(conversation, eventsByMessage.get(message.id));
-    const startsRun = startsDay || isFirstUnread || eventRows.length > 0 || previous.sender !== message.sender;
+    const followsBacklog = index === backlogEndIndex && (index > 0 || !has_earlier);
+    const startsRun = startsDay || followsBacklog || isFirstUnread || eventRows.length > 0 || previous.sender !== message.sender;
     return [
       ...gapsByIndex.get(index)?.map(renderGap) ?? [],
       ...eventRows,
+      followsBacklog && h('li', { key: 'backlog', class: 'divider gap backlog' }, strings.backlogMarker),
       startsDay && h('li', { key: `day-${message.id}`, class: 'divider' },
         isSameDay(message.time, Date.now()) ? strings.today : formatTime(message.time, 'date')),
       isFirstUnread && h('li', { key: 'unread', class: 'divider unread' }, strings.newMessages),

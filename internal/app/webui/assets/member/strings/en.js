@@ -104,6 +104,7 @@ export const english = {
   stalledBanner: 'The network is not delivering messages right now. You can keep writing: Hush keeps trying until they arrive.',
   storageFullBanner: 'The network’s storage is full, so it is refusing new messages. Yours are kept here, and Hush keeps trying. You can still read and report.',
   catchingUp: 'Checking for messages…',
+  backlogMarker: 'Earlier messages are still arriving here.',
   readingOlder: 'Still reading older messages.',
   speedUp: 'Speed up',
   unsentTexts: (/** @type {number} */ count) => `${count === 1 ? '1 message is' : `${count} messages are`} not sent yet. Keep Hush open.`,

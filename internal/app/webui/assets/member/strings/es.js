@@ -102,6 +102,7 @@ export const spanish = {
   stalledBanner: 'La red no está entregando mensajes en este momento. Puedes seguir escribiendo: Hush lo intentará hasta que lleguen.',
   storageFullBanner: 'El almacenamiento de la red está lleno y rechaza los mensajes nuevos. Los tuyos se guardan aquí y Hush lo sigue intentando. Aún puedes leer y denunciar.',
   catchingUp: 'Buscando mensajes…',
+  backlogMarker: 'Aquí siguen llegando mensajes anteriores.',
   readingOlder: 'Aún se están leyendo mensajes anteriores.',
   speedUp: 'Acelerar',
   unsentTexts: (count) => `${count === 1 ? 'Falta enviar 1 mensaje' : `Faltan enviar ${count} mensajes`}. Deja Hush abierto.`,
