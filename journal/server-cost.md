@@ -1,5 +1,63 @@
 # The servers' cost with traffic classes
 
+## Problem
+
+The read class made a member on `normal` cost 30% more than in the third release. The targets were half of that release's cost on `normal`, and a fifth of it on `low`. [Both are missed](../docs/performance.md#server-cost).
+
+## Where the time went
+
+These are millicores of all 24 nodes before the changes, from Go's profiler on a busy Xeon VM with AVX-512 IFMA. It misses 0.4 to 0.7 cores that the kernel counts.
+
+| Work | Idle | 6,000 on `low`, a frame in 1.5 s | 4,000 on `normal` |
+| --- | --- | --- | --- |
+| Curves, hashes, AES and products | 30 | 714 | 1,627 |
+| TLS, sockets and copies | 125 | 660 | 1,296 |
+| Scheduler | 243 | 406 | 453 |
+| Allocation, collection and stacks | 162 | 516 | 579 |
+| gRPC, protobuf, Raft and syncs | 233 | 400 | 427 |
+| The rest | 240 | 487 | 701 |
+
+With `low`, the nodes allocated 660 MB a second, and made 1,627 bulk calls, 2,380 Raft messages at the entry, 560 health probes and 227 gossip calls.
+
+## Changes
+
+Three builds ran at the same time, each with 6,000 members on `low`, so that they shared the machine's noise. Its load average was 55 to 155. A cell has the server cores without and with the change.
+
+| Change | Runs | Gain |
+| --- | --- | --- |
+| Write buffers of a fixed size, and no copy of a large part (7c5feed1) | 2.88, 2.78; 2.79, 2.66 | 4% |
+| Socket calls that the scheduler does not see (3843f556) | 2.78, 2.70; 2.66, 2.63 | 2% |
+| As many stripes as a part usually needs (37b82cdc) | 3.05, 2.77; 2.84, 2.61 | 9% |
+| 64 MB more garbage between collections (b50de1bb) | 2.77, 2.67; 2.61, 2.50 | 4%, for about 60 MB at each node |
+| Fewer admission batches (3345671d) | 2.84, 2.61 | 8%. A receipt's p50 on `normal` rose from 15 to 21 ms, with all changes |
+| Gossip in turns, and reused gRPC goroutines (78516887) | 2.61, 2.61; idle 1.21, 1.16 | None under load, and 4% of the idle cost |
+| GMAC instead of SHA-256 in the bindings of pages (f35d1525) | 2.7 and 2.0 µs for a page at one hop, in `BenchmarkHopOfEachClass` | Under 1%, so it was reverted |
+
+The batches and the gossip were run once more at a load of 280, where the networks were starved: 1.93, 1.91 and 2.07 cores. In one run, all changes together lowered the idle cost from 1.48 to 1.16 cores.
+They mostly remove costs that do not grow with the members. So on machine B, the excess over the third release fell from about 33% to 14% at 4,000 members, and is still 33% at 8,000.
+
+## Why the targets are missed
+
+**A member on `normal` costs 20 X25519 operations a second, and one on `low` 7.5.** Each took 7.4 µs with IFMA on the loaded Xeon, and 27 µs with the AVX2 kernels, which machine B uses.
+There they make 0.54 ms on `normal`, of a target of 0.62, and 0.20 ms on `low`, of a target of 0.25. With those kernels, cryptography and products are 65% of all samples. No plumbing can close that gap; only fewer onions can.
+
+| Option, on paper | Saves | Why not |
+| --- | --- | --- |
+| One read slot a second on `normal` | About 15% of the CPU time, and 12 MB an hour | A photo takes 50 s instead of 25 |
+| Three live rows instead of four | About 5%, and 8 MB an hour | Busy meetings need the rows |
+| Pages that wait for the next receipt | 6% of the entry's time | Every read through the mix takes up to 0.3 s longer |
+| One key exchange for a member's write and read | Nearly half of the X25519 operations | Each hop would link the two, and the exit their addresses |
+| No replication of the write class's onions | The entry's Raft messages | A receipt would promise nothing |
+| Pooled buffers for retained replies | About 3% | A slow fetch could send another round's bytes |
+
+`quarter-burst.toml` has 112,000 onions a second, or 15 cores of X25519 on machine B's servers, and more in the generator. So it saturates that machine.
+Under an allowance, a computer now omits a round's read slot with its write slot. That change was not timed alone.
+
+## Wrong guesses
+
+- *`perf` can profile an idle node.* Its samples for each thread covered a tenth of the CPU time, and favored the busiest threads.
+- *The violations of the overload runs were lost writes.* [The checker was wrong](bugs/partial-receipt-in-checker.md).
+
 ## WebSockets
 
 `go test ./internal/net/wstunnel -run '^$' -bench Phones -benchtime 1x` has 3,000 phones, which each exchange 1.4 and 4.2 kB every 1.5 s. It omits the inner TLS.
