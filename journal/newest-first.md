@@ -65,6 +65,10 @@ The peak quota was part of the replicated state machine. A log of the previous v
 - **Some opens never become current.** The catch-up's size may not depend on the backlog (I10). After a short absence it has 12 pages, so 300 posts still take about 130 s on `low` (computed), although the newest now come first.
   Each run had such opens, and in one they came close enough to 1% to raise the p99 to 9.1 s.
 - **The week has little margin.** Its backlog needs about 470 of 512 pages. More direct messages in more ten-minute periods, or one lost wave, would exceed 20 s.
+- **Changes are a chain.** A version's mailboxes are known only once the previous change is read, so each change costs a pass, and the waves have usually left by then. The workloads have no changes.
+  With 60 waiting posts on `low`, on loopback, in one run of each: the newest took 1.2 s without a change, 3 to 9 s with one, 8 to 11 s with three, and 51 s with ten. Before changes overtook even a short backlog, three took 24 to 30 s.
+  Idle write slots could read a new version's first change, which would halve that. Removing it needs one mailbox for the changes of many versions, which a removed member could watch.
+- **A post can precede its author's name,** if that member first posted during the absence. The name could replace padding in every post, as the proof does, and be stored only while the author has none.
 - **Phone to phone p99** is that of the busiest phones, which receive more than their slots can read.
 
 The open's median is 1.4 s, and its bound on these links is about 0.8 s:
