@@ -39,3 +39,23 @@ The write slot adds 2 records a second on paper, and we expected it to be needed
 
 Earlier help buys little, because the tail is that of the capacity, and each page shows the exit a group's address.
 Three live slots instead of four would save 8.5 MB an hour, but leave a capacity of 12 records a second.
+
+## Results
+
+These are all later runs, as the p99 of send to read. Other work shared the machine. "Before" has neither whole pages nor compression.
+
+| Workload | Seed | Load average | Before | After |
+| --- | --- | --- | --- | --- |
+| `busy-member` | 1; 2; 7 | 40 to 85 | | 2.13; 2.43; 2.13 s |
+| | 5 | 69 to 110 | 4.36 s | 2.33 s |
+| | 6, which drew 13.4 posts a second | Up to 280 | | 3.00 s |
+| `large-meetings` | 5; 7 | 40 to 85 | 3.16 s, with seed 5 | 2.63; 2.33 s |
+| | 5 | 69 to 110, with 5 threads for each process | 5.2 s | 5.8 s |
+| | 6 | Up to 280 | | 3.44 s |
+| `large-group` at 12 posts a second | 5; 6 | 40 to 48; about 115 | | 2.30; 2.25 s |
+| | 5 | About 108, with 5 threads for each process | 48 s | 49 s |
+| `busy-inbox` | Its own | About 50 | 3.63 s | 2.28 s |
+| `simultaneous-answers` | Its own | About 50 | 3.13 s | 3.15 s |
+
+The generator alone needs almost 5 cores for `large-group` at that rate, so the runs with 5 threads measure the machine.
+`large-meetings` is at its roofline: a member of two groups gets 24 posts at once, and one of three gets 36. At 7 records a round, the last waits 1.5 or 2.5 s beyond the usual latency.

@@ -69,7 +69,7 @@ A text of over 200 bytes is compressed with DEFLATE if that shortens it.
 
 The benchmark's texts are unchanged, so its figures understate the gain. Huffman coding alone was worse for both kinds.
 The input is one text of one author, so there is no chosen input beside a secret. The exit sees only the number of records, which now depends on the text's redundancy as well as its length.
-The ratio is at most 4. Otherwise a flooder could make a recipient store 8 KB for each record, and a report of it would take 17.
+The ratio is at most 4. Otherwise a flooder could make a recipient store 8 KB for each record, and a report of it would take 17. A text that would exceed that ratio, such as one repeated letter, is sent as it is. Padding its stream would be better.
 
 ## Smaller changes
 
@@ -77,6 +77,24 @@ The ratio is at most 4. Otherwise a flooder could make a recipient store 8 KB fo
 | --- | --- |
 | A receipt omits its root, which the member computes | 41 bytes a frame, or 0.15 MB an hour. An answer without a page then has about 1,390 bytes, and is one packet |
 | In a write slot, a text's read and a verdict's probe precede bulk writes | A report's five writes of its copy no longer delay its verdict by a frame (not measured by itself) |
+
+## Results
+
+The schedule and the compression, against the same commit without them. Each pair ran at once, for 100 s with 1,000 phones, at a load average of 105 to 180.
+
+| Seed | p50 | p95 | p99 | `monthly_mb` |
+| --- | --- | --- | --- | --- |
+| 11 | 2.50 to 1.90 s | 4.8 to 3.2 s | 7.5 to 4.3 s | 431 to 458 |
+| 12 | 2.45 to 1.88 s | 4.3 to 3.3 s | 7.3 to 4.2 s | 407 to 436 |
+| 13 | 2.44 to 1.87 s | 4.9 to 3.6 s | 28.9 to 4.9 s | 444 to 473 |
+
+With 200 phones who report half of what they receive, the verdict fell from 6.0 to 4.0 s in the median, and from 13.5 to 6.1 s at p95. A quiet phone's packets add up to 16.1 MB an hour, and a busy network's hints add about 1.
+
+The whole workload has a longer tail: a p99 of 7.6, 4.2 and 21 s with seeds 1 to 3, at 447 to 451 MB. In each run, one recipient has a third to two thirds of the deliveries over 4 s.
+
+- **The busiest phones.** One received 1.0 messages a second in many mailboxes, and sent 0.44. Its own writes left it 0.78 reads a second, each of one mailbox. Another's backlog exceeded its catch-up, and new texts took turns with it for 30 s.
+- **Starvation, which is fixed.** During a catch-up each group's newest post is urgent, so busy groups took every page from a contact's new text. That text is now urgent too. Seed 1 only went from 8.0 to 7.6 s, so capacity is the larger cause.
+- **Three records.** One text in a hundred takes 3.7 to 3.9 s on average, against a bound of 3.6. So the p99 cannot be much below 4 s.
 
 ## What failed
 
