@@ -110,6 +110,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [client-packages](client-packages.md) | Turning the components into packages, with the API and the stored keys unchanged |
 | [group-finality](group-finality.md) | Why a lost change keeps its place for one day, and why no rule is right in both cases |
 | [newest-first](newest-first.md) | Reading a backlog from its newest page, in waves, without probing groups |
+| [order-after-a-restore](order-after-a-restore.md) | Ordering a restored copy's writes by their origin, and not by the wall clock |
 
 ## Performance
 
