@@ -7,8 +7,10 @@ import (
 	"slices"
 )
 
-// Record is a register with what one copy knows about it.
+// Record is a register with what one copy knows about it. The field names are part of the disk format.
 type Record struct {
+	// This field shadows the toarray option of Register. Record is thus a map, which can gain fields.
+	_ struct{}
 	Register
 	// LoggedRound stored the newest log entry that holds the register, or is 0.
 	LoggedRound uint64
