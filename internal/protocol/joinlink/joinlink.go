@@ -26,7 +26,7 @@ var (
 	// ErrAbsent means that a text contains no join link. It may contain other codes.
 	ErrAbsent = errors.New("this is not a join link: it does not contain \"hush-join-\"")
 	// ErrMalformedAppURL is the error of [Link.Encode].
-	ErrMalformedAppURL = errors.New("the web app's address must be like https://app.example.org")
+	ErrMalformedAppURL = errors.New("the web app's address must be like https://app.example.org, without a path")
 
 	// markerPattern matches in the output of textcode.Normalize. Its suffix keeps a host name or a sentence from matching.
 	markerPattern = regexp.MustCompile(`hushjoinv([0-9]{1,3})hush`)
@@ -77,6 +77,10 @@ func (l Link) Encode(appURL string) (string, error) {
 	}
 	parsed, err := url.Parse(appURL)
 	if err != nil || len(appURL) > maxAppURLSize || parsed.Hostname() == "" || parsed.User != nil {
+		return "", ErrMalformedAppURL
+	}
+	// The app runs only at the root of a host. Dropping a path would hand the fragment to whatever page is there.
+	if parsed.Path != "" && parsed.Path != "/" && parsed.Path != "/index.html" {
 		return "", ErrMalformedAppURL
 	}
 	// Without TLS, the network could replace the app, which reads the fragment.
