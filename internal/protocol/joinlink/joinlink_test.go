@@ -56,7 +56,7 @@ func TestParseNamesTheCauseOfARefusal(t *testing.T) {
 func TestEncodePutsBothCodesInTheFragment(t *testing.T) {
 	for appURL, expected := range map[string]string{
 		" App.Example.org\n": "https://app.example.org/", "HTTPS://app.example.org:8443/?a=b#c": "https://app.example.org:8443/",
-		"http://127.0.0.1:7480/": "http://127.0.0.1:7480/",
+		"http://127.0.0.1:7480/":   "http://127.0.0.1:7480/",
 		"https://example.org/hush": "", "app.example.org/index.html": "https://app.example.org/",
 		"http://app.example.org": "", "ftp://app.example.org": "", "https://": "", "two words": "", "https://user@app.example.org": "",
 	} {
