@@ -84,3 +84,15 @@ No interval within the target of 3 s gives a small network a useful set. Filler 
 
 - A loss of only chunks uses the records' announcement, so clients write texts again that were never lost. A flag in `AcceptedLoss` would save that.
 - The limit of 100 ms on the writes' p99 was measured only on a shared machine. The mailbox shards do not yield to a write round, and the test network had one disk.
+
+## Rounds of only cover
+
+A review found that a shard answered a round without chunks at once. The entry could therefore tell cover from a file by a round's duration, and by its success while the store was down.
+
+| Option | Result |
+| --- | --- |
+| Commit an empty command for every round | The outcome is equal, but a file's bytes still lengthen the replication and the sync |
+| Store cover as real chunks | Equal in every respect, but cover would add 40% to a store of 10 TB (computed) |
+| **The exit turns a no-op into a padding chunk for a random shard, which logs it and does not apply it** | The same bytes reach the same logs. Only the write to Pebble's memory table and the later flush differ, which has not been measured |
+
+Every shard also commits a round in which it has no slot. A repeated chunk goes to the same shard and a repeated no-op does not, so with one store down, only cover would otherwise succeed in the end.

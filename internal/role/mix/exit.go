@@ -18,8 +18,8 @@ import (
 )
 
 // extractOperations is the exit's processChunk. Each output is: input index, operation, and for a
-// write, its trailer. Cover ends here. The exit does not shuffle, because its operator also runs the
-// mailbox tier, and it need not drop duplicates, because every operation is idempotent.
+// write, its trailer. Cover ends here, except in the upload class. The exit does not shuffle, because its operator also
+// runs the mailbox tier, and it need not drop duplicates, because every operation is idempotent.
 func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, input []byte, scratch *chunkScratch) error {
 	layout, inputStride := t.layout, t.getElementSize()
 	operationSize, trailerSize := layout.OperationSize(), t.getTrailerSizeAfter(t.position)
@@ -36,6 +36,11 @@ func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, inpu
 		encoded := operations[index*operationSize:][:operationSize]
 		operation, err := layout.ParseOperation(encoded)
 		resolved := operation.ResolveGuard()
+		routingAddress := resolved.Address
+		if resolved.Kind == onion.OperationNoop && layout.Class == onion.ClassUpload {
+			// The ephemeral key is random, and is the same in every attempt of this round.
+			resolved, routingAddress = onion.GetPaddingChunk(), layers.Encs[index]
+		}
 		if !isValid || err != nil || resolved.Kind == onion.OperationNoop {
 			continue
 		}
@@ -45,13 +50,13 @@ func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, inpu
 		}
 		element := make([]byte, dataflow.InputIndexSize, dataflow.InputIndexSize+operationSize+len(trailer))
 		element = append(element, encoded...)
-		if resolved.Address != operation.Address {
+		if resolved.Kind != operation.Kind || resolved.Address != operation.Address {
 			if err := layout.EncodeOperation(element[dataflow.InputIndexSize:], &resolved); err != nil {
 				return err
 			}
 		}
 		table.outputs[index] = append(element, trailer...)
-		table.destinations[index] = uint16(dataflow.AddressPartitionOf(resolved.Address))
+		table.destinations[index] = uint16(dataflow.AddressPartitionOf(routingAddress))
 	}
 	return nil
 }

@@ -90,6 +90,12 @@ func IsWellFormed(chunk *Chunk) bool {
 	return len(chunk.Address) == onion.AddressSize && len(chunk.Data) == onion.ChunkSize
 }
 
+// IsPadding reports whether chunk is that of onion.GetPaddingChunk.
+func IsPadding(chunk *Chunk) bool {
+	padding := onion.GetPaddingChunk()
+	return slices.Equal(chunk.Address, padding.Address[:])
+}
+
 // transaction is the application of one command.
 type transaction struct {
 	Config
@@ -143,7 +149,9 @@ func (t transaction) storeRound(store *hushpb.ChunkCommand_Store) (verdict strin
 	if verdict == Accepted {
 		t.head.StoredRound = max(t.head.StoredRound, store.Round)
 		for _, chunk := range store.Chunks {
-			t.addChunk(chunk, indexEntry{store.Round, max(store.Round, t.head.ClosedRound+1)})
+			if !IsPadding(chunk) {
+				t.addChunk(chunk, indexEntry{store.Round, max(store.Round, t.head.ClosedRound+1)})
+			}
 		}
 	}
 	return verdict

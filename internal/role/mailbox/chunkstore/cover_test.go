@@ -36,7 +36,7 @@ func TestRefusedUploadSendsAsManySlotsAsCover(t *testing.T) {
 	}
 }
 
-// A shard answers a round without chunks at once, and without its store. So the entry can also time a round of cover uploads.
+// Otherwise the entry could tell a cover upload from a file by the outcome of its rounds, or by their duration.
 func TestRoundOfCoverDependsOnTheStoreAsAFileDoes(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, nodetest.Options{IsUnreplicated: true})
@@ -51,9 +51,26 @@ func TestRoundOfCoverDependsOnTheStoreAsAFileDoes(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(member.ctx, testTimeout/2)
 	defer cancel()
-	var checkErr error
 	if _, err := member.UploadChunks(ctx, session.Upload{Operations: rendition.ListCoverSlots(0)}); err == nil {
-		checkErr = errors.New("a cover upload was acknowledged while no chunk can be stored")
+		t.Error("a cover upload was acknowledged while no chunk can be stored")
 	}
-	testutil.ExpectFailure(t, "the entry can tell a round of only cover uploads from one with a file", checkErr)
+}
+
+func TestCoverUploadIsCommittedAndStoresNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, nodetest.Options{IsUnreplicated: true})
+	member := joinCluster(t, cluster)
+	slots := rendition.ListCoverSlots(3)
+	_, err := member.UploadChunks(member.ctx, session.Upload{Operations: slots})
+	testutil.RequireNoError(t, err)
+
+	if count := cluster.GetMetric("mailbox-1", "hush_chunk_store_uploads_total", "padding"); count < float64(len(slots)) {
+		t.Errorf("the store committed %v padding chunks, expected %d", count, len(slots))
+	}
+	if count := cluster.GetMetric("mailbox-1", "hush_chunk_store_chunks", ""); count != 0 {
+		t.Errorf("the store has %v chunks, expected none", count)
+	}
+	if count := cluster.GetMetric("mailbox-1", "hush_chunk_store_uploads_total", "refused"); count != 0 {
+		t.Errorf("the store refused %v chunks, expected none", count)
+	}
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"hushmarket.example/hush/internal/role/mailbox/chunkstate"
 )
 
 type metrics struct {
@@ -51,12 +53,15 @@ func newMetrics(s *Store) metrics {
 	return m
 }
 
-func (m metrics) recordRound(storedRounds []uint64, duration time.Duration) {
+func (m metrics) recordRound(chunks []*chunkstate.Chunk, storedRounds []uint64, duration time.Duration) {
 	m.storeDuration.Observe(duration.Seconds())
-	for _, round := range storedRounds {
-		if round == 0 {
+	for index, round := range storedRounds {
+		switch {
+		case chunkstate.IsPadding(chunks[index]):
+			m.uploads.WithLabelValues("padding").Inc()
+		case round == 0:
 			m.uploads.WithLabelValues("refused").Inc()
-		} else {
+		default:
 			m.uploads.WithLabelValues("stored").Inc()
 		}
 	}

@@ -210,10 +210,9 @@ func (s *Store) getHead() *chunkstate.Head {
 
 // StoreRound returns once a quorum has synced the shard's chunks of an upload round. For each, it returns the round that first
 // stored it, or 0 if the store is full or the address holds other data. Any replica gives the same result for the same arguments.
+// It commits a round without chunks too, so that a round's outcome does not depend on the shards to which its slots went.
 func (s *Store) StoreRound(ctx context.Context, round uint64, chunks []*chunkstate.Chunk) (storedRounds []uint64, err error) {
-	if storedRounds = make([]uint64, len(chunks)); len(chunks) == 0 {
-		return storedRounds, nil
-	}
+	storedRounds = make([]uint64, len(chunks))
 	running, err := s.getReadyInstance()
 	if err != nil {
 		return nil, err
@@ -228,8 +227,8 @@ func (s *Store) StoreRound(ctx context.Context, round uint64, chunks []*chunksta
 		return err
 	}
 	// Another replica may have accepted the round, and this one must then complete it.
-	if len(s.listFullNodes()) > 0 {
-		err = proposeStore(ctx, &hushpb.ChunkCommand_Store{Round: round, IsRefused: true})
+	if isFull := len(s.listFullNodes()) > 0; isFull || len(chunks) == 0 {
+		err = proposeStore(ctx, &hushpb.ChunkCommand_Store{Round: round, IsRefused: isFull})
 	}
 	if err == nil && !isRefused.Load() {
 		proposers, ctx := errgroup.WithContext(ctx)
@@ -249,7 +248,7 @@ func (s *Store) StoreRound(ctx context.Context, round uint64, chunks []*chunksta
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "store the chunks of round %d: %v", round, err)
 	}
-	s.metrics.recordRound(storedRounds, time.Since(startTime))
+	s.metrics.recordRound(chunks, storedRounds, time.Since(startTime))
 	return storedRounds, nil
 }
 
