@@ -9,6 +9,9 @@ import (
 const (
 	MaxTextSize = 8 << 10
 	MaxNameSize = 255
+	// MaxReactionSize holds the longest emoji sequence, which has 35 bytes.
+	MaxReactionSize    = 40
+	MaxDescriptionSize = 2 << 10
 	// MaxContentSize is the size of the largest encoded Content.
 	MaxContentSize = contentHeaderSize + MaxNameSize + MaxTextSize
 
@@ -33,23 +36,50 @@ const (
 	// be reported. Text must be empty: keys and identifiers travel beside the
 	// Content, so that no report can hold them.
 	KindControl ContentKind = 5
+	// KindEdit replaces the text of its sender's message with Text. Neither an edit nor a reaction names its
+	// target in the Content, so its report reveals no other message.
+	KindEdit             ContentKind = 7
+	KindReaction         ContentKind = 8  // Text is an emoji, of at most MaxReactionSize bytes.
+	KindPoll             ContentKind = 9  // Text is an encoded [Poll].
+	KindGroupDescription ContentKind = 10 // Text is the description of a group. It is empty if that was removed.
 )
 
-var contentKindNames = map[ContentKind]string{
-	KindText:           "text",
-	KindDisplayName:    "display_name",
-	KindGroupName:      "group_name",
-	KindContactRequest: "contact_request",
-	KindControl:        "control",
+// kindRule describes one ContentKind.
+type kindRule struct {
+	name string
+	// hasName allows a Content.Name.
+	hasName bool
+	// isMessage is the result of ContentKind.IsMessage.
+	isMessage bool
+	// validate checks the kind's own format, and may be nil. Its errors wrap ErrInvalidContent.
+	validate func(Content) error
+}
+
+var kindRules = map[ContentKind]kindRule{
+	KindText:             {name: "text", isMessage: true},
+	KindDisplayName:      {name: "display_name"},
+	KindGroupName:        {name: "group_name"},
+	KindContactRequest:   {name: "contact_request", hasName: true},
+	KindControl:          {name: "control", validate: limitTextSize(0)},
+	KindEdit:             {name: "edit"},
+	KindReaction:         {name: "reaction", validate: limitTextSize(MaxReactionSize)},
+	KindPoll:             {name: "poll", isMessage: true, validate: validatePoll},
+	KindGroupDescription: {name: "group_description", validate: limitTextSize(MaxDescriptionSize)},
 }
 
 // String returns the kind's name in snake case.
 func (k ContentKind) String() string {
-	if name, ok := contentKindNames[k]; ok {
-		return name
+	if k.IsDefined() {
+		return kindRules[k].name
 	}
 	return fmt.Sprintf("ContentKind(%d)", uint8(k))
 }
+
+// IsDefined reports whether this release can parse content of kind k.
+func (k ContentKind) IsDefined() bool { return kindRules[k].name != "" }
+
+// IsMessage reports whether content of kind k is an item of a conversation's history, as a text is.
+func (k ContentKind) IsMessage() bool { return kindRules[k].isMessage }
 
 // Content is the franked part of a message: all the sender-controlled bytes
 // that a client displays, and all that a moderator sees. It has no field for a
@@ -59,7 +89,7 @@ func (k ContentKind) String() string {
 // control characters, which the code that displays them must escape.
 type Content struct {
 	Kind ContentKind
-	Name string // Empty unless Kind is KindContactRequest.
+	Name string // Empty unless Kind defines it.
 	Text string
 }
 
@@ -95,17 +125,27 @@ func ParseContent(encoded []byte) (Content, error) {
 }
 
 func (c Content) validate() error {
-	switch {
-	case contentKindNames[c.Kind] == "":
+	switch rule, isDefined := kindRules[c.Kind]; {
+	case !isDefined:
 		return fmt.Errorf("%w: unknown kind %d", ErrInvalidContent, c.Kind)
 	case len(c.Text) > MaxTextSize:
 		return fmt.Errorf("%w: text has %d bytes, the limit is %d", ErrInvalidContent, len(c.Text), MaxTextSize)
 	case len(c.Name) > MaxNameSize:
 		return fmt.Errorf("%w: name has %d bytes, the limit is %d", ErrInvalidContent, len(c.Name), MaxNameSize)
-	case c.Name != "" && c.Kind != KindContactRequest:
-		return fmt.Errorf("%w: Name must be empty for kind %s", ErrInvalidContent, c.Kind)
-	case c.Text != "" && c.Kind == KindControl:
-		return fmt.Errorf("%w: Text must be empty for kind %s", ErrInvalidContent, c.Kind)
+	case c.Name != "" && !rule.hasName:
+		return fmt.Errorf("%w: Name must be empty for kind %s", ErrInvalidContent, rule.name)
+	case rule.validate != nil:
+		return rule.validate(c)
 	}
 	return nil
+}
+
+// limitTextSize returns a kindRule.validate that allows a Text of up to maxSize bytes.
+func limitTextSize(maxSize int) func(Content) error {
+	return func(c Content) error {
+		if len(c.Text) > maxSize {
+			return fmt.Errorf("%w: text has %d bytes, the limit for kind %d is %d", ErrInvalidContent, len(c.Text), c.Kind, maxSize)
+		}
+		return nil
+	}
 }

@@ -15,16 +15,25 @@ var reportableContents = []franking.Content{
 	{Kind: franking.KindDisplayName, Text: "Ana"},
 	{Kind: franking.KindGroupName, Text: "Ana"},
 	{Kind: franking.KindContactRequest, Name: strings.Repeat("n", franking.MaxNameSize), Text: strings.Repeat("t", franking.MaxTextSize)},
+	{Kind: franking.KindEdit, Text: "at 7, not at 6"},
+	{Kind: franking.KindReaction, Text: "👩🏽‍❤️‍💋‍👨🏿"},
+	{Kind: franking.KindPoll, Text: "Strike?\nYes\nNo"},
+	{Kind: franking.KindGroupDescription},
+	{Kind: franking.KindGroupDescription, Text: strings.Repeat("d", franking.MaxDescriptionSize)},
 }
 
 func TestEncodeRejectsInvalidContent(t *testing.T) {
 	for name, content := range map[string]franking.Content{
 		"zero kind":         {},
-		"unknown kind":      {Kind: 6},
+		"unknown kind":      {Kind: 200},
 		"oversized text":    {Kind: franking.KindText, Text: strings.Repeat("t", franking.MaxTextSize+1)},
 		"oversized name":    {Kind: franking.KindContactRequest, Name: strings.Repeat("n", franking.MaxNameSize+1)},
 		"text with name":    {Kind: franking.KindText, Name: "n"},
 		"control with text": {Kind: franking.KindControl, Text: "key"},
+		"edit with name":    {Kind: franking.KindEdit, Name: "target", Text: "t"},
+		"long reaction":     {Kind: franking.KindReaction, Text: strings.Repeat("r", franking.MaxReactionSize+1)},
+		"long description":  {Kind: franking.KindGroupDescription, Text: strings.Repeat("d", franking.MaxDescriptionSize+1)},
+		"one option":        {Kind: franking.KindPoll, Text: "Strike?\nYes"},
 	} {
 		if _, err := content.Encode(); !errors.Is(err, franking.ErrInvalidContent) {
 			t.Errorf("%s: error = %v, expected ErrInvalidContent", name, err)
