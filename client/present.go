@@ -62,7 +62,7 @@ func (p *presenter) findSenderName(message *schema.Message, log history.Log) str
 	switch {
 	case message.AuthorName != "":
 		return message.AuthorName
-	case message.Content.Kind == franking.KindText:
+	case message.Content.Kind.IsMessage():
 		return log.FindAuthorName(message.Author, cmp.Or(message.OriginalRound, message.Round), message.Sequence)
 	}
 	return p.authors.LoadAuthor(message.ConversationID, message.Author).Name

@@ -17,7 +17,7 @@ func NewContentPayload(content franking.Content) *hushpb.Payload {
 
 func IsTextPayload(payload *hushpb.Payload) bool {
 	content, err := franking.ParseContent(payload.GetContent())
-	return err == nil && content.Kind == franking.KindText
+	return err == nil && content.Kind.IsMessage()
 }
 
 // FindPayloadName returns the display name that payload carries, or "".
@@ -41,5 +41,5 @@ func IsOrderedPayload(payload *hushpb.Payload) bool {
 	_, isTimer := payload.GetControl().(*hushpb.Payload_TimerSeconds)
 	content, _ := franking.ParseContent(payload.GetContent())
 	isGroupName := content.Kind == franking.KindGroupName && payload.GetControl() == nil
-	return isTimer || isGroupName || content.Kind == franking.KindText || FindPayloadName(payload) != ""
+	return isTimer || isGroupName || content.Kind.IsMessage() || FindPayloadName(payload) != ""
 }

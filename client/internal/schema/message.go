@@ -92,7 +92,7 @@ func (m *Message) MarkDelivered(entry *OutboxEntry, round uint64) {
 }
 
 func (m *Message) IsInHistory() bool {
-	return m.Content.Kind == franking.KindText && !m.IsCollapsed
+	return m.Content.Kind.IsMessage() && !m.IsCollapsed
 }
 
 // BuildUpdate returns the update of kind that m states.

@@ -10,7 +10,6 @@ import (
 	"hushmarket.example/hush/client/internal/component/resends"
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/franking"
 )
 
 // DeleteText is Client.DeleteMessage.
@@ -19,7 +18,7 @@ func (a *Applier) DeleteText(messageID string) error {
 	if err != nil {
 		return err
 	}
-	if !message.State.IsFinal() || message.Content.Kind != franking.KindText {
+	if !message.State.IsFinal() || !message.Content.Kind.IsMessage() {
 		return fmt.Errorf("%w: only a delivered, failed or cancelled text can be deleted", schema.ErrNotAllowed)
 	}
 	a.Account.WriteChoice(account.NewKey(account.KindTextDeletion, account.BuildTextSubject(message.ConversationID, message.ID)), true)

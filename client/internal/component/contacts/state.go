@@ -192,7 +192,7 @@ func (s *Sync) ApplyContactPayload(conversation *schema.Conversation, payload *h
 	case message == nil && hasTimer:
 		s.applyPeerTimer(conversation, timer.TimerSeconds, projection.GetSequenceRound(payload.Sequence), payload.Sequence)
 	case message == nil:
-	case message.Content.Kind == franking.KindText:
+	case message.Content.Kind.IsMessage():
 		message.SenderTimerSeconds = new(payload.GetTimerSeconds())
 		if payload.IsPaired {
 			message.Seed, message.IsPaired = payload.Seed, true

@@ -227,10 +227,10 @@ func (p *Posts) applyGroupContent(conversation *schema.Conversation, post receiv
 			p.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapLateWelcome, FirstRound: round, LastRound: round})
 		}
 		return false
-	case message.Content.Kind == franking.KindText && post.role < group.RolePoster,
+	case message.Content.Kind.IsMessage() && post.role < group.RolePoster,
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
 		return false // These fragments may be copies of ones that precede the change of role.
-	case message.Content.Kind == franking.KindText:
+	case message.Content.Kind.IsMessage():
 		p.applyText(conversation, message)
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.Profile.MemberKey:
 		p.messages.InsertName(conversation, message)
@@ -261,7 +261,7 @@ func (p *Posts) deferBlockedName(conversation *schema.Conversation, post receive
 	message := p.verifier.VerifyContent(post.ReceivedEnvelope, post.payload, post.author.MemberKey)
 	switch {
 	case message == nil:
-	case message.Content.Kind == franking.KindText && post.role >= group.RolePoster, message.Content.Kind == franking.KindDisplayName,
+	case message.Content.Kind.IsMessage() && post.role >= group.RolePoster, message.Content.Kind == franking.KindDisplayName,
 		message.Content.Kind == franking.KindGroupName && post.laterRole == group.RoleAdmin:
 		p.messages.DeferUpdate(conversation, message, post.getNameOrder())
 		if message.PairedName != nil {

@@ -5,7 +5,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/franking"
 )
 
 // A removed member erases the group's keys and reads no later record, so it cannot get the retransmission of a post from before
@@ -13,7 +12,7 @@ import (
 
 // recordMissedReaders takes the delivered retransmission of a post. It inserts at most one HistoryPostsMissed for each removal.
 func (re *Retransmitter) recordMissedReaders(conversation *schema.Conversation, copied *schema.OutboxEntry) {
-	if message := re.messages.FindMessage(copied.OriginalID); message == nil || message.Content.Kind != franking.KindText {
+	if message := re.messages.FindMessage(copied.OriginalID); message == nil || !message.Content.Kind.IsMessage() {
 		return
 	}
 	originalMs, copyMs := re.Network.CloseTime(copied.OriginalRound).UnixMilli(), re.Network.CloseTime(copied.GetCompletionRound()).UnixMilli()

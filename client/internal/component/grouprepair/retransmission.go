@@ -113,7 +113,7 @@ func (re *Retransmitter) HoldPost(sent schema.SentEnvelope) {
 		Seed: sent.Seed, Content: sent.Content,
 	}
 	entry.IsPartlyShown = true
-	if message := re.messages.FindMessage(entry.MessageID); message == nil || message.Content.Kind != franking.KindText {
+	if message := re.messages.FindMessage(entry.MessageID); message == nil || !message.Content.Kind.IsMessage() {
 		return
 	}
 	for _, fragment := range sent.Fragments {

@@ -16,7 +16,6 @@ import (
 	"hushmarket.example/hush/client/internal/component/verifier"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/franking"
 )
 
 // Inbox receives the requests on this member's links, and applies the member's answers.
@@ -112,7 +111,7 @@ func (ri *Inbox) DeclineRequest(requestID string) error {
 		return err
 	}
 	for _, id := range append(slices.Clone(request.EarlierIDs), request.MessageID) {
-		if text := ri.messages.FindMessage(id); text != nil && text.Content.Kind == franking.KindText {
+		if text := ri.messages.FindMessage(id); text != nil && text.Content.Kind.IsMessage() {
 			ri.Account.RaiseMark(text.ConversationID.BuildRegisterKey(account.KindDeclinedMark), text.GetMark())
 		}
 	}

@@ -30,7 +30,7 @@ func BuildDeferredPrefix(groupID schema.ID) []byte {
 func (t *Table) DeferUpdate(conversation *schema.Conversation, message *schema.Message, order GroupNameOrder) {
 	key := slices.Concat(BuildDeferredPrefix(conversation.ID), message.Author[:], []byte{byte(message.Content.Kind)})
 	switch {
-	case message.Content.Kind == franking.KindText:
+	case message.Content.Kind.IsMessage():
 		blocks := t.Profile.GetBlocks(message.Author)
 		blocks.IsActive = true
 		if projection.FindVisibility(message.BuildUpdate(update.KindText), blocks) == projection.Discarded {
@@ -57,7 +57,7 @@ func (t *Table) ApplyDeferredUpdates(conversation *schema.Conversation) {
 		t.DB.Delete(key)
 		switch {
 		case t.Clock.IsExpired(message.Round) || t.FindMessage(message.ID) != nil:
-		case message.Content.Kind == franking.KindText:
+		case message.Content.Kind.IsMessage():
 			t.InsertText(conversation, message)
 		case message.Content.Kind == franking.KindGroupName:
 			t.InsertGroupName(conversation, message, deferred.Order)

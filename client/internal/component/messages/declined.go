@@ -6,13 +6,12 @@ import (
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 func (t *Table) IsDeclinedText(message *schema.Message) bool {
 	mark, _ := t.Account.FindMark(message.ConversationID.BuildRegisterKey(account.KindDeclinedMark), false)
-	return message.Content.Kind == franking.KindText && mark.Covers(message.Sequence, message.Round)
+	return message.Content.Kind.IsMessage() && mark.Covers(message.Sequence, message.Round)
 }
 
 func (t *Table) MarkDeclinedTextsRead(conversation *schema.Conversation) {

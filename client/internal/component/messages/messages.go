@@ -269,7 +269,7 @@ func (t *Table) FindReportDeadline(message *schema.Message) time.Time {
 // HasText reports whether sent is the envelope of a text that the history shows.
 func (t *Table) HasText(sent *schema.SentEnvelope) bool {
 	message := t.FindMessage(schema.DeriveID(sent.JoinFragments()))
-	return message != nil && message.Content.Kind == franking.KindText
+	return message != nil && message.Content.Kind.IsMessage()
 }
 
 // Wire connects t to its dependencies, and precedes every other use.

@@ -2,7 +2,6 @@ package messages
 
 import (
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/franking"
 )
 
 // Each transmission of a post has its own round, tag and evidence. A member shows the first that it reads. If a change has overtaken
@@ -12,7 +11,7 @@ import (
 // PrefersRetransmission reports whether the head of round replaces that of message, if it is valid.
 func (t *Table) PrefersRetransmission(message *schema.Message, round uint64) bool {
 	conversation := t.conversations.ByID[message.ConversationID]
-	if conversation.Group == nil || message.Content.Kind != franking.KindText ||
+	if conversation.Group == nil || !message.Content.Kind.IsMessage() ||
 		message.Author == t.Profile.MemberKey && !message.IsRecovered {
 		return false
 	}

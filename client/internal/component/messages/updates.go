@@ -7,7 +7,6 @@ import (
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/update"
-	"hushmarket.example/hush/franking"
 )
 
 // Each function here stores one update, and then rewrites the rows that package history names. See docs/history.md.
@@ -245,7 +244,7 @@ func (t *Table) buildNameEvent(conversation *schema.Conversation, name history.E
 
 // eraseUpdate deletes the update of a text, and keeps a hash of its reference.
 func (t *Table) eraseUpdate(message *schema.Message) {
-	if message.Content.Kind == franking.KindText {
+	if message.Content.Kind.IsMessage() {
 		conversation := t.conversations.ByID[message.ConversationID]
 		t.ApplyChanges(conversation, t.OpenLog(conversation.ID).DeleteText(message.BuildLogKey()))
 		t.syncNextPost(conversation, message.BuildLogKey())

@@ -9,7 +9,6 @@ import (
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/franking"
 )
 
 // FindSentEnvelope returns what is retained of the envelope that entry writes, or nil.
@@ -67,7 +66,7 @@ func (o *Outbox) RetransmitEnvelope(sent schema.SentEnvelope) {
 	entry.Seed, entry.Content, entry.IsRetransmission = sent.Seed, sent.Content, true
 	if sent.Route.Kind == schema.RouteContact {
 		entry.OriginalRound = sent.GetOriginalRound()
-		if text := o.messages.FindMessage(schema.DeriveID(sent.JoinFragments())); text != nil && text.Content.Kind == franking.KindText {
+		if text := o.messages.FindMessage(schema.DeriveID(sent.JoinFragments())); text != nil && text.Content.Kind.IsMessage() {
 			entry.OriginalID = text.ID
 		}
 	}

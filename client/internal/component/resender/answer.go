@@ -144,7 +144,7 @@ func (re *Resender) listTextsOfRounds(conversation *schema.Conversation, request
 	firstRound, olderCount := max(request.FirstRound, re.Clock.GetFirstLiveRound(re.Clock.GetCurrentRound())), 0
 	for message := range re.messages.ScanTextsBackward(conversation) {
 		switch {
-		case message.Round == 0 || message.Round > request.LastRound || message.Content.Kind != franking.KindText:
+		case message.Round == 0 || message.Round > request.LastRound || !message.Content.Kind.IsMessage():
 		case message.Round >= firstRound && message.Sequence >= request.FirstSequence:
 			texts, olderCount = append(texts, message), 0
 		default:

@@ -150,7 +150,7 @@ func (re *Resender) applyReturnedTexts(conversation *schema.Conversation, texts 
 func (re *Resender) ApplyReturnedText(conversation *schema.Conversation, text *hushpb.ResentText) {
 	payload := text.GetPayload()
 	content, err := franking.ParseContent(payload.GetContent())
-	if err != nil || content.Kind != franking.KindText || len(text.Id) != len(schema.ID{}) || text.Round > re.Clock.GetCurrentRound() ||
+	if err != nil || !content.Kind.IsMessage() || len(text.Id) != len(schema.ID{}) || text.Round > re.Clock.GetCurrentRound() ||
 		!authentication.IsOwnSeed(&re.Profile, conversation, payload) {
 		return
 	}

@@ -10,7 +10,6 @@ import (
 	"hushmarket.example/hush/client/internal/component/resends"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/franking"
 )
 
 // renewText queues a renewal of message, unless one is queued or its head is still timely in round.
@@ -28,7 +27,7 @@ func (re *Resender) isRenewalQueued(message *schema.Message) bool {
 func (re *Resender) replaceMissingSeed(conversation *schema.Conversation, id schema.ID) {
 	message := re.messages.FindMessage(id)
 	if message == nil || message.Seed != nil || message.ConversationID != conversation.ID || message.Author != re.Profile.MemberKey ||
-		message.Content.Kind != franking.KindText || message.State != schema.MessageDelivered {
+		!message.Content.Kind.IsMessage() || message.State != schema.MessageDelivered {
 		return
 	}
 	payload := message.BuildPayload()

@@ -33,7 +33,7 @@ func (v *Verifier) VerifyContent(envelope *schema.ReceivedEnvelope, payload *hus
 		}
 		content, parseErr := franking.ParseContent(report.Content)
 		evidence, err := report.Encode()
-		isUnknown := len(report.Content) > 1 && franking.ContentKind(report.Content[1]) > franking.KindControl
+		isUnknown := len(report.Content) > 1 && report.Content[1] != 0 && !franking.ContentKind(report.Content[1]).IsDefined()
 		if err != nil || !isUnknown && (parseErr != nil || content.Kind == franking.KindControl || isEmptyContent(content)) {
 			return nil
 		}
