@@ -24,7 +24,7 @@ const (
 	basePolicy = "default-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; " +
 		"trusted-types hush-worker; worker-src 'self'; "
 	// The page, which shows other members' text, can connect to nothing.
-	pagePolicy          = basePolicy + "script-src 'self'; style-src 'self'; img-src 'self' blob:; manifest-src 'self'"
+	pagePolicy          = basePolicy + "script-src 'self'; style-src 'self'; img-src 'self' blob:; media-src blob:; manifest-src 'self'"
 	serviceWorkerPolicy = basePolicy + "script-src 'self' 'wasm-unsafe-eval'; connect-src 'self'"
 	workerPolicy        = serviceWorkerPolicy + " wss:"
 )

@@ -9,8 +9,9 @@ const sourcePaths = {
   'hooks.js': 'preact/hooks/dist/hooks.mjs',
   'qr_decode.js': 'qr/decode.js',
   'qr.js': 'qr/index.js',
+  'linkify.js': 'linkifyjs/dist/linkify.mjs',
 };
-const licensePaths = { preact: 'LICENSE', qr: 'LICENSE-MIT' };
+const licensePaths = { preact: 'LICENSE', qr: 'LICENSE-MIT', linkifyjs: 'LICENSE' };
 
 const readPackageFile = (path) => readFileSync(`node_modules/${path}`, 'utf8');
 

@@ -97,8 +97,9 @@ func startBrowser(t testing.TB, url string, serve func(context.Context) error, e
 
 	origin, _, _ := strings.Cut(url, "#")
 	testutil.PanicOnError(chromedp.Listen(ctx, func(event any) {
-		if sent, isRequest := event.(*network.EventRequestWillBeSent); isRequest {
-			path, isSameOrigin := strings.CutPrefix(sent.Request.URL, origin)
+		// The icons of the browser's own audio controls are data URLs.
+		if sent, isRequest := event.(*network.EventRequestWillBeSent); isRequest && !strings.HasPrefix(sent.Request.URL, "data:") {
+			path, isSameOrigin := strings.CutPrefix(strings.TrimPrefix(sent.Request.URL, "blob:"), origin)
 			if b.requestedPaths.Store(path, true); !isSameOrigin {
 				t.Errorf("the page requested %s, expected only %s", path, origin)
 			}

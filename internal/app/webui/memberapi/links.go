@@ -38,6 +38,14 @@ func findLinkOwner(c call) (any, error) {
 	return "", nil
 }
 
+// findLinkGroup returns the ID of a group link's group, or "" for any other text.
+func findLinkGroup(c call) (any, error) {
+	if groupID, err := c.GetLinkGroup(c.Link); err == nil {
+		return groupID, nil
+	}
+	return "", nil
+}
+
 func buildJoinLink(c call) (any, error) {
 	code, err := invite.ParseCode(c.InviteCode)
 	if err != nil {

@@ -66,6 +66,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"revokeLink":            func(c call) (any, error) { return nil, c.RevokeLink(c.ID) },
 	"buildJoinLink":         buildJoinLink,
 	"findLinkOwner":         findLinkOwner,
+	"findLinkGroup":         findLinkGroup,
 	"encodeQRCode":          encodeQRCode,
 	"sendRequest":           withRecoveredName(sendRequest),
 	"acceptRequest":         withRecoveredName(func(c call) (any, error) { return c.AcceptRequest(c.ID, "") }),

@@ -105,6 +105,7 @@ import { postJSON } from '../shared/rpc.js';
  *   revokeLink: [ById, null],
  *   buildJoinLink: [{link: string, invite_code: string, app_url: string}, string],
  *   findLinkOwner: [{link: string}, string],
+ *   findLinkGroup: [{link: string}, string],
  *   encodeQRCode: [{link: string}, {size: number, path: string}],
  *   sendRequest: [{link: string, name: string, text: string}, Conversation],
  *   acceptRequest: [ById, Conversation],

@@ -2,7 +2,8 @@
 
 import { InputError, openFormDialog, renderButton, renderField } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
-import { closeDialogs, renderPage } from '../shared/page.js';
+import { closeDialogs, renderPage, showToast } from '../shared/page.js';
+import { CallError } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod, nameAttributes } from './api.js';
@@ -10,11 +11,12 @@ import { openNewLinkDialog } from './links.js';
 import { getConversationName } from './names.js';
 import { takeOpenedLink } from './opened_link.js';
 import { renderCodeField, scanCode } from './scanner.js';
-import { state } from './state.js';
+import { findConversation, state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { IconName } from '../shared/icons.js' */
+/** @import { Conversation } from './api.js' */
 
 export function renderHome() {
   return h('div', { class: 'home stack' },
@@ -46,12 +48,32 @@ export function showOpenedLink() {
   const link = state.isLoaded && takeOpenedLink();
   if (!link) return renderPage();
   closeDialogs();
-  void openRequestDialog(link);
+  void openLink(link);
+}
+
+/** @param {string} link A member of its group needs no request, unless it has lost the group's key. */
+export async function openLink(link) {
+  const group = await findJoinedGroup(link);
+  const { notices } = state.overview;
+  const hasDiverged = notices.some(({ kind, conversation_id }) => kind === 'group_diverged' && conversation_id === group?.id);
+  await (group && !group.may_be_stale && !hasDiverged ? openJoinedGroup(group) : openRequestDialog(link));
+}
+
+/** @param {string} link */
+async function findJoinedGroup(link) {
+  const group = findConversation(await callMethod('findLinkGroup', { link }));
+  return group?.state === 'active' ? group : undefined;
+}
+
+/** @param {Conversation} group */
+async function openJoinedGroup({ id }) {
+  await openConversation(id);
+  showToast(strings.alreadyMember);
 }
 
 async function scanLink() {
   const link = await scanCode();
-  if (link) await openRequestDialog(link);
+  if (link) await openLink(link);
 }
 
 export async function openRequestDialog(defaultValue = '') {
@@ -61,7 +83,14 @@ export async function openRequestDialog(defaultValue = '') {
     const owner = await callMethod('findLinkOwner', request);
     if (state.overview.blocked.includes(owner)) throw new InputError(strings.linkOwnerBlocked);
     const contact = state.overview.conversations.find(({ member, state }) => member === owner && state === 'active');
-    return contact ? { conversation: contact, unsentRequest: request } : { conversation: await applyChange('sendRequest', request) };
+    if (contact) return { conversation: contact, unsentRequest: request };
+    try {
+      return { conversation: await applyChange('sendRequest', request) };
+    } catch (error) {
+      const group = error instanceof CallError && ['own_link', 'exists'].includes(error.code) && await findJoinedGroup(request.link);
+      if (!group || group.may_be_stale) throw error;
+      return { conversation: group, isJoined: true };
+    }
   };
   const options = { submitLabel: strings.sendRequest, takesFocus: true, onSubmit };
   const result = await openFormDialog(defaultValue ? strings.sendRequest : strings.useLink, options,
@@ -69,7 +98,8 @@ export async function openRequestDialog(defaultValue = '') {
     renderField(strings.requestNote, { name: 'note', rows: 2 }, strings.requestNoteHint),
     renderField(strings.optionalNickname, nameAttributes, strings.onlyYouSeeThis));
   if (!result) return;
-  const { conversation, unsentRequest } = result;
+  const { conversation, unsentRequest, isJoined } = result;
+  if (isJoined) return openJoinedGroup(conversation);
   await openConversation(conversation.id);
   if (!unsentRequest) return;
   await openFormDialog(strings.alreadyContactTitle,

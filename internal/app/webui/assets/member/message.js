@@ -12,6 +12,7 @@ import { getColorClass, getSenderName, renderAuthor } from './names.js';
 import { state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
+import { findLinkSpans } from './text_links.js';
 import { createLongPressHandlers } from './touch.js';
 /** @import { Message } from './api.js' */
 
@@ -56,7 +57,7 @@ export const MessageRow = memoizeComponent((/** @type {MessageProps} */ props) =
     quoted
       ? renderButton(renderQuote(quoted), () => openConversation(message.conversation_id, quoted.id), { class: 'quote', tabIndex })
       : message.reply_to && h('p', { class: 'quote' }, strings.quoteUnavailable),
-    renderBody(message),
+    renderBody(message, tabIndex),
     renderMetadata(props)),
   h('div', { class: 'message-actions' }, props.isTouchScreen
     ? renderIconButton('more', strings.messageActions, openActions, { tabIndex })
@@ -64,9 +65,12 @@ export const MessageRow = memoizeComponent((/** @type {MessageProps} */ props) =
       renderIconButton(icon, label, run, { key: name, class: `icon-button ${name}`, tabIndex }))));
 });
 
-/** @param {Message} message */
-function renderBody({ text }) {
-  return h('p', { class: 'message-text' }, renderText(text));
+/**
+ * @param {Message} message
+ * @param {number} tabIndex
+ */
+function renderBody({ text }, tabIndex) {
+  return h('p', { class: 'message-text' }, renderText(text, findLinkSpans(text, tabIndex)));
 }
 
 /** @param {MessageProps} props */

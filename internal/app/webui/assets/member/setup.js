@@ -82,7 +82,7 @@ function renderJoin() {
   };
   return [
     h('h1', { tabIndex: -1 }, invitation ? strings.invitedTitle : strings.joinTitle),
-    renderForm({ submitLabel: strings.join, onSubmit },
+    renderForm({ submitLabel: strings.join, subjectKey: invitation, onSubmit },
       invitation
         ? renderBanner('success', strings.invitedHint)
         : renderCodeField(strings.inviteCode, { name: 'invite', placeholder: 'hush-invite-…' }, strings.inviteCodeHint),

@@ -139,6 +139,7 @@ export function renderSelect(label, value, options, onChange) {
  * @property {boolean} [isDestructive]
  * @property {boolean} [isInline] Puts a single field and the button on one row.
  * @property {boolean} [resetsAfterSubmit] Unless they were edited meanwhile, the fields then follow their defaultValue again.
+ * @property {string} [subjectKey] Names what the form submits besides its fields. A change removes the error.
  * @property {() => void} [onCancel]
  */
 
@@ -151,12 +152,13 @@ export function renderForm(options, ...fields) {
 }
 
 /** @param {FormOptions & {fields: Content}} props */
-function Form({ submitLabel, onSubmit, isDestructive, isInline, resetsAfterSubmit, onCancel, fields }) {
+function Form({ submitLabel, onSubmit, isDestructive, isInline, resetsAfterSubmit, subjectKey, onCancel, fields }) {
   const [errorText, setErrorText] = useState('');
   const output = useRef(/** @type {HTMLParagraphElement | null} */ (null));
   useLayoutEffect(() => {
     if (errorText && !document.querySelector(':invalid:focus')) output.current?.scrollIntoView({ block: 'nearest' });
   }, [errorText]);
+  useLayoutEffect(() => setErrorText(''), [subjectKey]);
   /** @param {HTMLFormElement} form */
   const submitForm = async (form) => {
     setErrorText('');

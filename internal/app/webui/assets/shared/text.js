@@ -48,9 +48,22 @@ function renderIsolate(content) {
   return h('bdi', { translate: false }, content); // A browser's translation would upload the text.
 }
 
-/** @param {string} text A name or a message, for reading. */
-export function renderText(text) {
-  return renderIsolate(markCharacters(text, deceptivePattern));
+/** @typedef {{start: number, end: number, wrapContent: (content: Content) => Content}} TextSpan Its offsets count UTF-16 code units. */
+
+/**
+ * @param {string} text A name or a message, for reading.
+ * @param {TextSpan[]} spans One that overlaps an earlier part of the text's spans is ignored.
+ */
+export function renderText(text, spans = []) {
+  const renderRange = (/** @type {number} */ start, end = text.length) => markCharacters(text.slice(start, end), deceptivePattern);
+  let offset = 0;
+  const parts = spans.toSorted((first, second) => first.start - second.start).flatMap(({ start, end, wrapContent }) => {
+    if (start < offset) return [];
+    const rendered = [...renderRange(offset, start), wrapContent(renderRange(start, end))];
+    offset = end;
+    return rendered;
+  });
+  return renderIsolate([...parts, ...renderRange(offset)]);
 }
 
 /**
