@@ -43,6 +43,16 @@ func NewSeed() (seed Seed) {
 	return seed
 }
 
+// DeriveLocator returns the Locator that Seal gives the rendition whose SHA-256 is digest.
+func (s Seed) DeriveLocator(digest [sha256.Size]byte) Locator {
+	return Locator{symmetric.ComputeMAC(s[:], []byte(labelKey), digest[:]), s.deriveGuardSecret(digest).ComputeCommitment()}
+}
+
+func (s Seed) deriveGuardSecret(digest [sha256.Size]byte) onion.GuardSecret {
+	guard := symmetric.ComputeMAC(s[:], []byte(labelGuard), digest[:])
+	return onion.GuardSecret(guard[:])
+}
+
 // Locator lets its holder find and decrypt a rendition, and not write to its addresses. It must stay out of a report (I3).
 type Locator struct {
 	Key        [32]byte
@@ -76,12 +86,8 @@ func Seal(seed Seed, plaintext []byte) (*Sealed, error) {
 		return nil, err
 	}
 	digest := sha256.Sum256(plaintext)
-	guard := symmetric.ComputeMAC(seed[:], []byte(labelGuard), digest[:])
-	secret := onion.GuardSecret(guard[:])
-	sealed := &Sealed{
-		Descriptor: Descriptor{len(plaintext), digest},
-		Locator:    Locator{symmetric.ComputeMAC(seed[:], []byte(labelKey), digest[:]), secret.ComputeCommitment()},
-	}
+	secret := seed.deriveGuardSecret(digest)
+	sealed := &Sealed{Descriptor: Descriptor{len(plaintext), digest}, Locator: seed.DeriveLocator(digest)}
 	ciphertext := make([]byte, countUnits(len(plaintext), onion.ChunkSize)*onion.ChunkSize)
 	copy(ciphertext, plaintext)
 	sealed.Locator.applyKeyStream(ciphertext)
