@@ -91,10 +91,15 @@ type Content struct {
 	Kind ContentKind
 	Name string // Empty unless Kind defines it.
 	Text string
+	// Attachment is zero unless Kind is KindText.
+	Attachment Attachment `cbor:",omitzero"`
 }
 
 // Encode returns the one encoding of c, which is the input of [Seed.ComputeTag].
 func (c Content) Encode() ([]byte, error) {
+	if !c.Attachment.IsZero() {
+		return c.encodeAttachment()
+	}
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
@@ -116,6 +121,9 @@ func ParseContent(encoded []byte) (Content, error) {
 	}
 	if nameSize > len(fields) {
 		return Content{}, fmt.Errorf("%w: name is truncated", ErrInvalidContent)
+	}
+	if kind == kindAttachment {
+		return parseAttachment(string(fields[:nameSize]), fields[nameSize:])
 	}
 	content := Content{Kind: kind, Name: string(fields[:nameSize]), Text: string(fields[nameSize:])}
 	if err := content.validate(); err != nil {
