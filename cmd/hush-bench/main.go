@@ -34,5 +34,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(newRunCommand(), newRoundCommand(), newOverloadCommand(), newCertifyCommand(), newCheckCommand(), newSummarizeCommand(), newPrivacyCommand(), newNodeCommand())
+	root.AddCommand(newPhasesCommand())
 	return root
 }

@@ -32,6 +32,9 @@ func (o *runOptions) runChildren(ctx context.Context, workloadPath string, progr
 		if o.profilePath != "" && index == 0 {
 			arguments = append(arguments, "--cpu-profile="+o.profilePath)
 		}
+		if o.phasesPath != "" && index == 0 {
+			arguments = append(arguments, "--phases="+o.phasesPath)
+		}
 		for _, override := range o.overrides {
 			arguments = append(arguments, "--set="+override)
 		}

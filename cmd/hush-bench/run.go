@@ -37,6 +37,7 @@ type runOptions struct {
 	startUnixSeconds int64
 	historyPath      string
 	profilePath      string
+	phasesPath       string
 	isKept           bool
 	isJSON           bool
 	isChild          bool
@@ -71,11 +72,13 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 	set.Int64Var(&options.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix `time`, to align the slices")
 	set.StringVar(&options.historyPath, "history", "", "write the history to this `file`, or to FILE.0, FILE.1 and so on for several slices")
 	set.StringVar(&options.profilePath, "cpu-profile", "", "write a CPU profile of the generator's phases to this `file`")
+	set.StringVar(&options.phasesPath, "phases", "", "write the tables of 'hush-bench phases' to this `file`")
 	set.BoolVar(&options.isKept, "keep", false, "keep the temporary directory, with the nodes' logs, also after a success")
 	set.BoolVar(&options.isJSON, "json", false, "print the summary as JSON")
 	set.BoolVar(&options.isChild, "child", false, "run one slice for a parent process")
 	set.Lookup("child").Hidden = true
 	command.MarkFlagsMutuallyExclusive("dir", "invite")
+	command.MarkFlagsMutuallyExclusive("phases", "invite")
 	return command
 }
 
@@ -202,6 +205,14 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 		}
 		defer profileFile.Close()
 		options.CPUProfile = profileFile
+	}
+	if o.phasesPath != "" && options.Cluster != nil {
+		phasesFile, err := os.Create(o.phasesPath)
+		if err != nil {
+			return err
+		}
+		defer phasesFile.Close()
+		options.PhaseTables = phasesFile
 	}
 	return bench.Run(ctx, options)
 }

@@ -23,6 +23,7 @@ import (
 	"hushmarket.example/hush/internal/bench/fault"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/load"
+	"hushmarket.example/hush/internal/bench/phases"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/deploy/localcluster"
@@ -52,8 +53,10 @@ type Options struct {
 	WarmupStart time.Time
 	// CPUProfile, if not nil, gets this process's CPU profile of the phases.
 	CPUProfile io.Writer
-	History    io.Writer
-	Progress   io.Writer
+	// PhaseTables, if not nil, gets the tables of package phases. It needs Cluster.
+	PhaseTables io.Writer
+	History     io.Writer
+	Progress    io.Writer
 }
 
 // CountJoins returns the number of times that a run uses its invite code.
@@ -156,6 +159,25 @@ func (r *runner) profilePhases(ctx context.Context, start time.Time) error {
 	return notify.Sleep(ctx, r.Plan.Workload.SumDurations())
 }
 
+func (r *runner) writePhaseTables(ctx context.Context, start time.Time) error {
+	statuses, err := r.Cluster.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var adminAddresses []string
+	for _, status := range statuses {
+		adminAddresses = append(adminAddresses, status.AdminAddress)
+	}
+	if err := notify.Sleep(ctx, time.Until(start)); err != nil {
+		return err
+	}
+	nodes, err := phases.Collect(ctx, adminAddresses, r.Plan.Workload.SumDurations())
+	if err != nil {
+		return err
+	}
+	return phases.WriteTables(r.PhaseTables, nodes)
+}
+
 func (r *runner) runStages(ctx context.Context) error {
 	if err := r.prepareMembers(ctx); err != nil {
 		return err
@@ -170,6 +192,9 @@ func (r *runner) runStages(ctx context.Context) error {
 	}
 	if r.CPUProfile != nil {
 		group.Go(func() error { return r.profilePhases(ctx, start) })
+	}
+	if r.PhaseTables != nil {
+		group.Go(func() error { return r.writePhaseTables(ctx, start) })
 	}
 	group.Go(func() error { return r.generator.Generate(ctx, start) })
 	if err := group.Wait(); err != nil {

@@ -22,6 +22,8 @@ type download struct {
 	sink            sink
 	maxElementCount uint32
 	reportSize      func(elementCount uint32)
+	// receivedSize counts the elements' bytes, unless a task of this node stores them.
+	receivedSize atomic.Int64
 
 	// The first call of acceptManifest sets these.
 	once       sync.Once
@@ -50,6 +52,7 @@ func (d *download) acceptChunk(index int, received *chunk) error {
 		return errMalformedPart
 	}
 	if !d.isReceived[index].Swap(true) {
+		d.receivedSize.Add(int64(len(received.flat)))
 		d.sink.receiveChunk(index, received)
 	}
 	return nil

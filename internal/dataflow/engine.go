@@ -14,6 +14,7 @@ import (
 
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -47,6 +48,8 @@ type Engine struct {
 	// nextSlowHedgeRound is the first round in which an overdue task may be copied.
 	nextSlowHedgeRound atomic.Uint64
 	forward            forwardActivity
+	// steps is shared by the engines of all classes.
+	steps *steptrace.Recorder
 
 	workers sync.WaitGroup
 	mutex   sync.Mutex
@@ -82,13 +85,14 @@ func NewEngine(nodeName string, operator directory.Operator, store *directory.St
 	if operator == directory.Mailbox {
 		callers = append(callers, directory.Entry) // For the Segments stage.
 	}
-	engines := make([]*Engine, onion.ClassCount)
+	engines, steps := make([]*Engine, onion.ClassCount), new(steptrace.Recorder)
 	for class := range onion.Class(onion.ClassCount) {
 		engines[class] = &Engine{
 			nodeName:           nodeName,
 			operator:           operator,
 			class:              class,
 			engines:            engines,
+			steps:              steps,
 			store:              store,
 			pool:               pool,
 			handlers:           map[hushpb.Stage]Handler{},
@@ -224,7 +228,9 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 	e.workers.Go(func() {
 		defer close(started.done)
 		ctx := transport.WithIsolationHandler(context.WithValue(round.ctx, executionKey{}, started), started.markIsolated)
+		ctx, endStep := e.StartStep(ctx, plan.Round, FormatStage(task.Stage), task.Partition)
 		started.output, started.err = handler(ctx, plan, task.Partition)
+		endStep(started.err)
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		round.runningCount--

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -46,16 +47,21 @@ func newExecution() *execution {
 // StartInputWait records that the task running under ctx, if any, waits for an input. The returned
 // function ends the wait, and may be called more than once.
 func StartInputWait(ctx context.Context) func() {
+	endActivity := steptrace.StartActivity(ctx, steptrace.WaitForInput)
 	e, isTask := ctx.Value(executionKey{}).(*execution)
 	if !isTask {
-		return func() {}
+		return sync.OnceFunc(endActivity)
 	}
 	e.addPendingInputs(1)
-	return sync.OnceFunc(func() { e.addPendingInputs(-1) })
+	return sync.OnceFunc(func() {
+		endActivity()
+		e.addPendingInputs(-1)
+	})
 }
 
 // addInputElements adds count to the input size of the task running under ctx, if any.
 func addInputElements(ctx context.Context, count uint32) {
+	steptrace.AddInput(ctx, int(count), 0)
 	if e, isTask := ctx.Value(executionKey{}).(*execution); isTask && count > 0 && e.elementCount.Add(int64(count)) == int64(count) {
 		close(e.hasInput)
 	}

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -72,11 +74,16 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 		}
 		endInputWait := StartInputWait(ctx)
 		defer endInputWait()
+		startTransfer := sync.OnceValue(func() func() { return steptrace.StartActivity(ctx, steptrace.Transfer) })
 		target := &download{sink: getSink(index), maxElementCount: maxElementCount, reportSize: func(elementCount uint32) {
 			addInputElements(ctx, elementCount)
+			startTransfer()
 			endInputWait()
 		}}
 		err := e.fetchPart(ctx, placed, sources[index], stripes, gate, gates.copying, target)
+		endTransfer := startTransfer()
+		endTransfer()
+		steptrace.AddInput(ctx, 0, int(target.receivedSize.Load()))
 		if collected, isCollector := target.sink.(*collector); isCollector && sources[index].task.isLostLane(plan, err) {
 			*collected, err = collector{}, nil
 		}

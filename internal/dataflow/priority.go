@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/base/steptrace"
 )
 
 // A round's replies cross a later round's forward pass at some hop, where the two share links and cores.
@@ -49,7 +50,9 @@ func (e *Engine) getMaxReplyDelay() time.Duration { return e.store.Network.Round
 // yieldToHigherClasses precedes the work on each chunk. Its wait is bounded, so a class slows down but never starves.
 func (e *Engine) yieldToHigherClasses(ctx context.Context) {
 	for _, higher := range e.engines[:e.class] {
+		endYield := steptrace.StartActivity(ctx, steptrace.Yield)
 		higher.forward.waitUntilIdle(ctx, e.getMaxReplyDelay())
+		endYield()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -63,7 +64,7 @@ func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage 
 	sources := Task{e.operator, stage, partition}.listSources(plan.PartitionCount)
 	e.watchStandbySources(plan, stage, partition)
 	consumer.ConsumePartCount(len(sources))
-	target := &dispatcher{consumer: consumer, yield: func() { e.yieldToHigherClasses(ctx) }, chunkErrors: make([][]error, len(sources))}
+	target := &dispatcher{consumer: consumer, acquireCore: func() func() { return e.acquireCore(ctx) }, chunkErrors: make([][]error, len(sources))}
 	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*planStripes(len(sources), getUsualElementCount(ctx)).count, 0)
 	target.extraWorkers.SetLimit(2 * extraCoreCount) // One running and one queued for each.
 	target.tailWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
@@ -92,8 +93,8 @@ func (e *Engine) watchStandbySources(plan *hushpb.RoundPlan, stage hushpb.Stage,
 // cache, unless a core without a stripe is idle.
 type dispatcher struct {
 	consumer Consumer
-	// yield precedes each chunk.
-	yield        func()
+	// acquireCore precedes each chunk.
+	acquireCore  func() (release func())
 	extraWorkers errgroup.Group
 	// hasReachedTail is set by any of a long part's last maxStripeCount chunks. Stripes then end one by one, and
 	// tailWorkers use their cores for the chunks of slower stripes.
@@ -130,6 +131,19 @@ func (d dispatcherSink) receiveChunk(index int, received *chunk) {
 // every step of an answer to a probe by a time slice, until peers suspect the node and copy its tasks.
 var chunkCores = parallel.NewCoreLimiter()
 
+// acquireCore precedes the computation of a chunk by the task that runs under ctx.
+func (e *Engine) acquireCore(ctx context.Context) (release func()) {
+	e.yieldToHigherClasses(ctx)
+	endWait := steptrace.StartActivity(ctx, steptrace.WaitForCore)
+	releaseCore := chunkCores.AcquireCore()
+	endCompute := steptrace.StartActivity(ctx, steptrace.Compute)
+	endWait()
+	return func() {
+		endCompute()
+		releaseCore()
+	}
+}
+
 func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 	frame, flat := received.frame, received.flat
 	if frame == nil {
@@ -140,7 +154,6 @@ func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 		flat = frame
 	}
 	defer releaseFrame(frame)
-	d.yield()
-	defer chunkCores.AcquireCore()()
+	defer d.acquireCore()()
 	d.chunkErrors[d.part][index] = d.consumer.ConsumeChunk(InputChunk{d.part, index, received.elements, flat})
 }

@@ -6,6 +6,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -35,6 +36,14 @@ type Status struct {
 
 // failureRetention spans the starts of a node that keeps failing, so that its status always has the cause.
 const failureRetention = 30 * restartDelay
+
+// ListSteps is steptrace.Recorder.ListRecords for the running roles.
+func (n *Node) ListSteps(afterSequence uint64) []steptrace.Record {
+	if current := n.current.Load(); current != nil {
+		return current.env.Dataflow.ListSteps(afterSequence)
+	}
+	return nil
+}
 
 // GetStatus returns the node's current status.
 func (n *Node) GetStatus() (status Status) {

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/base/steptrace"
+	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/digest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -147,7 +149,10 @@ func (p *indexPublisher) subscribeToIndex(ctx context.Context, conn *connection,
 
 // publishIndexes sends the indexes of a round that has just been decided.
 func (p *indexPublisher) publishIndexes(ctx context.Context, decided decision, response *hushpb.WatchDecisionsResponse) {
+	stepContext, endStep := p.env.Dataflow.StartStep(ctx, decided.Round, dataflow.IndexStep, 0)
+	defer endStep(nil)
 	indexes := p.source.rounds.addRound(decided, response.RoundIndexes)
+	defer steptrace.StartActivity(stepContext, steptrace.Transfer)()
 	p.visitSubscribers(ctx, func(conn *connection) {
 		if conn.subscription.nextRound == 0 {
 			conn.subscription.nextRound = decided.PreviousRound + 1

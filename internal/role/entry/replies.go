@@ -109,8 +109,12 @@ func (r *roundRunner) startReplyPass(ctx context.Context, round *liveRound, lane
 			if err != nil {
 				return
 			}
-			sendToEach(round.setResult(laneIndex, result), func(recipient replyRecipient) {
-				r.flushes.scheduleFlush(recipient.conn, recipient.conn.sendReplies(result.buildFrame(recipient)))
+			recipients := round.setResult(laneIndex, result)
+			partition, _ := dataflow.FindEntryPartition(round.plan, r.log.number, laneIndex)
+			r.env.Dataflow.TraceSends(ctx, result.round, dataflow.AnswerStep, partition, len(recipients), func() {
+				sendToEach(recipients, func(recipient replyRecipient) {
+					r.flushes.scheduleFlush(recipient.conn, recipient.conn.sendReplies(result.buildFrame(recipient)))
+				})
 			})
 			if laneIndex == r.log.getLane() {
 				r.load.finishRound(result.round, result.decisionDelay, r.log.measureAge(result.round))

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -49,7 +50,9 @@ func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignme
 	})
 }
 
-func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssignment) (*hushpb.StagedReport, error) {
+func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssignment) (_ *hushpb.StagedReport, err error) {
+	ctx, endStep := s.env.Dataflow.StartStep(ctx, assignment.Plan.Round, dataflow.StageStep, s.config.Shard)
+	defer func() { endStep(err) }()
 	round, planDigest := assignment.Plan.Round, dataflow.HashPlan(assignment.Plan)
 	report := &hushpb.StagedReport{Shard: s.config.Shard, Round: round, PlanDigest: planDigest[:], AddressPartitions: assignment.AddressPartitions}
 	// The request crosses every stage, and must be waiting at each before the data exists. If it
@@ -102,6 +105,7 @@ func (s *Shard) fetchFromExit(ctx context.Context, config shardstate.Config, pla
 // stageWrites proposes the round's chunks concurrently, so that they share Raft's round trips and syncs.
 func (s *Shard) stageWrites(ctx context.Context, assignment *hushpb.RoundAssignment, input *shardstate.Input) error {
 	defer prometheus.NewTimer(s.stepDuration.WithLabelValues("stage")).ObserveDuration()
+	defer steptrace.StartActivity(ctx, steptrace.Commit)()
 	head, err := s.group.waitForHead(ctx, func(head *shardstate.Head) bool { return !s.config.IsImportPending(head, assignment.Plan.Round) })
 	if err != nil {
 		return err
@@ -169,8 +173,10 @@ func (s *Shard) checkStaged(ctx context.Context, round uint64) error {
 
 // readCommittedRound waits for the decision of the write round that answers plan, and calls read if its results can be computed.
 func (s *Shard) readCommittedRound(ctx context.Context, plan *hushpb.RoundPlan, read func(*kv.Reader, *shardstate.Round)) error {
+	defer steptrace.StartActivity(ctx, steptrace.Commit)()
 	number := dataflow.GetResultRound(plan)
 	return s.readAfterRound(ctx, number, func(reader *kv.Reader, head *shardstate.Head) {
+		defer steptrace.StartActivity(ctx, steptrace.Compute)()
 		round, planDigest := shardstate.FindRound(head.CommittedRounds, number), dataflow.HashPlan(plan)
 		switch {
 		case number < head.FirstResultRound:

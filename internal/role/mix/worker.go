@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -85,6 +86,7 @@ func (w *Worker) registerPipeline(class onion.Class) {
 
 // bindInput returns nil only once the control group has committed this input, and no other.
 func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyPass bool, partition uint32, inputDigest []byte) error {
+	defer steptrace.StartActivity(ctx, steptrace.Commit)()
 	planDigest := dataflow.HashPlan(plan)
 	return w.requestBinding(ctx, &hushpb.Binding{
 		Round:      hopstate.EncodeRound(dataflow.GetClass(plan), plan.Round),

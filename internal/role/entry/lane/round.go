@@ -66,7 +66,10 @@ func (l *Lane[R]) runRound(ctx context.Context, r *round[R]) {
 	l.mutex.Lock()
 	delete(l.rounds, r.number)
 	l.mutex.Unlock()
-	l.sendAnswers(answers)
+	if plan != nil {
+		partition := uint32(findLane(plan, l.Env.NodeName))
+		l.engine.TraceSends(ctx, r.number, dataflow.AnswerStep, partition, len(answers), func() { l.sendAnswers(answers) })
+	}
 }
 
 // joinRound returns the round's plan, or else the outcome of its submissions.
