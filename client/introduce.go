@@ -18,6 +18,7 @@ func init() {
 	harness.IntroduceGroup = func(name string, admin, others any) (string, error) {
 		return introduceGroup(name, admin.(*Client), others.([]*Client))
 	}
+	harness.GetSession = func(c any) *session.Session { return c.(*Client).session }
 	harness.Kill = func(c any) error { return c.(*Client).releaseProfile(nil) }
 	harness.SetAbsence = func(c any, absence time.Duration) { c.(*Client).session.SetAbsence(absence) }
 	harness.SetShared = func(options any, shared *session.Shared) { options.(*Options).shared = shared }

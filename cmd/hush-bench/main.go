@@ -35,5 +35,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newRunCommand(), newRoundCommand(), newOverloadCommand(), newCertifyCommand(), newCheckCommand(), newSummarizeCommand(), newPrivacyCommand(), newNodeCommand())
 	root.AddCommand(newPhasesCommand())
+	root.AddCommand(newServeDownloadsCommand())
 	return root
 }

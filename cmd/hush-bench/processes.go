@@ -29,6 +29,9 @@ func (o *runOptions) runChildren(ctx context.Context, workloadPath string, progr
 		} else {
 			arguments = append(arguments, "--dir="+o.clusterDirectory)
 		}
+		if o.downloadAddress != "" {
+			arguments = append(arguments, "--download-server="+o.downloadAddress)
+		}
 		if o.profilePath != "" && index == 0 {
 			arguments = append(arguments, "--cpu-profile="+o.profilePath)
 		}

@@ -33,6 +33,7 @@ type runOptions struct {
 	overrides        []string
 	clusterDirectory string
 	inviteCode       string
+	downloadAddress  string
 	slice            workload.Slice
 	startUnixSeconds int64
 	historyPath      string
@@ -67,6 +68,7 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 	set.StringArrayVar(&options.overrides, "set", nil, "override a key of the workload, as TOML `KEY=VALUE` (repeatable)")
 	set.StringVar(&options.clusterDirectory, "dir", "", "use the running local cluster in this `directory`")
 	set.StringVar(&options.inviteCode, "invite", "", "use the network of this invite `code`, without faults or server figures")
+	set.StringVar(&options.downloadAddress, "download-server", "", "phones download their digests' bytes from 'serve-downloads' at this `address`")
 	set.IntVar(&options.slice.Count, "slices", 0, "number of processes that share the workload (default one for each 5,200 online members)")
 	set.IntVar(&options.slice.Index, "slice", allSlices, "run only the slice with this index, from 0; -1 runs all on this host")
 	set.Int64Var(&options.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix `time`, to align the slices")
@@ -163,7 +165,7 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 		return err
 	}
 	defer func() { err = errors.Join(err, historyFile.Close()) }()
-	options := bench.Options{Plan: plan, InviteCode: o.inviteCode, History: historyFile, Progress: progress}
+	options := bench.Options{Plan: plan, InviteCode: o.inviteCode, DownloadAddress: o.downloadAddress, History: historyFile, Progress: progress}
 	if o.isChild {
 		ctx, options.WaitForSlices = attachToParent(ctx)
 	}

@@ -51,6 +51,8 @@ type Options struct {
 	WaitForSlices func(context.Context) error
 	// WarmupStart, if not zero, aligns slices by their wall clocks. A slice that is late for it starts at once.
 	WarmupStart time.Time
+	// DownloadAddress is that of load.Config.
+	DownloadAddress string
 	// CPUProfile, if not nil, gets this process's CPU profile of the phases.
 	CPUProfile io.Writer
 	// PhaseTables, if not nil, gets the tables of package phases. It needs Cluster.
@@ -93,7 +95,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if r.writer, err = history.NewWriter(r.History, history.Header{Workload: encodedWorkload, Slice: r.Plan.Slice, Genesis: network.Genesis}); err != nil {
 		return err
 	}
-	r.generator = load.New(load.Config{Plan: r.Plan, Network: network, InviteCode: r.InviteCode, History: r.writer, Shared: shared})
+	r.generator = load.New(load.Config{
+		Plan: r.Plan, Network: network, InviteCode: r.InviteCode, History: r.writer, Shared: shared, DownloadAddress: r.DownloadAddress,
+	})
 
 	monitorContext, stopMonitors := context.WithCancel(ctx)
 	var monitors sync.WaitGroup

@@ -102,6 +102,9 @@ const (
 	TypeOpenTraffic Type = "open_traffic"
 	// TypeAbsenceTraffic is the computed Size of the digests for an absence of Latency, in a production network.
 	TypeAbsenceTraffic Type = "absence_traffic"
+	// TypeTransfer is Member's transfer of the photo of Message: its Kind, and StageStarted or StageFinished in State.
+	// A finished download has matched the sender's digest.
+	TypeTransfer Type = "transfer"
 	// TypeError is an unexpected error from a client or a fault: Member, Detail.
 	TypeError Type = "error"
 	// TypeEnd is the last event of a run that was not interrupted.
@@ -117,6 +120,13 @@ const (
 	ReportReplayed = "replayed"
 	ReportForged   = "forged"
 	ReportAltered  = "altered"
+)
+
+// The kinds of transfer. All but TransferUpload are downloads.
+const (
+	TransferUpload  = "photo_upload"
+	TransferPreview = "preview_download"
+	TransferPhoto   = "photo_download"
 )
 
 // The stages of an action, in order. It takes effect between the first two, and is undone between the last two.

@@ -18,11 +18,19 @@ import (
 // production network, over its emulated link, and only then connects. That costs half a round trip more than in life, where
 // the digests follow the Welcome. The bytes use the members' common address, and so are not counted as the open's.
 
-// downloadLeadTime is how long before an open its download's connection is made.
-const downloadLeadTime = 3 * time.Second
+const (
+	// downloadLeadTime is how long before an open its download's connection is made.
+	downloadLeadTime = 3 * time.Second
+	downloadTimeout  = 5 * time.Minute
+	// maxDownloadSize exceeds the digests of 30 days.
+	maxDownloadSize = 64 << 20
+)
 
 // downloadRequest asks for Size bytes, from StartUnixNs on.
-type downloadRequest struct{ Size, StartUnixNs int64 }
+type downloadRequest struct {
+	Size        uint64
+	StartUnixNs int64
+}
 
 // computeDigestSize returns the bytes of a production network's digests, for an absence that ends at a random time of day.
 func (g *Generator) computeDigestSize(absence time.Duration) int {
@@ -38,20 +46,34 @@ func startDownloadServer(ctx context.Context) (address string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	context.AfterFunc(ctx, func() { listener.Close() })
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			go serveDownload(ctx, connection)
-		}
-	}()
+	go func() { _ = ServeDownloads(ctx, listener) }() // The phones report failed downloads.
 	return listener.Addr().String(), nil
 }
 
-func serveDownload(ctx context.Context, connection net.Conn) {
+// ServeDownloads sends the phones the bytes that stand for their digests, until ctx ends. It closes listener.
+func ServeDownloads(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	content := make([]byte, maxDownloadSize)
+	for {
+		connection, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		go serveDownload(ctx, connection, content)
+	}
+}
+
+func serveDownload(ctx context.Context, connection net.Conn, content []byte) {
 	defer connection.Close()
 	var request downloadRequest
-	if binary.Read(connection, binary.BigEndian, &request) == nil && notify.Sleep(ctx, time.Until(time.Unix(0, request.StartUnixNs))) == nil {
-		_, _ = connection.Write(make([]byte, request.Size)) // The phone reports a short download.
+	if connection.SetDeadline(time.Now().Add(downloadTimeout)) != nil || binary.Read(connection, binary.BigEndian, &request) != nil {
+		return
+	}
+	if notify.Sleep(ctx, min(time.Until(time.Unix(0, request.StartUnixNs)), downloadTimeout)) == nil {
+		_, _ = connection.Write(content[:min(request.Size, maxDownloadSize)]) // The phone reports a short download.
 	}
 }
 
@@ -66,7 +88,7 @@ func downloadBytes(ctx context.Context, address string, size int, startTime time
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	if err := binary.Write(connection, binary.BigEndian, downloadRequest{int64(size), startTime.UnixNano()}); err != nil {
+	if err := binary.Write(connection, binary.BigEndian, downloadRequest{uint64(size), startTime.UnixNano()}); err != nil {
 		return err
 	}
 	_, err = io.CopyN(io.Discard, connection, int64(size))

@@ -40,6 +40,8 @@ type Config struct {
 	InviteCode string
 	History    *history.Writer
 	Shared     *session.Shared
+	// DownloadAddress, if not empty, is that of ServeDownloads on another host.
+	DownloadAddress string
 }
 
 // Generator is the population of one slice.
@@ -53,6 +55,8 @@ type Generator struct {
 	conversationIDs, conversationKeys sync.Map
 	// reportedMessages is the set of the numbers of the messages that have a genuine report.
 	reportedMessages sync.Map
+	// photos maps the number of each message that has one to its *photo.
+	photos sync.Map
 	// decisions is the set of decisions that have been recorded.
 	decisions sync.Map
 	// indexRound is the newest round for which an index has been recorded.
@@ -132,6 +136,11 @@ func (g *Generator) generateMessages(ctx context.Context, start time.Time) error
 }
 
 func (g *Generator) boostMembers(ctx context.Context, start time.Time) error {
+	for _, member := range g.members {
+		if member.presence == workload.PresenceForeground && g.Plan.Workload.Members.IsWarmupBoosted {
+			member.boostClient(time.Until(start))
+		}
+	}
 	random := g.Plan.Workload.NewRandom("boosts", g.Plan.Slice.Index)
 	for _, phase := range g.Plan.Workload.Phases {
 		if err := notify.Sleep(ctx, time.Until(start)); err != nil {

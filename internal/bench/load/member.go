@@ -24,6 +24,8 @@ type member struct {
 	mayLoseHistory bool
 	// isAppOpen is true while a phone runs its client. Its opens and the drain use it, one after the other.
 	isAppOpen bool
+	// downloadTurns holds a value for each photo that the member is downloading.
+	downloadTurns chan struct{}
 	// actionMutex is held by the action that involves the member.
 	actionMutex sync.Mutex
 	// clientMutex is held exclusively during a restart, which replaces client and adds to earlierByteCount.
@@ -45,6 +47,7 @@ type sampledReport struct {
 func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 	m := &member{
 		participant:        participant{generator: g, number: g.Plan.Slice.ComputeNumber(index), presence: g.Plan.Members[index]},
+		downloadTurns:      make(chan struct{}, maxPhotoDownloadCount),
 		unfinishedMessages: map[string]uint64{},
 		reports:            map[string]*sampledReport{},
 	}
@@ -111,6 +114,9 @@ func (m *member) startSend(index int, scheduled time.Time) {
 	m.recordEventAt(scheduled, event)
 	g.sentCount.Add(1)
 	g.unsentCount.Add(1)
+	if send.HasPhoto {
+		m.startUpload(number, scheduled)
+	}
 
 	g.startJob(func() {
 		defer g.unsentCount.Add(-1)
@@ -217,6 +223,9 @@ func (m *member) handleRead(message *client.Message) {
 	send.IsReported = send.IsReported && !m.mayLoseHistory
 	if send.IsReported {
 		m.reports[message.ID] = &sampledReport{number: m.recordReport(time.Now(), history.ReportSampled, number)}
+	}
+	if send.HasPhoto {
+		m.startDownloads(number, send.IsPhotoDownloaded)
 	}
 	m.outstandingCount.Add(-1)
 	g.readCount.Add(1)

@@ -60,7 +60,7 @@ func (g *Generator) selectShared(member int) *session.Shared {
 // generateOpens returns by the end of the phases. A phone that is then open stays open during the drain.
 func (g *Generator) generateOpens(ctx context.Context, start time.Time) error {
 	var phones sync.WaitGroup
-	var downloadAddress string
+	downloadAddress := g.DownloadAddress
 	if len(g.Plan.Opens) > 0 && wan.IsActive() {
 		var err error
 		if downloadAddress, err = startDownloadServer(g.lifetime); err != nil {
@@ -146,9 +146,11 @@ func (g *Generator) openWaitingPhones() {
 }
 
 // isLastOpenTimed reports whether the member has an open that has not reached its planned end when the drain boosts.
+// An open without an end has by then missed every target but that of a long absence.
 func (g *Generator) isLastOpenTimed(member int) bool {
 	return slices.ContainsFunc(g.Plan.Opens[member], func(open workload.Open) bool {
-		return open.At+open.Duration > g.Plan.Workload.SumDurations()+unboostedDrainTime
+		return open.At+open.Duration > g.Plan.Workload.SumDurations()+unboostedDrainTime &&
+			(open.Duration != workload.Forever || open.AbsenceKind == workload.AbsenceLong)
 	})
 }
 

@@ -23,6 +23,8 @@ type sliceState struct {
 	messages  map[uint64]*message
 	reports   map[uint64]*report
 	isSampled map[string]bool // by process name
+	// transferStarts holds the unfinished transfers.
+	transferStarts map[transferKey]time.Duration
 	// indexTimes holds, by round, when the first index arrived. A decision itself arrives only with replies.
 	indexTimes map[uint64]time.Duration
 }
@@ -40,14 +42,15 @@ type member struct {
 // StartFile implements history.Visitor.
 func (s *sliceState) StartFile(header history.Header) error {
 	*s = sliceState{
-		indexTimes: map[uint64]time.Duration{},
-		totals:     s.totals,
-		origin:     header.Origin,
-		start:      never,
-		members:    map[int]*member{},
-		messages:   map[uint64]*message{},
-		reports:    map[uint64]*report{},
-		isSampled:  map[string]bool{},
+		indexTimes:     map[uint64]time.Duration{},
+		transferStarts: map[transferKey]time.Duration{},
+		totals:         s.totals,
+		origin:         header.Origin,
+		start:          never,
+		members:        map[int]*member{},
+		messages:       map[uint64]*message{},
+		reports:        map[uint64]*report{},
+		isSampled:      map[string]bool{},
 	}
 	return s.addHeader(header)
 }
@@ -106,6 +109,8 @@ func (s *sliceState) AddEvent(event history.Event) {
 		s.references = append(s.references, sample{event.Time, Latency(event.CPU)})
 	case history.TypeOpen:
 		s.addOpen(event)
+	case history.TypeTransfer:
+		s.addTransfer(event)
 	case history.TypeOpenTraffic:
 		s.openTraffic = append(s.openTraffic, event)
 	case history.TypeAbsenceTraffic:
@@ -149,6 +154,9 @@ func (s *sliceState) FinishFile() {
 		for _, open := range member.opens {
 			s.sampleOpen(open)
 		}
+	}
+	for key, start := range s.transferStarts {
+		s.addSample(key.kind, start, never)
 	}
 	s.LongestGapSeconds = max(s.LongestGapSeconds, s.findLongestGap().Seconds())
 	for _, report := range s.reports {

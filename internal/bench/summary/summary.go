@@ -43,6 +43,12 @@ const (
 	Verdict      = "verdict"
 	FloodVerdict = "flood_verdict"
 
+	// PhotoUpload ends with the last acknowledgement. PreviewDownload starts when the recipient has the text and the upload has
+	// ended, and PhotoDownload when it has the preview. A download is infinite if the run ends first.
+	PhotoUpload     = history.TransferUpload
+	PreviewDownload = history.TransferPreview
+	PhotoDownload   = history.TransferPhoto
+
 	// These four add up to SendToReadOneFragment, for a read through the mix.
 	// Their boundaries are the first attempt, the recipient's index of the round that stored it, and the slot of the
 	// successful read.
@@ -68,7 +74,7 @@ const (
 var latencyNames = []string{
 	SendToRead, SendToReadOneFragment, SendToReadIsolated, PhoneSendToRead,
 	OpenToCurrent, NightToCurrent, LongAbsenceToNewest, LongAbsenceToCurrent,
-	ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict,
+	ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict, PhotoUpload, PreviewDownload, PhotoDownload,
 	StageSlotWait, LiveWriteToOffer, LiveOfferToAnswer, LiveAnswerToDisplay, StageWriteToIndex, StageIndexToRead, StageReadToDisplay,
 	WriteToClose, CloseToDecision, CloseToOffer, CloseToIndex,
 }
@@ -93,6 +99,8 @@ type Summary struct {
 	Messages map[string]int `json:"messages"`
 	// Verdicts is keyed by report kind and verdict, as in "forged/rejected".
 	Verdicts map[string]int `json:"verdicts"`
+	// Transfers is keyed by kind and stage, as in "photo_upload/finished".
+	Transfers map[string]int `json:"transfers,omitempty"`
 	// Rounds is keyed by "committed", "aborted", "skipped", and "epochs" for the epochs that they span.
 	Rounds map[string]int `json:"rounds"`
 	// Outcomes counts how the submissions with real write slots ended, and ReadOutcomes those with real read slots.
@@ -115,6 +123,8 @@ type Summary struct {
 	VerdictsPerSecond float64                `json:"verdicts_per_second"`
 	OpensPerSecond    float64                `json:"opens_per_second,omitempty"`
 	Latencies         map[string]Percentiles `json:"latencies"`
+	// Timeline divides the phases into equal windows.
+	Timeline []Window `json:"timeline"`
 	// FaultCounts is keyed by kind. Faults describes each, unless there are more than maxListedFaultCount.
 	FaultCounts map[string]int `json:"fault_counts"`
 	Faults      []Fault        `json:"faults"`

@@ -19,6 +19,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	printRow("members\t%s", formatCounts(s.Members))
 	printRow("messages\t%s", formatCounts(s.Messages))
 	printRow("verdicts\t%s", formatCounts(s.Verdicts))
+	if len(s.Transfers) > 0 {
+		printRow("transfers\t%s", formatCounts(s.Transfers))
+	}
 	printRow("rounds\t%s", formatCounts(s.Rounds))
 	printRow("faults\t%s", formatCounts(s.FaultCounts))
 	printRow("submissions\t%s; slot rate reduced: %t", formatCounts(s.Outcomes), s.WasOverloaded)
@@ -47,6 +50,16 @@ func (s *Summary) WriteText(output io.Writer) error {
 	for _, name := range latencyNames {
 		if latency := s.Latencies[name]; latency.Count > 0 {
 			printRow("%s\t%d\t%v\t%v\t%v\t%v", name, latency.Count, latency.P50, latency.P95, latency.P99, latency.Max)
+		}
+	}
+	if len(s.Timeline) > 1 {
+		printRow("\nP50/P99/MAX MS FROM\t%s", strings.Join(windowLatencyNames, "\t"))
+		for _, window := range s.Timeline {
+			var cells []string
+			for _, name := range windowLatencyNames {
+				cells = append(cells, formatPercentiles(window.Latencies[name]))
+			}
+			printRow("%.0f s\t%s", window.StartSeconds, strings.Join(cells, "\t"))
 		}
 	}
 	if len(s.Faults) > 0 {

@@ -47,6 +47,7 @@ func newTotals() *totals {
 			Members:              map[string]int{},
 			Messages:             map[string]int{"sent": 0, "delivered": 0, "failed": 0, "read": 0},
 			Verdicts:             map[string]int{},
+			Transfers:            map[string]int{},
 			Rounds:               map[string]int{"committed": 0, "aborted": 0, "skipped": 0},
 			Outcomes:             map[string]int{},
 			ReadOutcomes:         map[string]int{},
@@ -123,6 +124,7 @@ func (t *totals) finishSummary() *Summary {
 		latencies := t.computeLatencies([]string{SendToRead, Receipt, Verdict}, max(fault.Time-faultWindow/2, 0), fault.Time+faultWindow/2)
 		t.Faults = append(t.Faults, Fault{AtSeconds: fault.Time.Seconds(), Kind: fault.Kind, Nodes: fault.Nodes, Latencies: latencies})
 	}
+	t.Timeline = t.computeTimeline()
 	t.countRounds()
 	t.PhoneData = t.computePhoneData()
 	for presence, size := range t.trafficBytes {

@@ -52,6 +52,9 @@ type Phones struct {
 	PostShare float64 `toml:"post_share"`
 	Groups    int     `toml:"groups"`
 	Contacts  int     `toml:"contacts"`
+	// CohortSize, if not 0, is the number of phones that share their groups, their activity and their absence. They open once and
+	// stay, their backlogs are written in the warm-up, and they write the phases' posts themselves.
+	CohortSize int `toml:"cohort_size"`
 	// DeliveryShare is the share of each phase's rate that goes to open phones. Its direct messages come from other open phones.
 	DeliveryShare float64 `toml:"delivery_share"`
 	// FreezeShare of the opens end without notice: the phone's packets stop, and the entry sees no close.
@@ -80,6 +83,11 @@ func (p Phones) validate(requireRange func(key string, value, minimum, maximum f
 	requireRange("phones.activity_sigma", p.ActivitySigma, 0, 2)
 	requireRange("phones.groups", float64(p.Groups), 1, 100)
 	requireRange("phones.contacts", float64(p.Contacts), 1, 100)
+	if p.CohortSize != 0 {
+		requireRange("phones.cohort_size", float64(p.CohortSize), 2, 100)
+		requireRange("with phones.cohort_size, phones.mean_open in seconds", time.Duration(p.MeanOpen).Seconds(), 0, 0)
+		requireRange("with phones.cohort_size, phones.long_absence_count", float64(p.LongAbsenceCount), 0, 0)
+	}
 	for key, share := range map[string]float64{
 		"night_share": p.NightShare, "post_share": p.PostShare, "delivery_share": p.DeliveryShare,
 		"freeze_share": p.FreezeShare, "address_change_share": p.AddressChangeShare,
@@ -125,6 +133,8 @@ type phone struct {
 	activity float64
 	// contacts holds members, and groups indexes in Plan.Groups or NoGroup. A group is made at its first post.
 	contacts, groups []int
+	// cohort holds the members who share groups, this one included. It is nil without Phones.CohortSize.
+	cohort []int
 }
 
 func drawLognormal(random *rand.Rand, mean, sigma float64) float64 {
@@ -143,17 +153,13 @@ func (p *planner) addPhones() error {
 	}
 	p.Opens = map[int][]Open{}
 	var receivers Distribution[*phone]
-	for index := range p.Slice.CountShare(settings.Count) {
-		added := &phone{
-			member: len(p.Members), activity: drawLognormal(p.random, 1, settings.ActivitySigma),
-			groups: slices.Repeat([]int{NoGroup}, settings.Groups),
+	for index, count := 0, p.Slice.CountShare(settings.Count); index < count; index += max(settings.CohortSize, 1) {
+		template := phone{activity: drawLognormal(p.random, 1, settings.ActivitySigma), groups: slices.Repeat([]int{NoGroup}, settings.Groups)}
+		if settings.CohortSize > 0 {
+			p.addCohort(template, min(settings.CohortSize, count-index), &receivers)
+		} else {
+			p.addOpens(p.addPhone(template, &receivers), index < p.Slice.CountShare(settings.LongAbsenceCount))
 		}
-		for range settings.Contacts {
-			added.contacts = append(added.contacts, p.random.IntN(len(p.senderWeights)))
-		}
-		p.Members = append(p.Members, PresencePhone)
-		p.addOpens(added, index < p.Slice.CountShare(settings.LongAbsenceCount))
-		receivers.AddValue(added, added.activity)
 	}
 	if addressCount := 2 * p.Slice.ComputeNumber(p.openCount); p.Workload.Network.Sites > 0 && addressCount > wan.MaxPhoneAddressCount {
 		return fmt.Errorf("the phones' opens need %d emulated addresses, expected at most %d", addressCount, wan.MaxPhoneAddressCount)
@@ -166,13 +172,35 @@ func (p *planner) addPhones() error {
 		}
 		start = end
 	}
+	p.addPhotos()
 	return nil
+}
+
+// addPhone appends a copy of template, with contacts of its own, to Plan.Members and to receivers.
+func (p *planner) addPhone(template phone, receivers *Distribution[*phone]) *phone {
+	template.member, p.Members = len(p.Members), append(p.Members, PresencePhone)
+	for range p.Workload.Phones.Contacts {
+		template.contacts = append(template.contacts, p.random.IntN(len(p.senderWeights)))
+	}
+	receivers.AddValue(&template, template.activity)
+	return &template
+}
+
+func (p *planner) appendOpen(member int, open Open) {
+	open.AddressNumber = 2 * (p.Slice.ComputeNumber(p.openCount) - 1)
+	p.Opens[member], p.openCount = append(p.Opens[member], open), p.openCount+1
+}
+
+// drawFirstOpenTime ignores the time that the backlog needs.
+func (p *planner) drawFirstOpenTime() time.Duration {
+	settings := p.Workload.Phones
+	return p.drawTime(time.Duration(settings.FirstOpenAt), time.Duration(settings.FirstOpenAt+settings.FirstOpenSpread))
 }
 
 func (p *planner) addOpens(owner *phone, hasLongAbsence bool) {
 	settings := p.Workload.Phones
 	closedAt := -time.Duration(p.Workload.Warmup)
-	at := p.drawTime(time.Duration(settings.FirstOpenAt), time.Duration(settings.FirstOpenAt+settings.FirstOpenSpread))
+	at := p.drawFirstOpenTime()
 	for {
 		open, backlog := p.drawOpen(owner, hasLongAbsence)
 		open.At = max(at, closedAt+time.Duration(len(backlog))*time.Second/maxBacklogRate+backlogLead)
@@ -182,8 +210,7 @@ func (p *planner) addOpens(owner *phone, hasLongAbsence bool) {
 		for _, conversation := range backlog {
 			p.addMessageToPhone(p.drawTime(closedAt, open.At-backlogLead), owner, conversation)
 		}
-		open.AddressNumber = 2 * (p.Slice.ComputeNumber(p.openCount) - 1)
-		p.Opens[owner.member], p.openCount = append(p.Opens[owner.member], open), p.openCount+1
+		p.appendOpen(owner.member, open)
 		closedAt = open.At + open.Duration
 		at = closedAt + time.Duration(settings.Gap)
 	}
@@ -207,18 +234,24 @@ func (p *planner) drawOpen(owner *phone, hasLongAbsence bool) (open Open, backlo
 			open.AddressChangeAt = p.drawTime(1, open.Duration)
 		}
 	}
+	return open, append(p.drawBacklog(owner, open.Absence, true), p.drawBacklog(owner, open.Absence, false)...)
+}
+
+// drawBacklog returns the conversation of each post, or of each direct message, that owner gets in absence.
+func (p *planner) drawBacklog(owner *phone, absence time.Duration, isPost bool) (backlog []int) {
+	settings := p.Workload.Phones
 	deliveryRate := settings.DeliveriesPerDay * owner.activity / (24 * time.Hour).Seconds()
-	addBursts := func(isPost bool, share, meanLength float64) {
-		for range DrawArrivals(p.random, deliveryRate*share/meanLength, 0, open.Absence) {
-			conversation := p.drawConversation(isPost)
-			for backlog = append(backlog, conversation); p.random.Float64() > 1/meanLength; {
-				backlog = append(backlog, conversation)
-			}
+	share, meanLength := 1-settings.PostShare, float64(meanDirectBurst)
+	if isPost {
+		share, meanLength = settings.PostShare, meanPostBurst
+	}
+	for range DrawArrivals(p.random, deliveryRate*share/meanLength, 0, absence) {
+		conversation := p.drawConversation(isPost)
+		for backlog = append(backlog, conversation); p.random.Float64() > 1/meanLength; {
+			backlog = append(backlog, conversation)
 		}
 	}
-	addBursts(true, settings.PostShare, meanPostBurst)
-	addBursts(false, 1-settings.PostShare, meanDirectBurst)
-	return open, backlog
+	return backlog
 }
 
 // drawConversation returns an index in the concatenation of a phone's groups and contacts.
@@ -233,6 +266,9 @@ func (p *planner) drawConversation(isPost bool) int {
 func (p *planner) addMessageToPhone(at time.Duration, recipient *phone, conversation int) {
 	if conversation >= len(recipient.groups) {
 		p.addContactSend(at, recipient.contacts[conversation-len(recipient.groups)], recipient.member)
+	} else if recipient.cohort != nil {
+		group := p.findCohortGroup(recipient, conversation)
+		p.addSend(Send{At: at, Sender: p.Groups[group][0], Recipient: recipient.member, Group: group})
 	} else {
 		if recipient.groups[conversation] == NoGroup {
 			recipient.groups[conversation] = len(p.Groups)
@@ -261,9 +297,11 @@ func (p *planner) addMessageToOpenPhone(at time.Duration, phones *Distribution[*
 	recipient := drawOpenPhone(nil)
 	switch sender := drawOpenPhone(recipient); {
 	case recipient == nil || sender == nil:
-	case p.random.Float64() < p.Workload.Phones.PostShare:
-		p.addMessageToPhone(at, recipient, p.drawConversation(true))
-	default:
+	case p.random.Float64() >= p.Workload.Phones.PostShare:
 		p.addContactSend(at, sender.member, recipient.member)
+	case sender.cohort != nil:
+		p.addCohortDelivery(at, sender)
+	default:
+		p.addMessageToPhone(at, recipient, p.drawConversation(true))
 	}
 }

@@ -46,6 +46,8 @@ type Send struct {
 	Group      int
 	Size       int
 	IsReported bool
+	// IsPhotoDownloaded means that the recipients fetch the whole photo, and not only its preview.
+	HasPhoto, IsPhotoDownloaded bool
 }
 
 // NoGroup is the Group of a direct message.

@@ -60,6 +60,7 @@ type Workload struct {
 	Meetings Groups  `toml:"meetings"`
 	Inbox    Inbox   `toml:"inbox"`
 	Phones   Phones  `toml:"phones"`
+	Photos   Photos  `toml:"photos"`
 	Phases   []Phase `toml:"phase"`
 	Sizes    []Size  `toml:"size"`
 	Reports  Reports `toml:"reports"`
@@ -103,6 +104,8 @@ type Members struct {
 	BackgroundShare float64 `toml:"background_share"`
 	// IsLowData puts every member on client.DataLow, so that the servers' CPU time includes no live reads.
 	IsLowData bool `toml:"low_data"`
+	// IsWarmupBoosted boosts the foreground members during the warm-up, so that members on low can write the phones' backlogs.
+	IsWarmupBoosted bool `toml:"boosted_warmup"`
 	// Contacts is the number of members to whom an average sender writes. Busier senders have more.
 	Contacts int `toml:"contacts"`
 	// SenderSkew and RecipientSkew are Zipf exponents s: the member of rank k has weight 1/k^s. The rankings are independent.
@@ -218,6 +221,7 @@ func Parse(text string, overrides ...string) (*Workload, error) {
 		Network:      Network{MTU: 1500},
 		Members:      Members{OnlineShare: 1, Contacts: 2, MaxSendRate: 1},
 		Phones:       newDefaultPhones(),
+		Photos:       newDefaultPhotos(),
 		Actions:      Actions{Duration: Duration(10 * time.Second)},
 		RandomFaults: RandomFaults{Nodes: "*", MaxDuration: Duration(5 * time.Second)},
 	}
@@ -295,6 +299,8 @@ func (w *Workload) validate() error {
 	requireRange("inbox.delivery_share", w.Inbox.DeliveryShare, 0, 1)
 	require(w.Inbox.DeliveryShare == 0 || w.Inbox.Senders > 0, "inbox.delivery_share requires inbox.senders")
 	w.Phones.validate(requireRange)
+	w.Photos.validate(requireRange)
+	require(w.Photos.Share == 0 || w.Phones.Count > 0, "photos.share requires phones.count")
 	require(w.Phones.DeliveryShare == 0 || w.Phones.Count > 0, "phones.delivery_share requires phones.count")
 	requireRange("the sum of each delivery_share", w.sumDeliveryShares(), 0, 1)
 	requireRange("reports.share", w.Reports.Share, 0, 1)

@@ -13,6 +13,8 @@ var (
 	Introduce func(first, second any) (conversationID string, err error)
 	// IntroduceGroup creates a group of a *client.Client and a []*client.Client without the network.
 	IntroduceGroup func(name string, admin, others any) (conversationID string, err error)
+	// GetSession returns the session of a *client.Client.
+	GetSession func(c any) *session.Session
 	// Kill stops a *client.Client as the end of its process would. The profile stays as the last transaction left it.
 	Kill func(c any) error
 	// SetAbsence makes the next catch-up of a *client.Client as large as that after absence.
