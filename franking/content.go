@@ -42,6 +42,10 @@ const (
 	KindReaction         ContentKind = 8  // Text is an emoji, of at most MaxReactionSize bytes.
 	KindPoll             ContentKind = 9  // Text is an encoded [Poll].
 	KindGroupDescription ContentKind = 10 // Text is the description of a group. It is empty if that was removed.
+	// KindDeletion and KindVote show nothing that their sender wrote. Like KindControl, they have no Text and no report.
+	KindDeletion   ContentKind = 11
+	KindVote       ContentKind = 12
+	KindPinnedText ContentKind = 13 // Text is its sender's pinned post, repeated for members who joined later.
 )
 
 // kindRule describes one ContentKind.
@@ -49,8 +53,10 @@ type kindRule struct {
 	name string
 	// hasName allows a Content.Name.
 	hasName bool
-	// isMessage is the result of ContentKind.IsMessage.
-	isMessage bool
+	// isMessage and isAction are the results of the ContentKind's methods.
+	isMessage, isAction bool
+	// isControl forbids a Content.Text and a report.
+	isControl bool
 	// validate checks the kind's own format, and may be nil. Its errors wrap ErrInvalidContent.
 	validate func(Content) error
 }
@@ -60,11 +66,14 @@ var kindRules = map[ContentKind]kindRule{
 	KindDisplayName:      {name: "display_name"},
 	KindGroupName:        {name: "group_name"},
 	KindContactRequest:   {name: "contact_request", hasName: true},
-	KindControl:          {name: "control", validate: limitTextSize(0)},
-	KindEdit:             {name: "edit"},
-	KindReaction:         {name: "reaction", validate: limitTextSize(MaxReactionSize)},
+	KindControl:          {name: "control", isControl: true},
+	KindEdit:             {name: "edit", isAction: true},
+	KindReaction:         {name: "reaction", isAction: true, validate: limitTextSize(MaxReactionSize)},
 	KindPoll:             {name: "poll", isMessage: true, validate: validatePoll},
 	KindGroupDescription: {name: "group_description", validate: limitTextSize(MaxDescriptionSize)},
+	KindDeletion:         {name: "deletion", isAction: true, isControl: true},
+	KindVote:             {name: "vote", isAction: true, isControl: true},
+	KindPinnedText:       {name: "pinned_text"},
 }
 
 // String returns the kind's name in snake case.
@@ -80,6 +89,12 @@ func (k ContentKind) IsDefined() bool { return kindRules[k].name != "" }
 
 // IsMessage reports whether content of kind k is an item of a conversation's history, as a text is.
 func (k ContentKind) IsMessage() bool { return kindRules[k].isMessage }
+
+// IsAction reports whether content of kind k modifies another message, which it does not name.
+func (k ContentKind) IsAction() bool { return kindRules[k].isAction }
+
+// IsReportable reports whether moderation accepts a report of content of kind k.
+func (k ContentKind) IsReportable() bool { return k.IsDefined() && !kindRules[k].isControl }
 
 // Content is the franked part of a message: all the sender-controlled bytes
 // that a client displays, and all that a moderator sees. It has no field for a
@@ -142,6 +157,8 @@ func (c Content) validate() error {
 		return fmt.Errorf("%w: name has %d bytes, the limit is %d", ErrInvalidContent, len(c.Name), MaxNameSize)
 	case c.Name != "" && !rule.hasName:
 		return fmt.Errorf("%w: Name must be empty for kind %s", ErrInvalidContent, rule.name)
+	case c.Text != "" && rule.isControl:
+		return fmt.Errorf("%w: Text must be empty for kind %s", ErrInvalidContent, rule.name)
 	case rule.validate != nil:
 		return rule.validate(c)
 	}

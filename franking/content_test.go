@@ -19,6 +19,7 @@ var reportableContents = []franking.Content{
 	{Kind: franking.KindReaction, Text: "👩🏽‍❤️‍💋‍👨🏿"},
 	{Kind: franking.KindPoll, Text: "Strike?\nYes\nNo"},
 	{Kind: franking.KindGroupDescription},
+	{Kind: franking.KindPinnedText, Text: "Meeting at 7"},
 	{Kind: franking.KindGroupDescription, Text: strings.Repeat("d", franking.MaxDescriptionSize)},
 }
 
@@ -30,6 +31,7 @@ func TestEncodeRejectsInvalidContent(t *testing.T) {
 		"oversized name":    {Kind: franking.KindContactRequest, Name: strings.Repeat("n", franking.MaxNameSize+1)},
 		"text with name":    {Kind: franking.KindText, Name: "n"},
 		"control with text": {Kind: franking.KindControl, Text: "key"},
+		"vote with text":    {Kind: franking.KindVote, Text: "1"},
 		"edit with name":    {Kind: franking.KindEdit, Name: "target", Text: "t"},
 		"long reaction":     {Kind: franking.KindReaction, Text: strings.Repeat("r", franking.MaxReactionSize+1)},
 		"long description":  {Kind: franking.KindGroupDescription, Text: strings.Repeat("d", franking.MaxDescriptionSize+1)},

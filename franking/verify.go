@@ -145,7 +145,7 @@ type openedTrailer struct {
 
 func parseReportableContent(encoded []byte) (Content, error) {
 	content, err := ParseContent(encoded)
-	if err == nil && content.Kind == KindControl {
+	if err == nil && !content.Kind.IsReportable() {
 		return Content{}, fmt.Errorf("%w: kind %s is not reportable", ErrInvalidContent, content.Kind)
 	}
 	return content, err
