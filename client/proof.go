@@ -25,6 +25,10 @@ type ProofSummary struct {
 	IsChainValid bool   `json:"is_chain_valid"`
 	Name         string `json:"name,omitempty"`
 	Text         string `json:"text"`
+	// Kind names the kind of content, such as "poll". It is empty for a text.
+	Kind string `json:"kind,omitempty"`
+	// FileSHA256 is the digest of the text's attachment in hexadecimal, if it has one. Name is then the file's.
+	FileSHA256 string `json:"file_sha256,omitempty"`
 	// The remaining fields are from the answer in the proof, if any. The reporter can withhold a
 	// later answer, which moderation can then produce.
 	Verdict    string    `json:"verdict"`
@@ -62,6 +66,12 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 	}) {
 		content, err := franking.ParseContent(report.Content)
 		summary.IsChainValid, summary.Name, summary.Text = err == nil, content.Name, content.Text
+		if err == nil && content.Kind != franking.KindText {
+			summary.Kind = content.Kind.String()
+		}
+		if attachment := content.Attachment; !attachment.IsZero() {
+			summary.Name, summary.FileSHA256 = attachment.Name, fmt.Sprintf("%x", attachment.File.Digest)
+		}
 	}
 	if len(p.Answer) == 0 {
 		return summary, nil

@@ -56,6 +56,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [report-intake](report-intake.md) | Reassembling and answering reports under a flood |
 | [report-priority](report-priority.md) | An anonymous budget for the queue, reopening dismissed cases, and verdicts after a rollback |
 | [joins](joins.md) | Certifying 3 million members with exact use limits |
+| [reported-files](reported-files.md) | Naming a reporter's copy of a file, and reading it only on request |
 | [moderation-rollback](moderation-rollback.md) | Correct verdicts after a rollback or the loss of every disk |
 | [suspension-deltas](suspension-deltas.md) | Publishing sanctions as deltas |
 

@@ -316,11 +316,12 @@ type ReportedMessage struct {
 	Sender string `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	// A franking.ContentKind.
 	Kind uint32 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	// name and text are byte-exact and untrusted: escape them for display.
-	Name          []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Text          []byte `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
-	Round         uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
-	SentUnixMs    uint64 `protobuf:"varint,6,opt,name=sent_unix_ms,json=sentUnixMs,proto3" json:"sent_unix_ms,omitempty"`
+	// name and text are byte-exact and untrusted: escape them for display. With an attachment, they are its name and caption.
+	Name          []byte              `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Text          []byte              `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Round         uint64              `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	SentUnixMs    uint64              `protobuf:"varint,6,opt,name=sent_unix_ms,json=sentUnixMs,proto3" json:"sent_unix_ms,omitempty"`
+	Attachment    *ReportedAttachment `protobuf:"bytes,7,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +398,286 @@ func (x *ReportedMessage) GetSentUnixMs() uint64 {
 	return 0
 }
 
+func (x *ReportedMessage) GetAttachment() *ReportedAttachment {
+	if x != nil {
+		return x.Attachment
+	}
+	return nil
+}
+
+// ReportedAttachment is a franking.Attachment. Its fields are the sender's claims.
+type ReportedAttachment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *ReportedRendition     `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// preview, width, height and placeholder are set only for a photo.
+	Preview       *ReportedRendition `protobuf:"bytes,2,opt,name=preview,proto3" json:"preview,omitempty"`
+	Width         uint32             `protobuf:"varint,3,opt,name=width,proto3" json:"width,omitempty"`
+	Height        uint32             `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Placeholder   []byte             `protobuf:"bytes,5,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
+	DurationMs    uint32             `protobuf:"varint,6,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportedAttachment) Reset() {
+	*x = ReportedAttachment{}
+	mi := &file_hush_v1_console_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportedAttachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportedAttachment) ProtoMessage() {}
+
+func (x *ReportedAttachment) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportedAttachment.ProtoReflect.Descriptor instead.
+func (*ReportedAttachment) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReportedAttachment) GetFile() *ReportedRendition {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ReportedAttachment) GetPreview() *ReportedRendition {
+	if x != nil {
+		return x.Preview
+	}
+	return nil
+}
+
+func (x *ReportedAttachment) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
+}
+
+func (x *ReportedAttachment) GetHeight() uint32 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ReportedAttachment) GetPlaceholder() []byte {
+	if x != nil {
+		return x.Placeholder
+	}
+	return nil
+}
+
+func (x *ReportedAttachment) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+type ReportedRendition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A franking.MediaType.
+	Type uint32 `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Size uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// SHA-256.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportedRendition) Reset() {
+	*x = ReportedRendition{}
+	mi := &file_hush_v1_console_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportedRendition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportedRendition) ProtoMessage() {}
+
+func (x *ReportedRendition) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportedRendition.ProtoReflect.Descriptor instead.
+func (*ReportedRendition) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReportedRendition) GetType() uint32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *ReportedRendition) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ReportedRendition) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type GetCaseFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the case.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsPreview     bool   `protobuf:"varint,2,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCaseFileRequest) Reset() {
+	*x = GetCaseFileRequest{}
+	mi := &file_hush_v1_console_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCaseFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCaseFileRequest) ProtoMessage() {}
+
+func (x *GetCaseFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCaseFileRequest.ProtoReflect.Descriptor instead.
+func (*GetCaseFileRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetCaseFileRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetCaseFileRequest) GetIsPreview() bool {
+	if x != nil {
+		return x.IsPreview
+	}
+	return false
+}
+
+type CaseFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has the rendition's size and digest, or is empty if no such copy was found. Its content is untrusted.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// As in ReportedRendition. data may be of another type.
+	Type uint32 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
+	// The complete copies that were found to have another digest.
+	WrongCopyCount uint32 `protobuf:"varint,3,opt,name=wrong_copy_count,json=wrongCopyCount,proto3" json:"wrong_copy_count,omitempty"`
+	// A shard of the chunk store did not answer, so a copy may exist although data is empty.
+	IsShardUnavailable bool `protobuf:"varint,4,opt,name=is_shard_unavailable,json=isShardUnavailable,proto3" json:"is_shard_unavailable,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CaseFile) Reset() {
+	*x = CaseFile{}
+	mi := &file_hush_v1_console_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaseFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaseFile) ProtoMessage() {}
+
+func (x *CaseFile) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaseFile.ProtoReflect.Descriptor instead.
+func (*CaseFile) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CaseFile) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *CaseFile) GetType() uint32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *CaseFile) GetWrongCopyCount() uint32 {
+	if x != nil {
+		return x.WrongCopyCount
+	}
+	return 0
+}
+
+func (x *CaseFile) GetIsShardUnavailable() bool {
+	if x != nil {
+		return x.IsShardUnavailable
+	}
+	return false
+}
+
 // Case joins all reports of one message.
 type Case struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -437,7 +718,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_hush_v1_console_proto_msgTypes[3]
+	mi := &file_hush_v1_console_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +730,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[3]
+	mi := &file_hush_v1_console_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +743,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Case) GetId() string {
@@ -610,7 +891,7 @@ type HopCommitment struct {
 
 func (x *HopCommitment) Reset() {
 	*x = HopCommitment{}
-	mi := &file_hush_v1_console_proto_msgTypes[4]
+	mi := &file_hush_v1_console_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +903,7 @@ func (x *HopCommitment) String() string {
 func (*HopCommitment) ProtoMessage() {}
 
 func (x *HopCommitment) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[4]
+	mi := &file_hush_v1_console_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +916,7 @@ func (x *HopCommitment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopCommitment.ProtoReflect.Descriptor instead.
 func (*HopCommitment) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HopCommitment) GetFrankingKey() []byte {
@@ -676,7 +957,7 @@ type SenderGroup struct {
 
 func (x *SenderGroup) Reset() {
 	*x = SenderGroup{}
-	mi := &file_hush_v1_console_proto_msgTypes[5]
+	mi := &file_hush_v1_console_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +969,7 @@ func (x *SenderGroup) String() string {
 func (*SenderGroup) ProtoMessage() {}
 
 func (x *SenderGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[5]
+	mi := &file_hush_v1_console_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +982,7 @@ func (x *SenderGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SenderGroup.ProtoReflect.Descriptor instead.
 func (*SenderGroup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SenderGroup) GetFirstCase() *Case {
@@ -749,7 +1030,7 @@ type ListQueueResponse struct {
 
 func (x *ListQueueResponse) Reset() {
 	*x = ListQueueResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[6]
+	mi := &file_hush_v1_console_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +1042,7 @@ func (x *ListQueueResponse) String() string {
 func (*ListQueueResponse) ProtoMessage() {}
 
 func (x *ListQueueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[6]
+	mi := &file_hush_v1_console_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +1055,7 @@ func (x *ListQueueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueueResponse.ProtoReflect.Descriptor instead.
 func (*ListQueueResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListQueueResponse) GetGroups() []*SenderGroup {
@@ -809,7 +1090,7 @@ type ListCasesRequest struct {
 
 func (x *ListCasesRequest) Reset() {
 	*x = ListCasesRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[7]
+	mi := &file_hush_v1_console_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1102,7 @@ func (x *ListCasesRequest) String() string {
 func (*ListCasesRequest) ProtoMessage() {}
 
 func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[7]
+	mi := &file_hush_v1_console_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1115,7 @@ func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesRequest.ProtoReflect.Descriptor instead.
 func (*ListCasesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListCasesRequest) GetPage() *Page {
@@ -882,7 +1163,7 @@ type ListCasesResponse struct {
 
 func (x *ListCasesResponse) Reset() {
 	*x = ListCasesResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[8]
+	mi := &file_hush_v1_console_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1175,7 @@ func (x *ListCasesResponse) String() string {
 func (*ListCasesResponse) ProtoMessage() {}
 
 func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[8]
+	mi := &file_hush_v1_console_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1188,7 @@ func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesResponse.ProtoReflect.Descriptor instead.
 func (*ListCasesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListCasesResponse) GetCases() []*Case {
@@ -933,7 +1214,7 @@ type GetCaseRequest struct {
 
 func (x *GetCaseRequest) Reset() {
 	*x = GetCaseRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[9]
+	mi := &file_hush_v1_console_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1226,7 @@ func (x *GetCaseRequest) String() string {
 func (*GetCaseRequest) ProtoMessage() {}
 
 func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[9]
+	mi := &file_hush_v1_console_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1239,7 @@ func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCaseRequest.ProtoReflect.Descriptor instead.
 func (*GetCaseRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetCaseRequest) GetId() string {
@@ -988,7 +1269,7 @@ type CaseDetail struct {
 
 func (x *CaseDetail) Reset() {
 	*x = CaseDetail{}
-	mi := &file_hush_v1_console_proto_msgTypes[10]
+	mi := &file_hush_v1_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1281,7 @@ func (x *CaseDetail) String() string {
 func (*CaseDetail) ProtoMessage() {}
 
 func (x *CaseDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[10]
+	mi := &file_hush_v1_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1294,7 @@ func (x *CaseDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseDetail.ProtoReflect.Descriptor instead.
 func (*CaseDetail) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CaseDetail) GetCase() *Case {
@@ -1076,7 +1357,7 @@ type ListSuspendedRequest struct {
 
 func (x *ListSuspendedRequest) Reset() {
 	*x = ListSuspendedRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[11]
+	mi := &file_hush_v1_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1369,7 @@ func (x *ListSuspendedRequest) String() string {
 func (*ListSuspendedRequest) ProtoMessage() {}
 
 func (x *ListSuspendedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[11]
+	mi := &file_hush_v1_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1382,7 @@ func (x *ListSuspendedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspendedRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspendedRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListSuspendedRequest) GetPage() *Page {
@@ -1134,7 +1415,7 @@ type SuspendedMember struct {
 
 func (x *SuspendedMember) Reset() {
 	*x = SuspendedMember{}
-	mi := &file_hush_v1_console_proto_msgTypes[12]
+	mi := &file_hush_v1_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1427,7 @@ func (x *SuspendedMember) String() string {
 func (*SuspendedMember) ProtoMessage() {}
 
 func (x *SuspendedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[12]
+	mi := &file_hush_v1_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1440,7 @@ func (x *SuspendedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendedMember.ProtoReflect.Descriptor instead.
 func (*SuspendedMember) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SuspendedMember) GetMember() string {
@@ -1207,7 +1488,7 @@ type ListSuspendedResponse struct {
 
 func (x *ListSuspendedResponse) Reset() {
 	*x = ListSuspendedResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[13]
+	mi := &file_hush_v1_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1500,7 @@ func (x *ListSuspendedResponse) String() string {
 func (*ListSuspendedResponse) ProtoMessage() {}
 
 func (x *ListSuspendedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[13]
+	mi := &file_hush_v1_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1513,7 @@ func (x *ListSuspendedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspendedResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspendedResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListSuspendedResponse) GetMembers() []*SuspendedMember {
@@ -1280,7 +1561,7 @@ type TakeActionRequest struct {
 
 func (x *TakeActionRequest) Reset() {
 	*x = TakeActionRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[14]
+	mi := &file_hush_v1_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1573,7 @@ func (x *TakeActionRequest) String() string {
 func (*TakeActionRequest) ProtoMessage() {}
 
 func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[14]
+	mi := &file_hush_v1_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1586,7 @@ func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeActionRequest.ProtoReflect.Descriptor instead.
 func (*TakeActionRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TakeActionRequest) GetAction() Action {
@@ -1393,7 +1674,7 @@ type ExpectedCase struct {
 
 func (x *ExpectedCase) Reset() {
 	*x = ExpectedCase{}
-	mi := &file_hush_v1_console_proto_msgTypes[15]
+	mi := &file_hush_v1_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1686,7 @@ func (x *ExpectedCase) String() string {
 func (*ExpectedCase) ProtoMessage() {}
 
 func (x *ExpectedCase) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[15]
+	mi := &file_hush_v1_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1699,7 @@ func (x *ExpectedCase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedCase.ProtoReflect.Descriptor instead.
 func (*ExpectedCase) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpectedCase) GetId() string {
@@ -1481,7 +1762,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_hush_v1_console_proto_msgTypes[16]
+	mi := &file_hush_v1_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1774,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[16]
+	mi := &file_hush_v1_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1787,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{16}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditEntry) GetSequence() uint64 {
@@ -1589,7 +1870,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[17]
+	mi := &file_hush_v1_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1882,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[17]
+	mi := &file_hush_v1_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1895,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{17}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListAuditResponse) GetEntries() []*AuditEntry {
@@ -1643,7 +1924,7 @@ type GetIntakeChartRequest struct {
 
 func (x *GetIntakeChartRequest) Reset() {
 	*x = GetIntakeChartRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[18]
+	mi := &file_hush_v1_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1936,7 @@ func (x *GetIntakeChartRequest) String() string {
 func (*GetIntakeChartRequest) ProtoMessage() {}
 
 func (x *GetIntakeChartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[18]
+	mi := &file_hush_v1_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1949,7 @@ func (x *GetIntakeChartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIntakeChartRequest.ProtoReflect.Descriptor instead.
 func (*GetIntakeChartRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{18}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetIntakeChartRequest) GetIntervalMinutes() uint32 {
@@ -1694,7 +1975,7 @@ type IntakeChart struct {
 
 func (x *IntakeChart) Reset() {
 	*x = IntakeChart{}
-	mi := &file_hush_v1_console_proto_msgTypes[19]
+	mi := &file_hush_v1_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1987,7 @@ func (x *IntakeChart) String() string {
 func (*IntakeChart) ProtoMessage() {}
 
 func (x *IntakeChart) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[19]
+	mi := &file_hush_v1_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +2000,7 @@ func (x *IntakeChart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeChart.ProtoReflect.Descriptor instead.
 func (*IntakeChart) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{19}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IntakeChart) GetIntervals() []*IntakeInterval {
@@ -1740,7 +2021,7 @@ type IntakeInterval struct {
 
 func (x *IntakeInterval) Reset() {
 	*x = IntakeInterval{}
-	mi := &file_hush_v1_console_proto_msgTypes[20]
+	mi := &file_hush_v1_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +2033,7 @@ func (x *IntakeInterval) String() string {
 func (*IntakeInterval) ProtoMessage() {}
 
 func (x *IntakeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[20]
+	mi := &file_hush_v1_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +2046,7 @@ func (x *IntakeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeInterval.ProtoReflect.Descriptor instead.
 func (*IntakeInterval) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{20}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IntakeInterval) GetStartUnixMs() uint64 {
@@ -1794,7 +2075,7 @@ type VerifyReportRequest struct {
 
 func (x *VerifyReportRequest) Reset() {
 	*x = VerifyReportRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[21]
+	mi := &file_hush_v1_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2087,7 @@ func (x *VerifyReportRequest) String() string {
 func (*VerifyReportRequest) ProtoMessage() {}
 
 func (x *VerifyReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[21]
+	mi := &file_hush_v1_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2100,7 @@ func (x *VerifyReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReportRequest.ProtoReflect.Descriptor instead.
 func (*VerifyReportRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{21}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VerifyReportRequest) GetReport() []byte {
@@ -1850,7 +2131,7 @@ type VerifyReportResponse struct {
 
 func (x *VerifyReportResponse) Reset() {
 	*x = VerifyReportResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[22]
+	mi := &file_hush_v1_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2143,7 @@ func (x *VerifyReportResponse) String() string {
 func (*VerifyReportResponse) ProtoMessage() {}
 
 func (x *VerifyReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[22]
+	mi := &file_hush_v1_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2156,7 @@ func (x *VerifyReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReportResponse.ProtoReflect.Descriptor instead.
 func (*VerifyReportResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{22}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyReportResponse) GetVerdict() uint32 {
@@ -1922,7 +2203,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_hush_v1_console_proto_msgTypes[23]
+	mi := &file_hush_v1_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2215,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[23]
+	mi := &file_hush_v1_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2228,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{23}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Invite) GetId() string {
@@ -2020,7 +2301,7 @@ type CreateInviteRequest struct {
 
 func (x *CreateInviteRequest) Reset() {
 	*x = CreateInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[24]
+	mi := &file_hush_v1_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2313,7 @@ func (x *CreateInviteRequest) String() string {
 func (*CreateInviteRequest) ProtoMessage() {}
 
 func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[24]
+	mi := &file_hush_v1_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2326,7 @@ func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteRequest.ProtoReflect.Descriptor instead.
 func (*CreateInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{24}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateInviteRequest) GetLabel() string {
@@ -2080,7 +2361,7 @@ type CreateInviteResponse struct {
 
 func (x *CreateInviteResponse) Reset() {
 	*x = CreateInviteResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[25]
+	mi := &file_hush_v1_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2373,7 @@ func (x *CreateInviteResponse) String() string {
 func (*CreateInviteResponse) ProtoMessage() {}
 
 func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[25]
+	mi := &file_hush_v1_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2386,7 @@ func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteResponse.ProtoReflect.Descriptor instead.
 func (*CreateInviteResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{25}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateInviteResponse) GetInvite() *Invite {
@@ -2131,7 +2412,7 @@ type RevokeInviteRequest struct {
 
 func (x *RevokeInviteRequest) Reset() {
 	*x = RevokeInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[26]
+	mi := &file_hush_v1_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2424,7 @@ func (x *RevokeInviteRequest) String() string {
 func (*RevokeInviteRequest) ProtoMessage() {}
 
 func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[26]
+	mi := &file_hush_v1_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2437,7 @@ func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeInviteRequest.ProtoReflect.Descriptor instead.
 func (*RevokeInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{26}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeInviteRequest) GetId() string {
@@ -2181,7 +2462,7 @@ type ListInvitesRequest struct {
 
 func (x *ListInvitesRequest) Reset() {
 	*x = ListInvitesRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[27]
+	mi := &file_hush_v1_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2474,7 @@ func (x *ListInvitesRequest) String() string {
 func (*ListInvitesRequest) ProtoMessage() {}
 
 func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[27]
+	mi := &file_hush_v1_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2487,7 @@ func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvitesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{27}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListInvitesRequest) GetSize() uint32 {
@@ -2247,7 +2528,7 @@ type ListInvitesResponse struct {
 
 func (x *ListInvitesResponse) Reset() {
 	*x = ListInvitesResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[28]
+	mi := &file_hush_v1_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2540,7 @@ func (x *ListInvitesResponse) String() string {
 func (*ListInvitesResponse) ProtoMessage() {}
 
 func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[28]
+	mi := &file_hush_v1_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2553,7 @@ func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvitesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{28}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListInvitesResponse) GetInvites() []*Invite {
@@ -2304,7 +2585,7 @@ type Moderator struct {
 
 func (x *Moderator) Reset() {
 	*x = Moderator{}
-	mi := &file_hush_v1_console_proto_msgTypes[29]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2597,7 @@ func (x *Moderator) String() string {
 func (*Moderator) ProtoMessage() {}
 
 func (x *Moderator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[29]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2610,7 @@ func (x *Moderator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moderator.ProtoReflect.Descriptor instead.
 func (*Moderator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{29}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Moderator) GetName() string {
@@ -2370,7 +2651,7 @@ type AddModeratorResponse struct {
 
 func (x *AddModeratorResponse) Reset() {
 	*x = AddModeratorResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[30]
+	mi := &file_hush_v1_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2663,7 @@ func (x *AddModeratorResponse) String() string {
 func (*AddModeratorResponse) ProtoMessage() {}
 
 func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[30]
+	mi := &file_hush_v1_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2676,7 @@ func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddModeratorResponse.ProtoReflect.Descriptor instead.
 func (*AddModeratorResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{30}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddModeratorResponse) GetCredential() string {
@@ -2414,7 +2695,7 @@ type RevokeModeratorRequest struct {
 
 func (x *RevokeModeratorRequest) Reset() {
 	*x = RevokeModeratorRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[31]
+	mi := &file_hush_v1_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2707,7 @@ func (x *RevokeModeratorRequest) String() string {
 func (*RevokeModeratorRequest) ProtoMessage() {}
 
 func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[31]
+	mi := &file_hush_v1_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2720,7 @@ func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeModeratorRequest.ProtoReflect.Descriptor instead.
 func (*RevokeModeratorRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{31}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevokeModeratorRequest) GetName() string {
@@ -2458,7 +2739,7 @@ type ListModeratorsResponse struct {
 
 func (x *ListModeratorsResponse) Reset() {
 	*x = ListModeratorsResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2751,7 @@ func (x *ListModeratorsResponse) String() string {
 func (*ListModeratorsResponse) ProtoMessage() {}
 
 func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2764,7 @@ func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModeratorsResponse.ProtoReflect.Descriptor instead.
 func (*ListModeratorsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListModeratorsResponse) GetModerators() []*Moderator {
@@ -2503,7 +2784,7 @@ type SetContactRequest struct {
 
 func (x *SetContactRequest) Reset() {
 	*x = SetContactRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[33]
+	mi := &file_hush_v1_console_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2796,7 @@ func (x *SetContactRequest) String() string {
 func (*SetContactRequest) ProtoMessage() {}
 
 func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[33]
+	mi := &file_hush_v1_console_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2809,7 @@ func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetContactRequest.ProtoReflect.Descriptor instead.
 func (*SetContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetContactRequest) GetText() string {
@@ -2553,7 +2834,7 @@ type KeyBackup struct {
 
 func (x *KeyBackup) Reset() {
 	*x = KeyBackup{}
-	mi := &file_hush_v1_console_proto_msgTypes[34]
+	mi := &file_hush_v1_console_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2846,7 @@ func (x *KeyBackup) String() string {
 func (*KeyBackup) ProtoMessage() {}
 
 func (x *KeyBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[34]
+	mi := &file_hush_v1_console_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2859,7 @@ func (x *KeyBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBackup.ProtoReflect.Descriptor instead.
 func (*KeyBackup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{34}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyBackup) GetCode() string {
@@ -2621,7 +2902,7 @@ type ImportBatch struct {
 
 func (x *ImportBatch) Reset() {
 	*x = ImportBatch{}
-	mi := &file_hush_v1_console_proto_msgTypes[35]
+	mi := &file_hush_v1_console_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2914,7 @@ func (x *ImportBatch) String() string {
 func (*ImportBatch) ProtoMessage() {}
 
 func (x *ImportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[35]
+	mi := &file_hush_v1_console_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2927,7 @@ func (x *ImportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatch.ProtoReflect.Descriptor instead.
 func (*ImportBatch) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{35}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ImportBatch) GetImportId() uint64 {
@@ -2690,7 +2971,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x0eintake_unix_ms\x18\b \x01(\x04R\fintakeUnixMs\x12\x18\n" +
 	"\acontact\x18\t \x01(\tR\acontact\x12#\n" +
 	"\rlacks_witness\x18\n" +
-	" \x01(\bR\flacksWitness\"\x9d\x01\n" +
+	" \x01(\bR\flacksWitness\"\xda\x01\n" +
 	"\x0fReportedMessage\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
@@ -2698,7 +2979,31 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\fR\x04text\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12 \n" +
 	"\fsent_unix_ms\x18\x06 \x01(\x04R\n" +
-	"sentUnixMs\"\xd1\x05\n" +
+	"sentUnixMs\x12;\n" +
+	"\n" +
+	"attachment\x18\a \x01(\v2\x1b.hush.v1.ReportedAttachmentR\n" +
+	"attachment\"\xeb\x01\n" +
+	"\x12ReportedAttachment\x12.\n" +
+	"\x04file\x18\x01 \x01(\v2\x1a.hush.v1.ReportedRenditionR\x04file\x124\n" +
+	"\apreview\x18\x02 \x01(\v2\x1a.hush.v1.ReportedRenditionR\apreview\x12\x14\n" +
+	"\x05width\x18\x03 \x01(\rR\x05width\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\rR\x06height\x12 \n" +
+	"\vplaceholder\x18\x05 \x01(\fR\vplaceholder\x12\x1f\n" +
+	"\vduration_ms\x18\x06 \x01(\rR\n" +
+	"durationMs\"S\n" +
+	"\x11ReportedRendition\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"C\n" +
+	"\x12GetCaseFileRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"is_preview\x18\x02 \x01(\bR\tisPreview\"\x8e\x01\n" +
+	"\bCaseFile\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\rR\x04type\x12(\n" +
+	"\x10wrong_copy_count\x18\x03 \x01(\rR\x0ewrongCopyCount\x120\n" +
+	"\x14is_shard_unavailable\x18\x04 \x01(\bR\x12isShardUnavailable\"\xd1\x05\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.hush.v1.ReportedMessageR\amessage\x12(\n" +
@@ -2885,13 +3190,15 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\vACTION_WARN\x10\x02\x12\x12\n" +
 	"\x0eACTION_SUSPEND\x10\x03\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x04\x12\x13\n" +
-	"\x0fACTION_ESCALATE\x10\x052\xd3\t\n" +
+	"\x0fACTION_ESCALATE\x10\x052\x92\n" +
+	"\n" +
 	"\x11ModerationConsole\x12=\n" +
 	"\n" +
 	"GetSummary\x12\x16.google.protobuf.Empty\x1a\x17.hush.v1.ConsoleSummary\x126\n" +
 	"\tListQueue\x12\r.hush.v1.Page\x1a\x1a.hush.v1.ListQueueResponse\x12B\n" +
 	"\tListCases\x12\x19.hush.v1.ListCasesRequest\x1a\x1a.hush.v1.ListCasesResponse\x127\n" +
-	"\aGetCase\x12\x17.hush.v1.GetCaseRequest\x1a\x13.hush.v1.CaseDetail\x12@\n" +
+	"\aGetCase\x12\x17.hush.v1.GetCaseRequest\x1a\x13.hush.v1.CaseDetail\x12=\n" +
+	"\vGetCaseFile\x12\x1b.hush.v1.GetCaseFileRequest\x1a\x11.hush.v1.CaseFile\x12@\n" +
 	"\n" +
 	"TakeAction\x12\x1a.hush.v1.TakeActionRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
 	"\rListSuspended\x12\x1d.hush.v1.ListSuspendedRequest\x1a\x1e.hush.v1.ListSuspendedResponse\x126\n" +
@@ -2924,123 +3231,132 @@ func file_hush_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_hush_v1_console_proto_goTypes = []any{
 	(CaseState)(0),                 // 0: hush.v1.CaseState
 	(Action)(0),                    // 1: hush.v1.Action
 	(*Page)(nil),                   // 2: hush.v1.Page
 	(*ConsoleSummary)(nil),         // 3: hush.v1.ConsoleSummary
 	(*ReportedMessage)(nil),        // 4: hush.v1.ReportedMessage
-	(*Case)(nil),                   // 5: hush.v1.Case
-	(*HopCommitment)(nil),          // 6: hush.v1.HopCommitment
-	(*SenderGroup)(nil),            // 7: hush.v1.SenderGroup
-	(*ListQueueResponse)(nil),      // 8: hush.v1.ListQueueResponse
-	(*ListCasesRequest)(nil),       // 9: hush.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),      // 10: hush.v1.ListCasesResponse
-	(*GetCaseRequest)(nil),         // 11: hush.v1.GetCaseRequest
-	(*CaseDetail)(nil),             // 12: hush.v1.CaseDetail
-	(*ListSuspendedRequest)(nil),   // 13: hush.v1.ListSuspendedRequest
-	(*SuspendedMember)(nil),        // 14: hush.v1.SuspendedMember
-	(*ListSuspendedResponse)(nil),  // 15: hush.v1.ListSuspendedResponse
-	(*TakeActionRequest)(nil),      // 16: hush.v1.TakeActionRequest
-	(*ExpectedCase)(nil),           // 17: hush.v1.ExpectedCase
-	(*AuditEntry)(nil),             // 18: hush.v1.AuditEntry
-	(*ListAuditResponse)(nil),      // 19: hush.v1.ListAuditResponse
-	(*GetIntakeChartRequest)(nil),  // 20: hush.v1.GetIntakeChartRequest
-	(*IntakeChart)(nil),            // 21: hush.v1.IntakeChart
-	(*IntakeInterval)(nil),         // 22: hush.v1.IntakeInterval
-	(*VerifyReportRequest)(nil),    // 23: hush.v1.VerifyReportRequest
-	(*VerifyReportResponse)(nil),   // 24: hush.v1.VerifyReportResponse
-	(*Invite)(nil),                 // 25: hush.v1.Invite
-	(*CreateInviteRequest)(nil),    // 26: hush.v1.CreateInviteRequest
-	(*CreateInviteResponse)(nil),   // 27: hush.v1.CreateInviteResponse
-	(*RevokeInviteRequest)(nil),    // 28: hush.v1.RevokeInviteRequest
-	(*ListInvitesRequest)(nil),     // 29: hush.v1.ListInvitesRequest
-	(*ListInvitesResponse)(nil),    // 30: hush.v1.ListInvitesResponse
-	(*Moderator)(nil),              // 31: hush.v1.Moderator
-	(*AddModeratorResponse)(nil),   // 32: hush.v1.AddModeratorResponse
-	(*RevokeModeratorRequest)(nil), // 33: hush.v1.RevokeModeratorRequest
-	(*ListModeratorsResponse)(nil), // 34: hush.v1.ListModeratorsResponse
-	(*SetContactRequest)(nil),      // 35: hush.v1.SetContactRequest
-	(*KeyBackup)(nil),              // 36: hush.v1.KeyBackup
-	(*ImportBatch)(nil),            // 37: hush.v1.ImportBatch
-	(*MemberStanding)(nil),         // 38: hush.v1.MemberStanding
-	(*emptypb.Empty)(nil),          // 39: google.protobuf.Empty
+	(*ReportedAttachment)(nil),     // 5: hush.v1.ReportedAttachment
+	(*ReportedRendition)(nil),      // 6: hush.v1.ReportedRendition
+	(*GetCaseFileRequest)(nil),     // 7: hush.v1.GetCaseFileRequest
+	(*CaseFile)(nil),               // 8: hush.v1.CaseFile
+	(*Case)(nil),                   // 9: hush.v1.Case
+	(*HopCommitment)(nil),          // 10: hush.v1.HopCommitment
+	(*SenderGroup)(nil),            // 11: hush.v1.SenderGroup
+	(*ListQueueResponse)(nil),      // 12: hush.v1.ListQueueResponse
+	(*ListCasesRequest)(nil),       // 13: hush.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),      // 14: hush.v1.ListCasesResponse
+	(*GetCaseRequest)(nil),         // 15: hush.v1.GetCaseRequest
+	(*CaseDetail)(nil),             // 16: hush.v1.CaseDetail
+	(*ListSuspendedRequest)(nil),   // 17: hush.v1.ListSuspendedRequest
+	(*SuspendedMember)(nil),        // 18: hush.v1.SuspendedMember
+	(*ListSuspendedResponse)(nil),  // 19: hush.v1.ListSuspendedResponse
+	(*TakeActionRequest)(nil),      // 20: hush.v1.TakeActionRequest
+	(*ExpectedCase)(nil),           // 21: hush.v1.ExpectedCase
+	(*AuditEntry)(nil),             // 22: hush.v1.AuditEntry
+	(*ListAuditResponse)(nil),      // 23: hush.v1.ListAuditResponse
+	(*GetIntakeChartRequest)(nil),  // 24: hush.v1.GetIntakeChartRequest
+	(*IntakeChart)(nil),            // 25: hush.v1.IntakeChart
+	(*IntakeInterval)(nil),         // 26: hush.v1.IntakeInterval
+	(*VerifyReportRequest)(nil),    // 27: hush.v1.VerifyReportRequest
+	(*VerifyReportResponse)(nil),   // 28: hush.v1.VerifyReportResponse
+	(*Invite)(nil),                 // 29: hush.v1.Invite
+	(*CreateInviteRequest)(nil),    // 30: hush.v1.CreateInviteRequest
+	(*CreateInviteResponse)(nil),   // 31: hush.v1.CreateInviteResponse
+	(*RevokeInviteRequest)(nil),    // 32: hush.v1.RevokeInviteRequest
+	(*ListInvitesRequest)(nil),     // 33: hush.v1.ListInvitesRequest
+	(*ListInvitesResponse)(nil),    // 34: hush.v1.ListInvitesResponse
+	(*Moderator)(nil),              // 35: hush.v1.Moderator
+	(*AddModeratorResponse)(nil),   // 36: hush.v1.AddModeratorResponse
+	(*RevokeModeratorRequest)(nil), // 37: hush.v1.RevokeModeratorRequest
+	(*ListModeratorsResponse)(nil), // 38: hush.v1.ListModeratorsResponse
+	(*SetContactRequest)(nil),      // 39: hush.v1.SetContactRequest
+	(*KeyBackup)(nil),              // 40: hush.v1.KeyBackup
+	(*ImportBatch)(nil),            // 41: hush.v1.ImportBatch
+	(*MemberStanding)(nil),         // 42: hush.v1.MemberStanding
+	(*emptypb.Empty)(nil),          // 43: google.protobuf.Empty
 }
 var file_hush_v1_console_proto_depIdxs = []int32{
-	31, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
-	4,  // 1: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
-	0,  // 2: hush.v1.Case.state:type_name -> hush.v1.CaseState
-	5,  // 3: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
-	38, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
-	5,  // 5: hush.v1.SenderGroup.first_open_case:type_name -> hush.v1.Case
-	7,  // 6: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
-	2,  // 7: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
-	0,  // 8: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
-	5,  // 9: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
-	5,  // 10: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
-	6,  // 11: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
-	38, // 12: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
-	18, // 13: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
-	25, // 14: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
-	2,  // 15: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
-	38, // 16: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
-	18, // 17: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
-	25, // 18: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
-	14, // 19: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
-	1,  // 20: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
-	17, // 21: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
-	38, // 22: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
-	0,  // 23: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
-	18, // 24: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
-	22, // 25: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
-	4,  // 26: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
-	6,  // 27: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
-	25, // 28: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
-	25, // 29: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	31, // 30: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	37, // 31: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
-	39, // 32: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	2,  // 33: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
-	9,  // 34: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	11, // 35: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	16, // 36: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	13, // 37: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 38: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	20, // 39: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	23, // 40: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	26, // 41: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	28, // 42: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	29, // 43: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	31, // 44: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	33, // 45: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	35, // 46: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	39, // 47: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	39, // 48: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	36, // 49: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 50: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	8,  // 51: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	10, // 52: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	12, // 53: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	39, // 54: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	15, // 55: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	19, // 56: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	21, // 57: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	24, // 58: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	27, // 59: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	39, // 60: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	30, // 61: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	32, // 62: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	39, // 63: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	39, // 64: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	34, // 65: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	36, // 66: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	39, // 67: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	50, // [50:68] is the sub-list for method output_type
-	32, // [32:50] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	35, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
+	5,  // 1: hush.v1.ReportedMessage.attachment:type_name -> hush.v1.ReportedAttachment
+	6,  // 2: hush.v1.ReportedAttachment.file:type_name -> hush.v1.ReportedRendition
+	6,  // 3: hush.v1.ReportedAttachment.preview:type_name -> hush.v1.ReportedRendition
+	4,  // 4: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
+	0,  // 5: hush.v1.Case.state:type_name -> hush.v1.CaseState
+	9,  // 6: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
+	42, // 7: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
+	9,  // 8: hush.v1.SenderGroup.first_open_case:type_name -> hush.v1.Case
+	11, // 9: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
+	2,  // 10: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
+	0,  // 11: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
+	9,  // 12: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
+	9,  // 13: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
+	10, // 14: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
+	42, // 15: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
+	22, // 16: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
+	29, // 17: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
+	2,  // 18: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
+	42, // 19: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	22, // 20: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
+	29, // 21: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
+	18, // 22: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
+	1,  // 23: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
+	21, // 24: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
+	42, // 25: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
+	0,  // 26: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
+	22, // 27: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
+	26, // 28: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
+	4,  // 29: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
+	10, // 30: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
+	29, // 31: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
+	29, // 32: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
+	35, // 33: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	41, // 34: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
+	43, // 35: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	2,  // 36: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
+	13, // 37: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	15, // 38: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	7,  // 39: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
+	20, // 40: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	17, // 41: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 42: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	24, // 43: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	27, // 44: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	30, // 45: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	32, // 46: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	33, // 47: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	35, // 48: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	37, // 49: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	39, // 50: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	43, // 51: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	43, // 52: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	40, // 53: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 54: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	12, // 55: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	14, // 56: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	16, // 57: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	8,  // 58: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
+	43, // 59: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	19, // 60: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	23, // 61: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	25, // 62: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	28, // 63: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	31, // 64: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	43, // 65: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	34, // 66: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	36, // 67: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	43, // 68: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	43, // 69: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	38, // 70: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	40, // 71: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	43, // 72: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	54, // [54:73] is the sub-list for method output_type
+	35, // [35:54] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }
@@ -3049,14 +3365,14 @@ func file_hush_v1_console_proto_init() {
 		return
 	}
 	file_hush_v1_moderation_proto_init()
-	file_hush_v1_console_proto_msgTypes[7].OneofWrappers = []any{}
+	file_hush_v1_console_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_console_proto_rawDesc), len(file_hush_v1_console_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -55,6 +55,7 @@ type ModerationCommand struct {
 	//	*ModerationCommand_RunTimers_
 	//	*ModerationCommand_ResolveHeartbeatGap
 	//	*ModerationCommand_MergePages_
+	//	*ModerationCommand_RetainFile_
 	Command       isModerationCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -301,6 +302,15 @@ func (x *ModerationCommand) GetMergePages() *ModerationCommand_MergePages {
 	return nil
 }
 
+func (x *ModerationCommand) GetRetainFile() *ModerationCommand_RetainFile {
+	if x != nil {
+		if x, ok := x.Command.(*ModerationCommand_RetainFile_); ok {
+			return x.RetainFile
+		}
+	}
+	return nil
+}
+
 type isModerationCommand_Command interface {
 	isModerationCommand_Command()
 }
@@ -380,6 +390,10 @@ type ModerationCommand_MergePages_ struct {
 	MergePages *ModerationCommand_MergePages `protobuf:"bytes,50,opt,name=merge_pages,json=mergePages,proto3,oneof"`
 }
 
+type ModerationCommand_RetainFile_ struct {
+	RetainFile *ModerationCommand_RetainFile `protobuf:"bytes,51,opt,name=retain_file,json=retainFile,proto3,oneof"`
+}
+
 func (*ModerationCommand_AddRatchets_) isModerationCommand_Command() {}
 
 func (*ModerationCommand_PublishKeys_) isModerationCommand_Command() {}
@@ -415,6 +429,8 @@ func (*ModerationCommand_RunTimers_) isModerationCommand_Command() {}
 func (*ModerationCommand_ResolveHeartbeatGap) isModerationCommand_Command() {}
 
 func (*ModerationCommand_MergePages_) isModerationCommand_Command() {}
+
+func (*ModerationCommand_RetainFile_) isModerationCommand_Command() {}
 
 // Ratchet is the state of a hash ratchet at one epoch.
 type Ratchet struct {
@@ -679,8 +695,10 @@ type ModerationTotals struct {
 	KeyLossUnixMs uint64 `protobuf:"varint,50,opt,name=key_loss_unix_ms,json=keyLossUnixMs,proto3" json:"key_loss_unix_ms,omitempty"`
 	// suspension_version after the last change of a page.
 	PageChangeVersion uint64 `protobuf:"varint,60,opt,name=page_change_version,json=pageChangeVersion,proto3" json:"page_change_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sum of the retained files' sizes, in bytes.
+	RetainedSize  uint64 `protobuf:"varint,61,opt,name=retained_size,json=retainedSize,proto3" json:"retained_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ModerationTotals) Reset() {
@@ -828,6 +846,13 @@ func (x *ModerationTotals) GetKeyLossUnixMs() uint64 {
 func (x *ModerationTotals) GetPageChangeVersion() uint64 {
 	if x != nil {
 		return x.PageChangeVersion
+	}
+	return 0
+}
+
+func (x *ModerationTotals) GetRetainedSize() uint64 {
+	if x != nil {
+		return x.RetainedSize
 	}
 	return 0
 }
@@ -1231,6 +1256,59 @@ func (x *SenderQueueEntry) GetQueueKey() []byte {
 	return nil
 }
 
+// RetainFile holds the file or the preview of a case.
+type ModerationCommand_RetainFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CaseId        string                 `protobuf:"bytes,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModerationCommand_RetainFile) Reset() {
+	*x = ModerationCommand_RetainFile{}
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModerationCommand_RetainFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModerationCommand_RetainFile) ProtoMessage() {}
+
+func (x *ModerationCommand_RetainFile) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModerationCommand_RetainFile.ProtoReflect.Descriptor instead.
+func (*ModerationCommand_RetainFile) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *ModerationCommand_RetainFile) GetCaseId() string {
+	if x != nil {
+		return x.CaseId
+	}
+	return ""
+}
+
+func (x *ModerationCommand_RetainFile) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // MergePages holds the rows of the entry's pages that a rollback has lost, under the entry's versions.
 type ModerationCommand_MergePages struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1241,7 +1319,7 @@ type ModerationCommand_MergePages struct {
 
 func (x *ModerationCommand_MergePages) Reset() {
 	*x = ModerationCommand_MergePages{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1331,7 @@ func (x *ModerationCommand_MergePages) String() string {
 func (*ModerationCommand_MergePages) ProtoMessage() {}
 
 func (x *ModerationCommand_MergePages) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1344,7 @@ func (x *ModerationCommand_MergePages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_MergePages.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_MergePages) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 0}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *ModerationCommand_MergePages) GetPages() []*SuspensionPage {
@@ -1287,7 +1365,7 @@ type ModerationCommand_RunTimers struct {
 
 func (x *ModerationCommand_RunTimers) Reset() {
 	*x = ModerationCommand_RunTimers{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1377,7 @@ func (x *ModerationCommand_RunTimers) String() string {
 func (*ModerationCommand_RunTimers) ProtoMessage() {}
 
 func (x *ModerationCommand_RunTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1390,7 @@ func (x *ModerationCommand_RunTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_RunTimers.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_RunTimers) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 1}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *ModerationCommand_RunTimers) GetIsAfterStart() bool {
@@ -1338,7 +1416,7 @@ type ModerationCommand_AddRatchets struct {
 
 func (x *ModerationCommand_AddRatchets) Reset() {
 	*x = ModerationCommand_AddRatchets{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1428,7 @@ func (x *ModerationCommand_AddRatchets) String() string {
 func (*ModerationCommand_AddRatchets) ProtoMessage() {}
 
 func (x *ModerationCommand_AddRatchets) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1441,7 @@ func (x *ModerationCommand_AddRatchets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AddRatchets.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AddRatchets) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 2}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *ModerationCommand_AddRatchets) GetRatchets() []*Ratchet {
@@ -1423,7 +1501,7 @@ type ModerationCommand_PublishKeys struct {
 
 func (x *ModerationCommand_PublishKeys) Reset() {
 	*x = ModerationCommand_PublishKeys{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1513,7 @@ func (x *ModerationCommand_PublishKeys) String() string {
 func (*ModerationCommand_PublishKeys) ProtoMessage() {}
 
 func (x *ModerationCommand_PublishKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1526,7 @@ func (x *ModerationCommand_PublishKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_PublishKeys.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_PublishKeys) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 3}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *ModerationCommand_PublishKeys) GetHop() Operator {
@@ -1492,7 +1570,7 @@ type ModerationCommand_Expire struct {
 
 func (x *ModerationCommand_Expire) Reset() {
 	*x = ModerationCommand_Expire{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1582,7 @@ func (x *ModerationCommand_Expire) String() string {
 func (*ModerationCommand_Expire) ProtoMessage() {}
 
 func (x *ModerationCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1595,7 @@ func (x *ModerationCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Expire.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 4}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *ModerationCommand_Expire) GetEpoch() uint64 {
@@ -1550,7 +1628,7 @@ type ModerationCommand_Certify struct {
 
 func (x *ModerationCommand_Certify) Reset() {
 	*x = ModerationCommand_Certify{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1640,7 @@ func (x *ModerationCommand_Certify) String() string {
 func (*ModerationCommand_Certify) ProtoMessage() {}
 
 func (x *ModerationCommand_Certify) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1653,7 @@ func (x *ModerationCommand_Certify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Certify.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Certify) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 5}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *ModerationCommand_Certify) GetJoins() []*ModerationCommand_Join {
@@ -1596,7 +1674,7 @@ type ModerationCommand_Join struct {
 
 func (x *ModerationCommand_Join) Reset() {
 	*x = ModerationCommand_Join{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1686,7 @@ func (x *ModerationCommand_Join) String() string {
 func (*ModerationCommand_Join) ProtoMessage() {}
 
 func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1699,7 @@ func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Join.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Join) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 6}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 7}
 }
 
 func (x *ModerationCommand_Join) GetInviteId() string {
@@ -1654,7 +1732,7 @@ type ModerationCommand_FileReports struct {
 
 func (x *ModerationCommand_FileReports) Reset() {
 	*x = ModerationCommand_FileReports{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1744,7 @@ func (x *ModerationCommand_FileReports) String() string {
 func (*ModerationCommand_FileReports) ProtoMessage() {}
 
 func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1757,7 @@ func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_FileReports.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_FileReports) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 7}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 8}
 }
 
 func (x *ModerationCommand_FileReports) GetReports() []*FiledReport {
@@ -1704,7 +1782,7 @@ type ModerationCommand_AdvanceCursor struct {
 
 func (x *ModerationCommand_AdvanceCursor) Reset() {
 	*x = ModerationCommand_AdvanceCursor{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1794,7 @@ func (x *ModerationCommand_AdvanceCursor) String() string {
 func (*ModerationCommand_AdvanceCursor) ProtoMessage() {}
 
 func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1807,7 @@ func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AdvanceCursor.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AdvanceCursor) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 8}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 9}
 }
 
 func (x *ModerationCommand_AdvanceCursor) GetShard() uint32 {
@@ -1776,7 +1854,7 @@ type ModerationCommand_Deliveries struct {
 
 func (x *ModerationCommand_Deliveries) Reset() {
 	*x = ModerationCommand_Deliveries{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1866,7 @@ func (x *ModerationCommand_Deliveries) String() string {
 func (*ModerationCommand_Deliveries) ProtoMessage() {}
 
 func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1879,7 @@ func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Deliveries.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Deliveries) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 9}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 10}
 }
 
 func (x *ModerationCommand_Deliveries) GetDeliveries() []*ResolutionDelivery {
@@ -1821,7 +1899,7 @@ type ModerationCommand_AddModerator struct {
 
 func (x *ModerationCommand_AddModerator) Reset() {
 	*x = ModerationCommand_AddModerator{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[22]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1911,7 @@ func (x *ModerationCommand_AddModerator) String() string {
 func (*ModerationCommand_AddModerator) ProtoMessage() {}
 
 func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[22]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1924,7 @@ func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AddModerator.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AddModerator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 10}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 11}
 }
 
 func (x *ModerationCommand_AddModerator) GetModerator() *Moderator {
@@ -1867,7 +1945,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xfd\x14\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\x82\x16\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1898,7 +1976,13 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x124\n" +
 	"\x15resolve_heartbeat_gap\x18) \x01(\x04H\x00R\x13resolveHeartbeatGap\x12H\n" +
 	"\vmerge_pages\x182 \x01(\v2%.hush.v1.ModerationCommand.MergePagesH\x00R\n" +
-	"mergePages\x1a;\n" +
+	"mergePages\x12H\n" +
+	"\vretain_file\x183 \x01(\v2%.hush.v1.ModerationCommand.RetainFileH\x00R\n" +
+	"retainFile\x1a9\n" +
+	"\n" +
+	"RetainFile\x12\x17\n" +
+	"\acase_id\x18\x01 \x01(\tR\x06caseId\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x1a;\n" +
 	"\n" +
 	"MergePages\x12-\n" +
 	"\x05pages\x18\x01 \x03(\v2\x17.hush.v1.SuspensionPageR\x05pages\x1a1\n" +
@@ -1962,7 +2046,7 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"CaseSender\x12\x17\n" +
 	"\acase_id\x18\x01 \x01(\fR\x06caseId\x12\x1d\n" +
 	"\n" +
-	"member_key\x18\x02 \x01(\fR\tmemberKey\"\xe9\x05\n" +
+	"member_key\x18\x02 \x01(\fR\tmemberKey\"\x8e\x06\n" +
 	"\x10ModerationTotals\x12\x1f\n" +
 	"\vfloor_epoch\x18\x01 \x01(\x04R\n" +
 	"floorEpoch\x12%\n" +
@@ -1984,7 +2068,8 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x11gap_start_unix_ms\x18* \x01(\x04R\x0egapStartUnixMs\x12%\n" +
 	"\x0fgap_end_unix_ms\x18+ \x01(\x04R\fgapEndUnixMs\x12'\n" +
 	"\x10key_loss_unix_ms\x182 \x01(\x04R\rkeyLossUnixMs\x12.\n" +
-	"\x13page_change_version\x18< \x01(\x04R\x11pageChangeVersion\"q\n" +
+	"\x13page_change_version\x18< \x01(\x04R\x11pageChangeVersion\x12#\n" +
+	"\rretained_size\x18= \x01(\x04R\fretainedSize\"q\n" +
 	"\x10EpochDirectories\x12*\n" +
 	"\bhop_keys\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x121\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"K\n" +
@@ -2028,7 +2113,7 @@ func file_hush_v1_moderation_state_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_state_proto_rawDescData
 }
 
-var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*ModerationCommand)(nil),               // 0: hush.v1.ModerationCommand
 	(*Ratchet)(nil),                         // 1: hush.v1.Ratchet
@@ -2042,77 +2127,79 @@ var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*CaseReporter)(nil),                    // 9: hush.v1.CaseReporter
 	(*ResolutionDelivery)(nil),              // 10: hush.v1.ResolutionDelivery
 	(*SenderQueueEntry)(nil),                // 11: hush.v1.SenderQueueEntry
-	(*ModerationCommand_MergePages)(nil),    // 12: hush.v1.ModerationCommand.MergePages
-	(*ModerationCommand_RunTimers)(nil),     // 13: hush.v1.ModerationCommand.RunTimers
-	(*ModerationCommand_AddRatchets)(nil),   // 14: hush.v1.ModerationCommand.AddRatchets
-	(*ModerationCommand_PublishKeys)(nil),   // 15: hush.v1.ModerationCommand.PublishKeys
-	(*ModerationCommand_Expire)(nil),        // 16: hush.v1.ModerationCommand.Expire
-	(*ModerationCommand_Certify)(nil),       // 17: hush.v1.ModerationCommand.Certify
-	(*ModerationCommand_Join)(nil),          // 18: hush.v1.ModerationCommand.Join
-	(*ModerationCommand_FileReports)(nil),   // 19: hush.v1.ModerationCommand.FileReports
-	(*ModerationCommand_AdvanceCursor)(nil), // 20: hush.v1.ModerationCommand.AdvanceCursor
-	(*ModerationCommand_Deliveries)(nil),    // 21: hush.v1.ModerationCommand.Deliveries
-	(*ModerationCommand_AddModerator)(nil),  // 22: hush.v1.ModerationCommand.AddModerator
-	(*Moderator)(nil),                       // 23: hush.v1.Moderator
-	(*SuspensionList)(nil),                  // 24: hush.v1.SuspensionList
-	(*TakeActionRequest)(nil),               // 25: hush.v1.TakeActionRequest
-	(*Invite)(nil),                          // 26: hush.v1.Invite
-	(*AuditEntry)(nil),                      // 27: hush.v1.AuditEntry
-	(*Signed)(nil),                          // 28: hush.v1.Signed
-	(*Case)(nil),                            // 29: hush.v1.Case
-	(*CaseDetail)(nil),                      // 30: hush.v1.CaseDetail
-	(*ReportAnswer)(nil),                    // 31: hush.v1.ReportAnswer
-	(*SuspensionPage)(nil),                  // 32: hush.v1.SuspensionPage
-	(*ImportBatch)(nil),                     // 33: hush.v1.ImportBatch
-	(Operator)(0),                           // 34: hush.v1.Operator
-	(*Directory)(nil),                       // 35: hush.v1.Directory
-	(*IntakeInterval)(nil),                  // 36: hush.v1.IntakeInterval
+	(*ModerationCommand_RetainFile)(nil),    // 12: hush.v1.ModerationCommand.RetainFile
+	(*ModerationCommand_MergePages)(nil),    // 13: hush.v1.ModerationCommand.MergePages
+	(*ModerationCommand_RunTimers)(nil),     // 14: hush.v1.ModerationCommand.RunTimers
+	(*ModerationCommand_AddRatchets)(nil),   // 15: hush.v1.ModerationCommand.AddRatchets
+	(*ModerationCommand_PublishKeys)(nil),   // 16: hush.v1.ModerationCommand.PublishKeys
+	(*ModerationCommand_Expire)(nil),        // 17: hush.v1.ModerationCommand.Expire
+	(*ModerationCommand_Certify)(nil),       // 18: hush.v1.ModerationCommand.Certify
+	(*ModerationCommand_Join)(nil),          // 19: hush.v1.ModerationCommand.Join
+	(*ModerationCommand_FileReports)(nil),   // 20: hush.v1.ModerationCommand.FileReports
+	(*ModerationCommand_AdvanceCursor)(nil), // 21: hush.v1.ModerationCommand.AdvanceCursor
+	(*ModerationCommand_Deliveries)(nil),    // 22: hush.v1.ModerationCommand.Deliveries
+	(*ModerationCommand_AddModerator)(nil),  // 23: hush.v1.ModerationCommand.AddModerator
+	(*Moderator)(nil),                       // 24: hush.v1.Moderator
+	(*SuspensionList)(nil),                  // 25: hush.v1.SuspensionList
+	(*TakeActionRequest)(nil),               // 26: hush.v1.TakeActionRequest
+	(*Invite)(nil),                          // 27: hush.v1.Invite
+	(*AuditEntry)(nil),                      // 28: hush.v1.AuditEntry
+	(*Signed)(nil),                          // 29: hush.v1.Signed
+	(*Case)(nil),                            // 30: hush.v1.Case
+	(*CaseDetail)(nil),                      // 31: hush.v1.CaseDetail
+	(*ReportAnswer)(nil),                    // 32: hush.v1.ReportAnswer
+	(*SuspensionPage)(nil),                  // 33: hush.v1.SuspensionPage
+	(*ImportBatch)(nil),                     // 34: hush.v1.ImportBatch
+	(Operator)(0),                           // 35: hush.v1.Operator
+	(*Directory)(nil),                       // 36: hush.v1.Directory
+	(*IntakeInterval)(nil),                  // 37: hush.v1.IntakeInterval
 }
 var file_hush_v1_moderation_state_proto_depIdxs = []int32{
-	23, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
-	14, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
-	15, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
-	16, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
-	17, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
-	24, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
-	19, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
-	20, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
-	21, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
-	25, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
-	26, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
-	22, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
-	27, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
-	13, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
-	12, // 14: hush.v1.ModerationCommand.merge_pages:type_name -> hush.v1.ModerationCommand.MergePages
-	1,  // 15: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
-	4,  // 16: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
-	4,  // 17: hush.v1.StagedSenders.case_senders:type_name -> hush.v1.CaseSender
-	28, // 18: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
-	28, // 19: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
-	29, // 20: hush.v1.FiledReport.case:type_name -> hush.v1.Case
-	9,  // 21: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
-	30, // 22: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
-	31, // 23: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
-	9,  // 24: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
-	32, // 25: hush.v1.ModerationCommand.MergePages.pages:type_name -> hush.v1.SuspensionPage
-	1,  // 26: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
-	4,  // 27: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
-	33, // 28: hush.v1.ModerationCommand.AddRatchets.batch:type_name -> hush.v1.ImportBatch
-	34, // 29: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
-	28, // 30: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
-	35, // 31: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
-	28, // 32: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
-	18, // 33: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
-	8,  // 34: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
-	7,  // 35: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
-	36, // 36: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
-	10, // 37: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
-	23, // 38: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	24, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
+	15, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
+	16, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
+	17, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
+	18, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
+	25, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
+	20, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
+	21, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
+	22, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
+	26, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
+	27, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
+	23, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
+	28, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
+	14, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
+	13, // 14: hush.v1.ModerationCommand.merge_pages:type_name -> hush.v1.ModerationCommand.MergePages
+	12, // 15: hush.v1.ModerationCommand.retain_file:type_name -> hush.v1.ModerationCommand.RetainFile
+	1,  // 16: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
+	4,  // 17: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
+	4,  // 18: hush.v1.StagedSenders.case_senders:type_name -> hush.v1.CaseSender
+	29, // 19: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
+	29, // 20: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
+	30, // 21: hush.v1.FiledReport.case:type_name -> hush.v1.Case
+	9,  // 22: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
+	31, // 23: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
+	32, // 24: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
+	9,  // 25: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
+	33, // 26: hush.v1.ModerationCommand.MergePages.pages:type_name -> hush.v1.SuspensionPage
+	1,  // 27: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
+	4,  // 28: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
+	34, // 29: hush.v1.ModerationCommand.AddRatchets.batch:type_name -> hush.v1.ImportBatch
+	35, // 30: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
+	29, // 31: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
+	36, // 32: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
+	29, // 33: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
+	19, // 34: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
+	8,  // 35: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
+	7,  // 36: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
+	37, // 37: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
+	10, // 38: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
+	24, // 39: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_state_proto_init() }
@@ -2143,15 +2230,16 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_RunTimers_)(nil),
 		(*ModerationCommand_ResolveHeartbeatGap)(nil),
 		(*ModerationCommand_MergePages_)(nil),
+		(*ModerationCommand_RetainFile_)(nil),
 	}
-	file_hush_v1_moderation_state_proto_msgTypes[16].OneofWrappers = []any{}
+	file_hush_v1_moderation_state_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_state_proto_rawDesc), len(file_hush_v1_moderation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

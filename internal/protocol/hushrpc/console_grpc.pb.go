@@ -25,6 +25,7 @@ const (
 	ModerationConsole_ListQueue_FullMethodName       = "/hush.v1.ModerationConsole/ListQueue"
 	ModerationConsole_ListCases_FullMethodName       = "/hush.v1.ModerationConsole/ListCases"
 	ModerationConsole_GetCase_FullMethodName         = "/hush.v1.ModerationConsole/GetCase"
+	ModerationConsole_GetCaseFile_FullMethodName     = "/hush.v1.ModerationConsole/GetCaseFile"
 	ModerationConsole_TakeAction_FullMethodName      = "/hush.v1.ModerationConsole/TakeAction"
 	ModerationConsole_ListSuspended_FullMethodName   = "/hush.v1.ModerationConsole/ListSuspended"
 	ModerationConsole_ListAudit_FullMethodName       = "/hush.v1.ModerationConsole/ListAudit"
@@ -54,6 +55,8 @@ type ModerationConsoleClient interface {
 	ListQueue(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListQueueResponse, error)
 	ListCases(ctx context.Context, in *ListCasesRequest, opts ...grpc.CallOption) (*ListCasesResponse, error)
 	GetCase(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*CaseDetail, error)
+	// Returns the file or the preview of a case, from the first reporter's copy that matches its digest.
+	GetCaseFile(ctx context.Context, in *GetCaseFileRequest, opts ...grpc.CallOption) (*CaseFile, error)
 	// Applies to all of the request's cases, or to none.
 	TakeAction(ctx context.Context, in *TakeActionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Lists the suspended members, ordered by fingerprint.
@@ -120,6 +123,16 @@ func (c *moderationConsoleClient) GetCase(ctx context.Context, in *GetCaseReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CaseDetail)
 	err := c.cc.Invoke(ctx, ModerationConsole_GetCase_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *moderationConsoleClient) GetCaseFile(ctx context.Context, in *GetCaseFileRequest, opts ...grpc.CallOption) (*CaseFile, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CaseFile)
+	err := c.cc.Invoke(ctx, ModerationConsole_GetCaseFile_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -279,6 +292,8 @@ type ModerationConsoleServer interface {
 	ListQueue(context.Context, *Page) (*ListQueueResponse, error)
 	ListCases(context.Context, *ListCasesRequest) (*ListCasesResponse, error)
 	GetCase(context.Context, *GetCaseRequest) (*CaseDetail, error)
+	// Returns the file or the preview of a case, from the first reporter's copy that matches its digest.
+	GetCaseFile(context.Context, *GetCaseFileRequest) (*CaseFile, error)
 	// Applies to all of the request's cases, or to none.
 	TakeAction(context.Context, *TakeActionRequest) (*emptypb.Empty, error)
 	// Lists the suspended members, ordered by fingerprint.
@@ -322,6 +337,9 @@ func (UnimplementedModerationConsoleServer) ListCases(context.Context, *ListCase
 }
 func (UnimplementedModerationConsoleServer) GetCase(context.Context, *GetCaseRequest) (*CaseDetail, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCase not implemented")
+}
+func (UnimplementedModerationConsoleServer) GetCaseFile(context.Context, *GetCaseFileRequest) (*CaseFile, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCaseFile not implemented")
 }
 func (UnimplementedModerationConsoleServer) TakeAction(context.Context, *TakeActionRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method TakeAction not implemented")
@@ -454,6 +472,24 @@ func _ModerationConsole_GetCase_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ModerationConsoleServer).GetCase(ctx, req.(*GetCaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ModerationConsole_GetCaseFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCaseFileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModerationConsoleServer).GetCaseFile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModerationConsole_GetCaseFile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModerationConsoleServer).GetCaseFile(ctx, req.(*GetCaseFileRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -732,6 +768,10 @@ var ModerationConsole_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCase",
 			Handler:    _ModerationConsole_GetCase_Handler,
+		},
+		{
+			MethodName: "GetCaseFile",
+			Handler:    _ModerationConsole_GetCaseFile_Handler,
 		},
 		{
 			MethodName: "TakeAction",

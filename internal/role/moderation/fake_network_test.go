@@ -35,9 +35,10 @@ import (
 // an in-memory mailbox accepts any record.
 type fakeNetwork struct {
 	*testCluster
-	chain   *frankingtest.Chain
-	mailbox fakeMailbox
-	entry   fakeEntry
+	chain      *frankingtest.Chain
+	mailbox    fakeMailbox
+	entry      fakeEntry
+	chunkStore fakeChunkStore
 	// initialDisks holds copies of moderation's disks from before its first start.
 	initialDisks string
 	environments sync.Map
@@ -69,6 +70,7 @@ func (n *fakeNetwork) buildRoles(env *role.Environment) ([]role.Role, error) {
 		hushrpc.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation), &n.entry)
 	case directory.Mailbox:
 		hushrpc.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
+		hushrpc.RegisterReportCopiesServer(env.Server.AllowCallers(directory.Moderation), &n.chunkStore)
 		hushrpc.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
 		hushrpc.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Moderation), fakeDecisions{env: env, mailbox: &n.mailbox})
 	case directory.Moderation:

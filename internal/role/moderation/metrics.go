@@ -44,6 +44,8 @@ func (m *Moderation) registerMetrics() {
 		})
 	registerGauge("hush_moderation_overdue_cases", "Unresolved cases past their due date.",
 		func(view *state.View) uint64 { return view.Summarize(administrator, m.getNowUnixMs()).OverdueCount })
+	registerGauge("hush_moderation_retained_file_bytes", "Size of the files that are retained for overdue cases. The limit is 4 GiB.",
+		func(view *state.View) uint64 { return view.Totals.RetainedSize })
 	registerGauge("hush_moderation_key_floor_epoch", "The first epoch whose opening keys are not erased.",
 		func(view *state.View) uint64 { return view.Totals.FloorEpoch })
 }

@@ -82,12 +82,14 @@ type Moderation struct {
 	merger               listMerger
 	checkpointKey        []byte
 	checkpoints          checkpointQueue
+	fileSearches         *semaphore.Weighted
 }
 
 // New starts the replica and registers its services.
 func New(env *role.Environment) (*Moderation, error) {
 	m := &Moderation{env: env, issuer: ratelimit.NewIssuer(env.IdentityKey.Seed()), recovered: make(chan struct{}), revocationsRecovered: make(chan struct{})}
 	m.merger.slot, m.checkpointKey = semaphore.NewWeighted(1), suspensionlist.DeriveCheckpointKey(env.IdentityKey.Seed())
+	m.fileSearches = semaphore.NewWeighted(maxConcurrentSearches)
 	m.keys.Store(&loadedKeys{cache: keyring.NewCache(nil)})
 	var err error
 	m.group, err = env.StartGroup(role.ControlGroup, state.Version, func(stateDirectory string) (_ replica.StateMachine, err error) {
@@ -142,6 +144,7 @@ func (m *Moderation) runLeaderTasks(ctx context.Context) {
 	tasks.Go(func() { m.env.RepeatStep(ctx, "run timers", pollWork(timerInterval, m.runTimers)) })
 	tasks.Go(func() { m.env.RepeatStep(ctx, "expire old state", pollWork(expiryInterval, m.expireState)) })
 	tasks.Go(func() { m.env.RepeatStep(ctx, "open sealed keys", pollWork(expiryInterval, m.importSealedKeys)) })
+	tasks.Go(func() { m.env.RepeatStep(ctx, "retain overdue files", m.retainOverdueFiles) })
 	tasks.Wait()
 }
 

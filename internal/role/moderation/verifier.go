@@ -220,10 +220,11 @@ func (f *finding) formatCaseID() string { return hex.EncodeToString(f.MessageID[
 func (f *finding) describeMessage(network *directory.Network) *hushpb.ReportedMessage {
 	message := &hushpb.ReportedMessage{
 		Kind:       uint32(f.Content.Kind),
-		Name:       []byte(f.Content.Name),
+		Name:       []byte(f.Content.Name + f.Content.Attachment.Name), // At most one is set.
 		Text:       []byte(f.Content.Text),
 		Round:      f.messageRound,
 		SentUnixMs: convertRoundToUnixMs(network, f.messageRound),
+		Attachment: describeAttachment(f.Content.Attachment),
 	}
 	if f.Verdict == franking.VerdictVerified {
 		message.Sender = franking.FormatFingerprint(f.Sender)

@@ -2,6 +2,7 @@ package modcli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -70,9 +71,15 @@ func newCasesCommand() *cobra.Command {
 }
 
 func newShowCommand() *cobra.Command {
-	return addExactFlag(newConsoleCommand("show CASE", "Show a case: its text, five commitments and history", `show "$CASE_ID" --exact`, func(i invocation) error {
+	const example = "show \"$CASE_ID\" --exact\nshow \"$CASE_ID\" --save-attachment photo.jpg"
+	var attachmentPath, previewPath string
+	command := newConsoleCommand("show CASE", "Show a case: its text, five commitments and history", example, func(i invocation) error {
 		detail, err := i.GetCase(i.ctx, &hushpb.GetCaseRequest{Id: i.arguments[0]})
 		if err != nil {
+			return err
+		}
+		if err := errors.Join(i.saveRendition(attachmentPath, &hushpb.GetCaseFileRequest{Id: detail.Case.Id}),
+			i.saveRendition(previewPath, &hushpb.GetCaseFileRequest{Id: detail.Case.Id, IsPreview: true})); err != nil {
 			return err
 		}
 		view := struct {
@@ -95,7 +102,10 @@ func newShowCommand() *cobra.Command {
 			}
 			view.writeEvidence(i.command, output, view.Commitments)
 		})
-	}))
+	})
+	command.Flags().StringVar(&attachmentPath, "save-attachment", "", "write the reported file to this `path`. It may be harmful")
+	command.Flags().StringVar(&previewPath, "save-preview", "", "write the reported photo's preview to this `path`")
+	return addExactFlag(command)
 }
 
 func newActionCommands() (commands []*cobra.Command) {

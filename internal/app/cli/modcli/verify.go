@@ -109,6 +109,10 @@ func checkProof(command *cobra.Command, arguments []string) error {
 		if summary.Verdict == franking.VerdictRejected.String() {
 			fmt.Fprintln(output, "Warning\tmoderation signed a false rejection")
 		}
-		writeContent(command, output, summary.Name, summary.Text)
+		fmt.Fprintf(output, "Kind\t%s\n", cmp.Or(summary.Kind, franking.KindText.String()))
+		if summary.FileSHA256 != "" {
+			fmt.Fprintf(output, "Attachment\tSHA-256 %s\n", summary.FileSHA256)
+		}
+		writeContent(command, output, summary.Kind, summary.Name, summary.Text)
 	})
 }

@@ -31,8 +31,9 @@ type messageView struct {
 	Name   string `json:"name,omitempty"`
 	Text   string `json:"text"`
 	// TextBase64 is set if Text is invalid UTF-8, which a JSON string cannot hold.
-	TextBase64 []byte    `json:"text_base64,omitempty"`
-	SentAt     time.Time `json:"sent_at,omitzero"`
+	TextBase64 []byte          `json:"text_base64,omitempty"`
+	SentAt     time.Time       `json:"sent_at,omitzero"`
+	Attachment *attachmentView `json:"attachment,omitempty"`
 }
 
 func presentMessage(message *hushpb.ReportedMessage) (view messageView) {
@@ -42,6 +43,7 @@ func presentMessage(message *hushpb.ReportedMessage) (view messageView) {
 	view = messageView{
 		Sender: message.Sender, Kind: franking.ContentKind(message.Kind).String(),
 		Name: string(message.Name), Text: string(message.Text), SentAt: convertTime(message.SentUnixMs),
+		Attachment: presentAttachment(message.Attachment),
 	}
 	view.TextBase64 = getInvalidText(message.Text)
 	return view
@@ -65,6 +67,11 @@ func (m messageView) formatSender() string { return cmp.Or(m.Sender, "(entry fau
 
 func (m messageView) formatExcerpt() string {
 	text := strings.Join(strings.Fields(safetext.RenderLines(m.Name, "")+" "+safetext.RenderLines(safetext.Compact(m.Text), "")), " ")
+	if m.Attachment != nil {
+		text = "[" + m.Attachment.Type + "] " + text
+	} else if m.Kind != franking.KindText.String() {
+		text = "[" + m.Kind + "] " + text
+	}
 	if utf8.RuneCountInString(text) > maxExcerptLength {
 		text = fmt.Sprintf("%.*s…", maxExcerptLength, text)
 	}
@@ -76,7 +83,8 @@ func (m messageView) writeEvidence(command *cobra.Command, output io.Writer, com
 	for index, commitment := range commitments {
 		fmt.Fprintf(output, "Hop %d\tverified, root %s\n", index+1, commitment.Root)
 	}
-	writeContent(command, output, m.Name, m.Text)
+	m.Attachment.writeRenditions(output)
+	writeContent(command, output, m.Kind, m.Name, m.Text)
 }
 
 // addExactFlag adds the flag that writeContent reads.
@@ -85,13 +93,20 @@ func addExactFlag(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-func writeContent(command *cobra.Command, output io.Writer, name, text string) {
+func writeContent(command *cobra.Command, output io.Writer, kind, name, text string) {
 	render := func(text, indent string) string { return safetext.RenderLines(safetext.Compact(text), indent) }
 	if isExact, _ := command.Flags().GetBool("exact"); isExact {
 		render = safetext.EscapeExactly
 	}
 	if name != "" {
 		fmt.Fprintf(output, "Name\t%s\n", render(name, textIndent))
+	}
+	if poll, err := franking.ParsePoll(text); kind == franking.KindPoll.String() && err == nil {
+		fmt.Fprintf(output, "Question\n%s%s\n", textIndent, render(poll.Question, textIndent))
+		for index, option := range poll.Options {
+			fmt.Fprintf(output, "Option %d\n%s%s\n", index+1, textIndent, render(option, textIndent))
+		}
+		return
 	}
 	fmt.Fprintf(output, "Text\n%s%s\n", textIndent, render(text, textIndent))
 }

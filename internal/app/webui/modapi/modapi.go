@@ -23,7 +23,7 @@ import (
 const (
 	// callTimeout outlasts a leader election.
 	callTimeout = 8 * time.Second
-	// searchTimeout outlasts a scan of all cases.
+	// searchTimeout outlasts a scan of all cases, or of all copies of a file.
 	searchTimeout = 30 * time.Second
 )
 
@@ -35,6 +35,7 @@ func New(console hushrpc.ModerationConsoleClient) http.Handler {
 		"listQueue":      forwardCall(console.ListQueue),
 		"listCases":      forwardCall(console.ListCases),
 		"getCase":        forwardCall(console.GetCase),
+		"getCaseFile":    newFileMethod(console),
 		"takeAction":     forwardCall(console.TakeAction),
 		"listAudit":      forwardCall(console.ListAudit),
 		"getIntakeChart": forwardCall(console.GetIntakeChart),
@@ -51,7 +52,7 @@ func New(console hushrpc.ModerationConsoleClient) http.Handler {
 		"listModerators":  forwardCall(console.ListModerators),
 	} {
 		timeout := callTimeout
-		if name == "listCases" {
+		if name == "listCases" || name == "getCaseFile" {
 			timeout = searchTimeout
 		}
 		routes.HandleFunc("POST /api/"+name, func(writer http.ResponseWriter, request *http.Request) {
@@ -64,23 +65,35 @@ func New(console hushrpc.ModerationConsoleClient) http.Handler {
 }
 
 func forwardCall[Request, Response proto.Message](call func(context.Context, Request, ...grpc.CallOption) (Response, error)) webui.Method {
-	return newMethod(func(ctx context.Context, request *http.Request) (proto.Message, error) {
-		var arguments Request
-		arguments = arguments.ProtoReflect().New().Interface().(Request)
-		if err := apicall.ReadArguments(request.Body, func(body []byte) error { return protojson.Unmarshal(body, arguments) }); err != nil {
-			return nil, err
-		}
-		return call(ctx, arguments, modclient.FailFast{})
+	return newMethod(func(_ context.Context, request *http.Request) (proto.Message, error) {
+		return callWithArguments(request, call)
 	})
+}
+
+func callWithArguments[Request, Response proto.Message](
+	request *http.Request, call func(context.Context, Request, ...grpc.CallOption) (Response, error),
+) (response Response, _ error) {
+	var arguments Request
+	arguments = arguments.ProtoReflect().New().Interface().(Request)
+	if err := apicall.ReadArguments(request.Body, func(body []byte) error { return protojson.Unmarshal(body, arguments) }); err != nil {
+		return response, err
+	}
+	return call(request.Context(), arguments, modclient.FailFast{})
+}
+
+// convertStatus gives the page the code of a gRPC status. err must not be nil.
+func convertStatus(err error) error {
+	if refusal, isStatus := status.FromError(err); isStatus {
+		return apicall.NewError(refusal.Code().String(), err)
+	}
+	return err
 }
 
 func newMethod(call func(context.Context, *http.Request) (proto.Message, error)) webui.Method {
 	return func(request *http.Request) (any, error) {
 		response, err := call(request.Context(), request)
-		if refusal, isStatus := status.FromError(err); !isStatus {
-			return nil, err
-		} else if err != nil {
-			return nil, apicall.NewError(refusal.Code().String(), err)
+		if err != nil {
+			return nil, convertStatus(err)
 		}
 		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(response)
 		return json.RawMessage(encoded), err

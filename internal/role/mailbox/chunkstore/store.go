@@ -97,6 +97,7 @@ func New(config Config) *Store {
 	}
 	s.metrics = newMetrics(s)
 	hushrpc.RegisterChunkStoreServer(env.Server.AllowCallers(directory.Mailbox), service{Store: s})
+	hushrpc.RegisterReportCopiesServer(env.Server.AllowCallers(directory.Moderation), reportCopyService{Store: s})
 	return s
 }
 

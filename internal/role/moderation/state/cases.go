@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 
@@ -99,7 +100,8 @@ func (t *transaction) fileReports(reports []*hushpb.FiledReport) {
 func (t *transaction) fileReport(report *hushpb.FiledReport) {
 	t.spendToken(report)
 	filed, storedAnswer := report.Case, t.findStoredAnswer(report.Reporter)
-	switch previous := t.findCase(filed.Id); {
+	previous := t.findCase(filed.Id)
+	switch {
 	case t.isReporterResolved(previous, report.Reporter, storedAnswer):
 	case previous != nil && storedAnswer == nil && t.wasFiledByEarlierVersion(report):
 		return
@@ -121,6 +123,7 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 	}
 	if storedAnswer == nil {
 		t.storeAnswer(report.Reporter, 0)
+		t.recordCopySeed(cmp.Or(previous, filed), report)
 	}
 }
 
@@ -228,6 +231,7 @@ func (t *transaction) deleteClosedCases(beforeUnixMs uint64) {
 		t.replaceCase(closed, nil)
 		t.deleteAnsweredReporters(closed)
 		t.deleteCopyKey(closed)
+		t.deleteFiles(closed)
 		t.deleteKey(buildEvidenceKey(closed))
 		if deletedCount++; deletedCount == maxDeletedCases {
 			return

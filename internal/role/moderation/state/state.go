@@ -90,6 +90,8 @@ func (t *transaction) executeCommand() error {
 		t.mergePages(command.MergePages.Pages)
 	case *hushpb.ModerationCommand_FileReports_:
 		t.fileReports(command.FileReports.Reports)
+	case *hushpb.ModerationCommand_RetainFile_:
+		t.retainFile(command.RetainFile)
 	case *hushpb.ModerationCommand_AdvanceCursor_:
 		return t.advanceCursor(command.AdvanceCursor)
 	case *hushpb.ModerationCommand_ConfirmDeliveries:

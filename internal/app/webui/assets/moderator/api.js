@@ -13,7 +13,21 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   escalated_count: Uint64, open_count: Uint64, closed_count: Uint64, overdue_count: Uint64, member_count: Uint64,
  * }} Summary
  */
-/** @typedef {{sender: string, kind: number, name: Bytes, text: Bytes, round: Uint64, sent_unix_ms: Uint64}} ReportedMessage */
+/** @typedef {{type: number, size: number, digest: Bytes}} ReportedRendition */
+/**
+ * @typedef {{
+ *   file: ReportedRendition, preview: ReportedRendition | null, width: number, height: number, placeholder: Bytes, duration_ms: number,
+ * }} ReportedAttachment
+ */
+/**
+ * @typedef {{
+ *   sender: string, kind: number, name: Bytes, text: Bytes, round: Uint64, sent_unix_ms: Uint64, attachment: ReportedAttachment | null,
+ * }} ReportedMessage
+ */
+/**
+ * checked_type is the MIME type under which data is safe to display, or ''.
+ * @typedef {{data: Bytes | null, checked_type: string, wrong_copy_count: number, is_shard_unavailable: boolean}} CaseFile
+ */
 /**
  * @typedef {{
  *   id: string, message: ReportedMessage, state: 'CASE_STATE_ESCALATED' | 'CASE_STATE_OPEN' | 'CASE_STATE_CLOSED',
@@ -45,6 +59,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   listQueue: [Page, Paged & {groups: SenderGroup[]}],
  *   listCases: [CaseFilter & {page: Page}, Paged & {cases: Case[]}],
  *   getCase: [{id: string}, CaseDetail],
+ *   getCaseFile: [{id: string, is_preview: boolean}, CaseFile],
  *   takeAction: [{action: string, case_ids?: string[], expected_cases?: ExpectedCase[], member?: string,
  *     amended_case_id?: string, revoked_invite_id?: string, expected_standing?: Partial<Standing>, note: string, reason: number}, {}],
  *   listSuspended: [{page: Page, member_prefix?: string}, Paged & {members: SuspendedMember[]}],

@@ -9,10 +9,11 @@ import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { canActOnCase, isSenior, renderActionButton } from './actions.js';
 import { callMethod } from './api.js';
+import { renderAttachmentFiles, selectAttachment } from './attachment.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
 import { renderAdmittingInvite } from './invites.js';
 import {
-  formatAction, formatCount, formatTimeDistance, isClosed, kindLabels, reasonLabels, renderCaseBadges, renderExcerpt, renderSender,
+  formatAction, formatCount, formatTimeDistance, getKindLabel, isClosed, reasonLabels, renderCaseBadges, renderExcerpt, renderSender,
   renderStanding,
 } from './labels.js';
 import { Pager } from './pager.js';
@@ -56,6 +57,7 @@ export async function loadSelectedCase(listRows) {
   if (state.route.caseId === undefined) replaceRoute({ caseId: listRows()?.[0]?.id });
   await selection.loadResponse();
   if (selection.response !== undefined && listRows() && !findListedDetail(listRows())) replaceRoute({ caseId: '' });
+  selectAttachment(getSelectedCase());
   await senderCases.loadPage();
 }
 
@@ -69,12 +71,13 @@ export function renderSelectedCase(rows) {
   const others = senderCases.items?.filter(({ id }) => id !== selected.id) ?? [];
   const pagerControls = senderCases.renderControls();
   return h('article', { key: selected.id, class: 'card stack case' },
-    h('div', { class: 'row wrap' }, h('h2', { class: 'grow', tabIndex: -1 }, `Reported ${kindLabels[message.kind]?.toLowerCase()}`),
+    h('div', { class: 'row wrap' }, h('h2', { class: 'grow', tabIndex: -1 }, `Reported ${getKindLabel(message).toLowerCase()}`),
       renderCaseBadges(selected)),
     h('div', { class: 'stack compact case-actions' },
       renderDefinitions([['Sender', [renderSender(message), ' ', renderStanding(standing)]]]),
       renderActions(detail)),
     renderReportedText(message),
+    renderAttachmentFiles(selected),
     renderDefinitions([
       ['Sent', formatTime(Number(message.sent_unix_ms))],
       ['Reported', `${formatTimeDistance(selected.reported_unix_ms)} ago · ${formatCount(selected.report_count, 'report')}`],

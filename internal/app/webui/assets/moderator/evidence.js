@@ -4,13 +4,21 @@ import { renderBadge, renderDefinitions } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatBytes, renderEvidence } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { renderAttachmentSummary } from './attachment.js';
 /** @import { Commitment, ReportedMessage } from './api.js' */
 
+/** franking.KindPoll. */
+const pollKind = 9;
+
 /** @param {ReportedMessage} message */
-export function renderReportedText({ name, text }) {
+export function renderReportedText({ kind, name, text, attachment }) {
+  if (kind === pollKind) { // Its first line is the question, and each other one is an option.
+    return atob(text).split('\n').map((line, index) => renderEvidence(btoa(line), index > 0 ? `Option ${index}` : 'Question'));
+  }
   return [
-    name && renderEvidence(name, 'Name in the request'),
-    text && renderEvidence(text),
+    attachment && renderAttachmentSummary(attachment),
+    name && renderEvidence(name, attachment ? 'File name' : 'Name in the request'),
+    text && renderEvidence(text, attachment ? 'Caption' : undefined),
   ];
 }
 

@@ -7,7 +7,7 @@ import { h } from '../shared/vendor/preact.js';
 import { getCurrentTime, openView } from './store.js';
 /** @import { Tone } from '../shared/controls.js' */
 /** @import { Content } from '../shared/vendor/preact.js' */
-/** @import { Case, ReportedMessage, Standing } from './api.js' */
+/** @import { Case, ReportedAttachment, ReportedMessage, Standing } from './api.js' */
 
 /** @type {Record<number, [string, Tone]>} By reportwire.Category. */
 const categories = { 1: ['Other', 'neutral'], 2: ['Spam', 'neutral'], 3: ['Harassment', 'warning'], 4: ['Threat', 'danger'] };
@@ -15,8 +15,12 @@ const categories = { 1: ['Other', 'neutral'], 2: ['Spam', 'neutral'], 3: ['Haras
 export const reasonLabels = { 0: 'Breaking this network’s rules', 2: 'Spam', 3: 'Harassment', 4: 'Threats' };
 /** By reportwire.Resolution. */
 const resolutionLabels = ['', 'Dismissed', 'Closed with a warning', 'Closed with a suspension'];
-/** By franking.ContentKind. */
-export const kindLabels = ['', 'Message', 'Member name', 'Group name', 'Request'];
+/** @type {Record<number, string>} By franking.ContentKind. */
+const kindLabels = {
+  1: 'Message', 2: 'Member name', 3: 'Group name', 4: 'Request', 7: 'Edited message', 8: 'Reaction', 9: 'Poll', 10: 'Group description',
+};
+/** @type {Record<number, string>} By franking.MediaType. */
+const mediaLabels = { 1: 'Photo', 2: 'Voice note', 3: 'Voice note', 4: 'Voice note' };
 /** By franking.Verdict. Index 0 is a report that could not be decrypted. */
 export const verdictLabels = ['Unreadable', 'Verified', 'Rejected', 'Expired', 'Unavailable', 'Entry fault'];
 
@@ -26,6 +30,16 @@ export const verdictLabels = ['Unreadable', 'Verified', 'Rejected', 'Expired', '
  */
 export function formatCount(count, noun) {
   return `${Number(count).toLocaleString('en')} ${noun}${Number(count) === 1 ? '' : 's'}`;
+}
+
+/** @param {ReportedAttachment} attachment */
+export function getAttachmentLabel({ file }) {
+  return mediaLabels[file.type] ?? 'File';
+}
+
+/** @param {ReportedMessage} message */
+export function getKindLabel({ kind, attachment }) {
+  return attachment ? getAttachmentLabel(attachment) : kindLabels[kind] ?? 'Content';
 }
 
 /** @param {string} unixMs */
@@ -79,8 +93,9 @@ export function renderSender({ sender }) {
 }
 
 /** @param {ReportedMessage} message Its text is cut by the style sheet: the first characters may be invisible, or displayed last. */
-export function renderExcerpt({ name, text }) {
-  return [name && [renderEncodedText(name), text && ': '], renderEncodedText(text)];
+export function renderExcerpt(message) {
+  const { name, text } = message, label = getKindLabel(message);
+  return [label !== 'Message' && renderBadge(label), name && [renderEncodedText(name), text && ': '], renderEncodedText(text)];
 }
 
 /**

@@ -6,7 +6,7 @@ import { renderPage } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { verifyFile } from './api.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
-import { kindLabels, renderSender, verdictLabels } from './labels.js';
+import { getKindLabel, renderSender, verdictLabels } from './labels.js';
 import { state } from './store.js';
 /** @import { Verification } from './api.js' */
 /** @import { View } from './store.js' */
@@ -67,7 +67,7 @@ function renderVerification({ verdict, message, commitments }) {
     message ? [
       renderReportedText(message),
       renderDefinitions([['Sender', renderSender(message)], ['Sent', formatTime(Number(message.sent_unix_ms))],
-        ['Type', kindLabels[message.kind]]]),
+        ['Type', getKindLabel(message)]]),
       renderCommitments(message, commitments),
     ] : h('p', {}, explanations[verdict]));
 }
