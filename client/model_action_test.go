@@ -203,6 +203,11 @@ func (w *modelWorld) applyAction(action modelAction) {
 			o.hasRestricted = true
 		}
 
+	case "describe":
+		w.describeGroup(actor, action.parameter)
+	case "togglePin":
+		w.togglePin(actor, action.parameter)
+
 	case "flood": // The backlog lets a change overtake the posts.
 		if findModelConversation(actor, o.groupID).State == ConversationActive {
 			w.recordCall(nil, "%v floods the group", getModelName(actor))

@@ -510,6 +510,7 @@ func (o *modelOracle) checkSettledMembers() {
 	}
 	if o.isEveryoneOnline() {
 		o.checkGroup()
+		o.checkPins()
 		o.checkTimers()
 		clear(o.isChanging)
 	}

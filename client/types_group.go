@@ -51,7 +51,9 @@ type GroupChange struct {
 	Kind GroupChangeKind `json:"kind"`
 	// Member is the fingerprint of the member to add, remove or update.
 	Member string `json:"member,omitempty"`
-	// IsEnabled is the argument of ChangeSetAdmin and ChangeSetAnnouncementOnly.
+	// MessageID is the post of a ChangePin.
+	MessageID string `json:"message_id,omitempty"`
+	// IsEnabled is the argument of ChangeSetAdmin, ChangeSetAnnouncementOnly and ChangePin.
 	IsEnabled bool             `json:"is_enabled,omitempty"`
 	State     GroupChangeState `json:"state"`
 	Cause     FailureCause     `json:"cause,omitempty"`

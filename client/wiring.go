@@ -31,7 +31,8 @@ func (c *Client) wireComponents() {
 		&c.outbox, &c.composer, &c.reports, &c.contacts, &c.groupannounce, &c.grouprepair, &c.groupintents)
 	c.groupjoins.Wire(env, &c.conversations, &c.messages, &c.requests, &c.verifier, &c.readers, &c.links,
 		&c.readpolicy, &c.outbox, &c.composer, &c.groupannounce, &c.grouprepair, &c.groupintents, &c.groupchanges)
-	c.inbox.Wire(env, &c.conversations, &c.messages, &c.requests, &c.verifier, &c.links, &c.outbox, &c.contacts, &c.groupjoins)
+	c.inbox.Wire(env, &c.conversations, &c.messages, &c.requests, &c.verifier, &c.links, &c.outbox, &c.contacts, &c.groupannounce,
+		&c.groupjoins)
 	c.accountsync.Wire(env, &c.conversations, &c.messages, &c.requests, &c.resends, &c.readers, &c.links, &c.readpolicy,
 		&c.outbox, &c.contacts, &c.groupintents, &c.inbox)
 	c.sender.Wire(env, &c.conversations, &c.messages, &c.outbox, &c.composer, &c.contacts, &c.groupannounce, &c.groupintents, &c.accountsync)

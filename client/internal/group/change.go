@@ -61,7 +61,12 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 	if (s.IsGuarded() || len(change.Guard) > 0) && !isGuardValid(change.Guard, roster) {
 		return nil, ErrInvalid
 	}
-	next := &State{Version: s.Version + 1, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster}
+	next := &State{Version: s.Version + 1, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster, Pins: s.Pins}
+	if change.Pins != nil {
+		if next.Pins, ok = parsePins(change.Pins); !ok {
+			return nil, ErrInvalid
+		}
+	}
 	next.guard, next.subgroups = change.Guard, subgroups
 	ownIndex := findIndex(roster, memberKey)
 	if ownIndex < 0 || roster[ownIndex].AuthorKey != franking.DerivePublicKey(authorSeed) {

@@ -56,6 +56,8 @@ type State struct {
 	IsAnnouncementOnly bool
 	// Roster has distinct member keys and at least one admin.
 	Roster []Member
+	// Pins is in the order of pinning.
+	Pins []Pin
 
 	guard         []byte
 	hasWrongKey   bool
@@ -125,7 +127,7 @@ func encodePostStatement(groupID []byte, memberKey [32]byte, payload []byte) []b
 func (s *State) EncodeSnapshot() []byte {
 	return hushpb.Marshal(&hushpb.GroupSnapshot{
 		Version: s.Version, Key: s.Key[:], IsAnnouncementOnly: s.IsAnnouncementOnly, Roster: encodeRoster(s.Roster), Guard: s.guard,
-		Subgroups: s.subgroups,
+		Subgroups: s.subgroups, Pins: EncodePins(s.Pins),
 	})
 }
 
@@ -144,9 +146,13 @@ func ParseSnapshot(encoded []byte) (*State, error) {
 	if err != nil || len(snapshot.Guard) > 0 && !isGuardValid(snapshot.Guard, roster) || !areSubgroupsValid(snapshot.Subgroups, len(roster)) {
 		return nil, ErrInvalid
 	}
+	pins, ok := parsePins(snapshot.Pins)
+	if !ok {
+		return nil, ErrInvalid
+	}
 	return &State{
 		Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster,
-		guard: snapshot.Guard, subgroups: snapshot.Subgroups,
+		guard: snapshot.Guard, subgroups: snapshot.Subgroups, Pins: pins,
 	}, nil
 }
 

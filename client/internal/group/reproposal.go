@@ -3,6 +3,8 @@ package group
 import (
 	"cmp"
 	"slices"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // Reproposal holds the effects of the discarded changes that the chain has yet to get. They are the arguments of one BuildChange.
@@ -10,11 +12,12 @@ type Reproposal struct {
 	RemovedKeys        [][32]byte `cbor:",omitempty"`
 	Updated            []Member   `cbor:",omitempty"`
 	TogglesRestriction bool       `cbor:",omitzero"`
+	PinEdits           []PinEdit  `cbor:",omitempty"`
 }
 
 // IsEmpty reports whether no effect is pending.
 func (p Reproposal) IsEmpty() bool {
-	return len(p.RemovedKeys)+len(p.Updated) == 0 && !p.TogglesRestriction
+	return len(p.RemovedKeys)+len(p.Updated)+len(p.PinEdits) == 0 && !p.TogglesRestriction
 }
 
 // FindReproposal considers each discarded change whose author is an admin of the tip, or was one of the chain when a mailbox
@@ -25,6 +28,7 @@ func (r *Resolution) FindReproposal() (pending Reproposal) {
 	if tip.RemovesSelf {
 		return pending
 	}
+	var decidedPins []PinEdit
 	discarded := slices.Clone(r.Discarded)
 	slices.SortStableFunc(discarded, func(a, b *Version) int { return cmp.Compare(a.provenRound, b.provenRound) })
 	for _, version := range slices.Backward(discarded) {
@@ -51,15 +55,28 @@ func (r *Resolution) FindReproposal() (pending Reproposal) {
 		for _, member := range slices.Concat(removed, updated) {
 			isDecided[member.MemberKey] = true
 		}
+		if isProven {
+			for _, edit := range findPinReproposal(version, later) {
+				if !slices.ContainsFunc(decidedPins, edit.hasSameTarget) {
+					pending.PinEdits = append(pending.PinEdits, edit)
+				}
+			}
+			decidedPins = append(decidedPins, ListPinEdits(version.Parent.Pins, version.Pins)...)
+		}
 		isToggled := version.IsAnnouncementOnly != version.Parent.IsAnnouncementOnly
-		if isProven && !isRestrictionDecided && (isToggled || len(version.Change.Roster)+len(version.Change.RemovedMemberKeys) == 0) {
+		if isProven && !isRestrictionDecided && (isToggled || hasNoOtherEffect(version.Change)) {
 			isRestrictionDecided = true
 			pending.TogglesRestriction = !slices.ContainsFunc(later, func(other *Version) bool {
 				return other.IsAnnouncementOnly == version.IsAnnouncementOnly
 			})
 		}
 	}
-	return pending.restrictTo(tip.Roster)
+	return pending.restrictTo(tip.State)
+}
+
+// hasNoOtherEffect reports whether the announcement-only flag is all that change can have been proposed for.
+func hasNoOtherEffect(change *hushpb.GroupChange) bool {
+	return len(change.Roster)+len(change.RemovedMemberKeys) == 0 && change.Pins == nil
 }
 
 // listTargets returns the parent's entries that the change of v removes, and the entries that it adds or updates.
@@ -90,8 +107,14 @@ func (r *Resolution) lacksEntry(discarded *Version, member Member) bool {
 	})
 }
 
-// restrictTo drops the effects that roster rules out.
-func (p Reproposal) restrictTo(roster []Member) (valid Reproposal) {
+// restrictTo drops the effects that tip rules out.
+func (p Reproposal) restrictTo(tip *State) (valid Reproposal) {
+	roster, pins := tip.Roster, tip.Pins
+	for _, edit := range p.PinEdits {
+		if edited, ok := edit.Apply(pins); ok {
+			pins, valid.PinEdits = edited, append(valid.PinEdits, edit)
+		}
+	}
 	valid.TogglesRestriction = p.TogglesRestriction
 	applyEffect := func(entries []byte, removedKeys ...[]byte) bool {
 		next, err := updateRoster(roster, entries, removedKeys)

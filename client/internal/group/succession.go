@@ -20,7 +20,7 @@ func (s *State) FindHeir(departedKeys [][32]byte) (_ Member, isFound bool) {
 func (s *State) IsSuccession(author Member, change *hushpb.GroupChange, departedKeys [][32]byte) bool {
 	heir, isFound := s.FindHeir(departedKeys)
 	promoted := Member{heir.MemberKey, heir.AuthorKey, true}
-	return isFound && heir == author && change.IsAnnouncementOnly == s.IsAnnouncementOnly &&
+	return isFound && heir == author && change.IsAnnouncementOnly == s.IsAnnouncementOnly && change.Pins == nil &&
 		bytes.Equal(change.Roster, encodeRoster([]Member{promoted})) &&
 		slices.EqualFunc(change.RemovedMemberKeys, departedKeys, func(removed []byte, key [32]byte) bool { return bytes.Equal(removed, key[:]) })
 }

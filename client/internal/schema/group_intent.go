@@ -3,6 +3,7 @@ package schema
 import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
 )
 
 // IntentKind values are part of the disk format.
@@ -16,8 +17,13 @@ const (
 	IntentRename              IntentKind = 5
 	IntentLeave               IntentKind = 6
 	// IntentWelcome sends the current version to a member of the roster. It has no outcome.
-	IntentWelcome IntentKind = 7
+	IntentWelcome        IntentKind = 7
+	IntentPin            IntentKind = 8
+	IntentSetDescription IntentKind = 9
 )
+
+// MaxDescriptionSize is in bytes.
+const MaxDescriptionSize = franking.MaxDescriptionSize
 
 type Intent struct {
 	Kind IntentKind
@@ -39,6 +45,24 @@ type Intent struct {
 	// Name is the group's new name, and PostID identifies the envelope that carries it.
 	Name   string `cbor:",omitzero"`
 	PostID ID     `cbor:",omitzero"`
+	// PinEdit is that of an IntentPin, or of an IntentSetDescription, whose text is Description.
+	PinEdit     group.PinEdit `cbor:",omitzero"`
+	Description string        `cbor:",omitzero"`
+}
+
+func (i Intent) EditsPins() bool { return i.Kind == IntentPin || i.Kind == IntentSetDescription }
+
+// GetTarget identifies what i changes: a member, a pinned post, the description, or with zeros any other setting.
+func (i Intent) GetTarget() (target [32]byte) {
+	switch i.Kind {
+	case IntentPin:
+		copy(target[:], append(i.PinEdit.Pin.ID[:], byte(i.Kind)))
+	case IntentSetDescription:
+		target[0] = byte(i.Kind)
+	default:
+		target = i.Member.MemberKey
+	}
+	return target
 }
 
 // PrecedesAddition reports whether entry is a text that this admin wrote before it accepted the request of i.

@@ -10,6 +10,8 @@ const (
 	ChangeSetAnnouncementOnly GroupChangeKind = "set_announcement_only"
 	ChangeRename              GroupChangeKind = "rename"
 	ChangeLeave               GroupChangeKind = "leave"
+	ChangeSetDescription      GroupChangeKind = "set_description"
+	ChangePin                 GroupChangeKind = "pin"
 )
 
 // GroupChangeState is documented as client.GroupChangeState.
@@ -25,12 +27,13 @@ const (
 type FailureCause string
 
 const (
-	CauseNotAdmin  FailureCause = "not_admin"
-	CauseOnlyAdmin FailureCause = "only_admin"
-	CauseNotMember FailureCause = "not_member"
-	CauseGroupFull FailureCause = "group_full"
-	CauseWithdrawn FailureCause = "withdrawn"
-	CauseSuspended FailureCause = "suspended"
+	CauseNotAdmin    FailureCause = "not_admin"
+	CauseOnlyAdmin   FailureCause = "only_admin"
+	CauseNotMember   FailureCause = "not_member"
+	CauseGroupFull   FailureCause = "group_full"
+	CauseWithdrawn   FailureCause = "withdrawn"
+	CauseSuspended   FailureCause = "suspended"
+	CauseTooManyPins FailureCause = "too_many_pins"
 )
 
 const (
@@ -39,4 +42,9 @@ const (
 	NoticeGroupUnconfirmed  NoticeKind = "group_unconfirmed"
 )
 
-const HistoryRequestWithdrawn HistoryEventKind = "request_withdrawn"
+const (
+	HistoryRequestWithdrawn   HistoryEventKind = "request_withdrawn"
+	HistoryDescriptionChanged HistoryEventKind = "description_changed"
+	HistoryPinned             HistoryEventKind = "pinned"
+	HistoryUnpinned           HistoryEventKind = "unpinned"
+)

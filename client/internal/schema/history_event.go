@@ -24,6 +24,7 @@ type HistoryEvent struct {
 type GroupChange struct {
 	Kind      GroupChangeKind  `cbor:"kind"`
 	Member    string           `cbor:"member,omitempty"`
+	MessageID string           `cbor:"message_id,omitempty"`
 	IsEnabled bool             `cbor:"is_enabled,omitempty"`
 	State     GroupChangeState `cbor:"state"`
 	Cause     FailureCause     `cbor:"cause,omitempty"`

@@ -67,6 +67,8 @@ type OutboxEntry struct {
 	SealedRound uint64 `cbor:",omitzero"`
 	// OfferedLinkID is set on an offer.
 	OfferedLinkID ID `cbor:",omitzero"`
+	// CopiedPin is set on the copy of a description or of a pinned post.
+	CopiedPin *group.Pin `cbor:",omitzero"`
 	// Origin is that of the sealing.
 	account.Origin
 	// MayBeInOtherCopy means that another copy has run, and that only the wall clock dates the sealing after that run.

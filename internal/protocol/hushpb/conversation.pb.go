@@ -126,6 +126,7 @@ type Payload struct {
 	//	*Payload_IsAbandoned
 	//	*Payload_HasLeft
 	//	*Payload_MissedPosts
+	//	*Payload_PinId
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -396,6 +397,15 @@ func (x *Payload) GetMissedPosts() *MissedPosts {
 	return nil
 }
 
+func (x *Payload) GetPinId() []byte {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_PinId); ok {
+			return x.PinId
+		}
+	}
+	return nil
+}
+
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -473,6 +483,11 @@ type Payload_MissedPosts struct {
 	MissedPosts *MissedPosts `protobuf:"bytes,25,opt,name=missed_posts,json=missedPosts,proto3,oneof"`
 }
 
+type Payload_PinId struct {
+	// The content is the text of the author's description or pinned post with this ID.
+	PinId []byte `protobuf:"bytes,90,opt,name=pin_id,json=pinId,proto3,oneof"`
+}
+
 func (*Payload_ContactRequest) isPayload_Control() {}
 
 func (*Payload_TimerSeconds) isPayload_Control() {}
@@ -504,6 +519,8 @@ func (*Payload_IsAbandoned) isPayload_Control() {}
 func (*Payload_HasLeft) isPayload_Control() {}
 
 func (*Payload_MissedPosts) isPayload_Control() {}
+
+func (*Payload_PinId) isPayload_Control() {}
 
 // MissedPosts asks a group's members for renewals of their texts.
 type MissedPosts struct {
@@ -978,7 +995,9 @@ type GroupSnapshot struct {
 	// They cover the first entries of roster, in order.
 	Subgroups []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
 	// For each former member whom the snapshot's author knows to have been removed: 8 bytes of a hash of its member key.
-	RemovalTags   []byte `protobuf:"bytes,12,opt,name=removal_tags,json=removalTags,proto3" json:"removal_tags,omitempty"`
+	RemovalTags []byte `protobuf:"bytes,12,opt,name=removal_tags,json=removalTags,proto3" json:"removal_tags,omitempty"`
+	// For the description and each pinned post: its author's member key (32 bytes), its ID (8), and a description flag (1).
+	Pins          []byte `protobuf:"bytes,20,opt,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1077,13 @@ func (x *GroupSnapshot) GetSubgroups() []*Subgroup {
 func (x *GroupSnapshot) GetRemovalTags() []byte {
 	if x != nil {
 		return x.RemovalTags
+	}
+	return nil
+}
+
+func (x *GroupSnapshot) GetPins() []byte {
+	if x != nil {
+		return x.Pins
 	}
 	return nil
 }
@@ -1152,7 +1178,9 @@ type GroupChange struct {
 	// 8 bytes of a MAC under the key of base_version, whose number another branch may have too. Earlier releases omit it.
 	BaseId []byte `protobuf:"bytes,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
 	// Set only if every admin has left, and the first remaining member promotes itself: the signed departure of each removed member.
-	Departures    [][]byte `protobuf:"bytes,13,rep,name=departures,proto3" json:"departures,omitempty"`
+	Departures [][]byte `protobuf:"bytes,13,rep,name=departures,proto3" json:"departures,omitempty"`
+	// If present, replaces the pins of base_version. It is encoded as in GroupSnapshot.
+	Pins          []byte `protobuf:"bytes,20,opt,name=pins,proto3,oneof" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,11 +1285,18 @@ func (x *GroupChange) GetDepartures() [][]byte {
 	return nil
 }
 
+func (x *GroupChange) GetPins() []byte {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
 var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x9b\t\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xb4\t\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12)\n" +
 	"\x10deflated_content\x18< \x01(\fR\x0fdeflatedContent\x12\x12\n" +
@@ -1296,7 +1331,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"resentPost\x12#\n" +
 	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandoned\x12\x1b\n" +
 	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeft\x129\n" +
-	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPostsB\t\n" +
+	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPosts\x12\x17\n" +
+	"\x06pin_id\x18Z \x01(\fH\x00R\x05pinIdB\t\n" +
 	"\acontrolJ\x04\b\r\x10\x0eJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1cJ\x04\b'\x10(\"W\n" +
 	"\vMissedPosts\x12\x1d\n" +
 	"\n" +
@@ -1341,7 +1377,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x0eaddition_round\x18\x05 \x01(\x04R\radditionRound\"@\n" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\fR\aentries\"\xef\x01\n" +
+	"\aentries\x18\x02 \x01(\fR\aentries\"\x83\x02\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
@@ -1350,14 +1386,15 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x05guard\x18\n" +
 	" \x01(\fR\x05guard\x12/\n" +
 	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\x12!\n" +
-	"\fremoval_tags\x18\f \x01(\fR\vremovalTags\"\x98\x01\n" +
+	"\fremoval_tags\x18\f \x01(\fR\vremovalTags\x12\x12\n" +
+	"\x04pins\x18\x14 \x01(\fR\x04pins\"\x98\x01\n" +
 	"\bSubgroup\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12#\n" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\xf8\x02\n" +
+	"creatorKey\"\x9a\x03\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1371,7 +1408,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\abase_id\x18\f \x01(\fR\x06baseId\x12\x1e\n" +
 	"\n" +
 	"departures\x18\r \x03(\fR\n" +
-	"departures*\x99\x01\n" +
+	"departures\x12\x17\n" +
+	"\x04pins\x18\x14 \x01(\fH\x00R\x04pins\x88\x01\x01B\a\n" +
+	"\x05_pins*\x99\x01\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +
@@ -1445,7 +1484,9 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_IsAbandoned)(nil),
 		(*Payload_HasLeft)(nil),
 		(*Payload_MissedPosts)(nil),
+		(*Payload_PinId)(nil),
 	}
+	file_hush_v1_conversation_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -41,7 +41,7 @@ func (e *Eraser) DeleteContent(conversation *schema.Conversation) {
 	e.DB.DeletePrefix(schema.TableExpiredTexts.BuildKey(id[:]))
 	for _, t := range []schema.Table{
 		schema.TableUpdates, schema.TableGaps, schema.TableHeld, schema.TableAuthors, schema.TableSentEnvelopes,
-		schema.TableHistoryEvents, schema.TableGroupOutcomes, schema.TableDrafts,
+		schema.TableHistoryEvents, schema.TableGroupOutcomes, schema.TableGroupPins, schema.TableDrafts,
 	} {
 		e.DB.DeletePrefix(t.BuildKey(id[:]))
 	}

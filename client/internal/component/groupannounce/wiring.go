@@ -13,6 +13,7 @@ import (
 type Components struct {
 	Announcer Announcer
 	Welcomer  Welcomer
+	Pins      Pins
 }
 
 // Wire connects c to its dependencies, and precedes every other use.
@@ -21,6 +22,7 @@ func (c *Components) Wire(
 	requests *requests.Table, outbox *outbox.Outbox, composer *composer.Composer,
 ) {
 	c.Announcer = Announcer{Environment: env, outbox: outbox, composer: composer}
+	c.Pins = Pins{Environment: env, conversations: &conversations.Table, messages: messages, outbox: outbox, composer: composer}
 	c.Welcomer = Welcomer{
 		Environment: env, authors: &conversations.Authors, timeline: &conversations.Timeline, messages: messages,
 		requests: requests, outbox: outbox, composer: composer, announcer: &c.Announcer,

@@ -33,6 +33,7 @@ type Changes struct {
 	outbox        *outbox.Outbox
 	announcer     *groupannounce.Announcer
 	welcomer      *groupannounce.Welcomer
+	pins          *groupannounce.Pins
 	forks         *grouprepair.Forks
 	retransmitter *grouprepair.Retransmitter
 	outcomes      *groupintents.Outcomes
@@ -68,6 +69,10 @@ func (c *Changes) applyVersion(conversation *schema.Conversation, next *group.Ve
 		c.InsertRosterEvents(conversation, c.authors.DescribeEntry(conversation, next.Author), round, round, previous)
 	}
 	hasAddition := c.ApplyRosterChanges(conversation, previous)
+	c.pins.ResetNewPins(conversation, previous)
+	if hasAddition || isRepeated || isSwitch {
+		c.pins.InvalidateCopies(conversation)
+	}
 	if len(next.Change.Departures) > 0 {
 		c.notices.RemoveNotice(schema.NoticeGroupWithoutAdmin, conversation.ID)
 	}
@@ -219,6 +224,13 @@ func (c *Changes) InsertRosterEvents(
 	}
 	if g.State.IsAnnouncementOnly != previous.IsAnnouncementOnly {
 		insert(selectKind(g.State.IsAnnouncementOnly, schema.HistoryRestricted, schema.HistoryUnrestricted), schema.Participant{})
+	}
+	for _, edit := range group.ListPinEdits(previous.Pins, g.State.Pins) {
+		event := schema.HistoryEvent{Kind: schema.HistoryDescriptionChanged, Actor: actor}
+		if !edit.Pin.IsDescription {
+			event.Kind, event.MessageID = selectKind(edit.IsPinned, schema.HistoryPinned, schema.HistoryUnpinned), edit.Pin.ID
+		}
+		c.timeline.InsertEvent(conversation, round, event)
 	}
 }
 

@@ -77,6 +77,7 @@ func (c *Checks) RecoverGroups(lost schema.RoundRange) {
 			g.GapRound, g.IsCheckDue, g.LostRounds = max(g.GapRound, lost.LastRound), true, lost
 			c.changes.retransmitter.InvalidateRenewals(conversation, max(lost.FirstRound, 1)-1)
 			c.announcer.InvalidateAnnouncement(conversation)
+			c.changes.pins.InvalidateCopies(conversation)
 			if c.Profile.IsAdmin(conversation) && !g.ProposalID.IsZero() {
 				c.composer.SendChangeMarker(conversation)
 			}
@@ -157,6 +158,7 @@ func (c *Checks) MaintainGroups() {
 		}
 		c.intents.RepeatOldChangeMarker(conversation)
 		c.changes.retransmitRenewals(conversation)
+		c.intents.ReconcilePins(conversation)
 		c.announcer.ReconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
 		c.reconcileConfirmation(conversation)

@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/contacts"
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/component/grouprepair"
@@ -33,6 +34,8 @@ type receivedPost struct {
 	*schema.ReceivedEnvelope
 	payload *hushpb.Payload
 	author  group.Member
+	// state is the version of the post's channel.
+	state *group.State
 	// isCurrent means that the post's channel is one of the current version. precedesChange is also set if a change overtook the post.
 	isCurrent, precedesChange bool
 	// role is the author's for a text. laterRole takes account of a change in the post's own round too.
@@ -83,7 +86,8 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 		return false
 	}
 	post := receivedPost{
-		ReceivedEnvelope: envelope, payload: payload, author: author, isCurrent: isCurrent, precedesChange: isCurrent || isOvertaken,
+		ReceivedEnvelope: envelope, payload: payload, author: author, state: state, isCurrent: isCurrent,
+		precedesChange: isCurrent || isOvertaken,
 	}
 	var laterRole group.Role
 	if isLate {
@@ -232,6 +236,8 @@ func (p *Posts) applyGroupContent(conversation *schema.Conversation, post receiv
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.Content.Kind.IsMessage():
 		p.applyText(conversation, message)
+	case post.payload.GetPinId() != nil:
+		p.applyPinCopy(conversation, post, message)
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.Profile.MemberKey:
 		p.messages.InsertName(conversation, message)
 	case message.UnknownContent != nil && post.role >= group.RolePoster:
@@ -261,6 +267,8 @@ func (p *Posts) deferBlockedName(conversation *schema.Conversation, post receive
 	message := p.verifier.VerifyContent(post.ReceivedEnvelope, post.payload, post.author.MemberKey)
 	switch {
 	case message == nil:
+	case post.payload.GetPinId() != nil:
+		p.applyPinCopy(conversation, post, message)
 	case message.Content.Kind.IsMessage() && post.role >= group.RolePoster, message.Content.Kind == franking.KindDisplayName,
 		message.Content.Kind == franking.KindGroupName && post.laterRole == group.RoleAdmin:
 		p.messages.DeferUpdate(conversation, message, post.getNameOrder())
@@ -286,5 +294,13 @@ func (p *Posts) applyGroupName(conversation *schema.Conversation, post receivedP
 	p.messages.InsertGroupName(conversation, name, post.getNameOrder())
 	if post.isCurrent { // Otherwise a member whom the change added lacks the name, and RetryLostIntents repeats it.
 		p.outcomes.FinishIntents(conversation, "", func(i schema.Intent) bool { return i.PostID == post.ID })
+	}
+}
+
+// applyPinCopy takes any member's post, whose verified content is copied. An admin's pin lets even a restricted member write that.
+func (p *Posts) applyPinCopy(conversation *schema.Conversation, post receivedPost, copied *schema.Message) {
+	pin, isCopy := groupannounce.FindCopiedPin(post.author.MemberKey, post.payload)
+	if isCopy && (slices.Contains(post.state.Pins, pin) || slices.Contains(conversation.Group.State.Pins, pin)) {
+		p.changes.pins.ReceiveCopy(conversation, pin, copied)
 	}
 }

@@ -275,6 +275,7 @@ func (c *Changes) SweepHistories() {
 		}
 		c.versions.SweepWithdrawalKeys(conversation)
 		c.versions.SweepAuthorSeed(conversation)
+		c.pins.SweepCopies(conversation)
 		switch g := conversation.Group; {
 		case !c.DB.HasKey(grouphistory.BuildRootKey(conversation)):
 		case g.State == nil && c.Clock.IsExpired(g.VersionRound):

@@ -36,6 +36,7 @@ type Intents struct {
 	composer      *composer.Composer
 	announcer     *groupannounce.Announcer
 	welcomer      *groupannounce.Welcomer
+	pins          *groupannounce.Pins
 	forks         *grouprepair.Forks
 	retransmitter *grouprepair.Retransmitter
 	outcomes      *Outcomes
@@ -43,11 +44,11 @@ type Intents struct {
 	readers       *readers.Table
 }
 
-// AddIntent replaces any intent or outcome of the same kind and member.
+// AddIntent replaces any intent or outcome of the same kind and target.
 func (gi *Intents) AddIntent(conversation *schema.Conversation, added schema.Intent) {
 	g := conversation.Group
 	g.Intents = append(slices.DeleteFunc(g.Intents, func(i schema.Intent) bool {
-		return i.Kind == added.Kind && i.Member.MemberKey == added.Member.MemberKey
+		return i.Kind == added.Kind && i.GetTarget() == added.GetTarget()
 	}), added)
 	gi.DB.Delete(buildOutcomeKey(added, conversation))
 	gi.conversations.SaveConversation(conversation)
@@ -84,6 +85,7 @@ func (gi *Intents) ReconcileGroup(conversation *schema.Conversation) {
 		gi.sendRepeatedWelcomes(conversation)
 		gi.proposeChange(conversation)
 	}
+	gi.ReconcilePins(conversation)
 	gi.announcer.ReconcileAnnouncement(conversation)
 	gi.reconcileDeparture(conversation)
 }
@@ -161,10 +163,10 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		i := &g.Intents[index]
 		current, isInRoster := g.State.FindMember(i.Member.MemberKey)
 		// An admin's own demotion goes alone, so it rests on other admins that the group has accepted.
-		i.IsProposed = !isTargeted[i.Member.MemberKey] &&
+		i.IsProposed = !isTargeted[i.GetTarget()] &&
 			(!gi.Profile.IsOwnDemotion(*i) || len(g.Intents) == 1 && gi.groupOrder.HasRemainingAdmin(conversation))
 		switch {
-		case !i.IsProposed:
+		case !i.IsProposed, i.EditsPins():
 		case i.Kind == schema.IntentSetAnnouncementOnly:
 			isAnnouncementOnly = i.IsAnnouncementOnly
 		case i.Kind == schema.IntentSetAdmin:
@@ -186,10 +188,10 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 			removedKeys, updated = append(removedKeys, current.MemberKey), append(updated, i.Member)
 		}
 		if i.IsProposed {
-			isTargeted[i.Member.MemberKey] = true
+			isTargeted[i.GetTarget()] = true
 		}
 	}
-	if len(isTargeted) == 0 && !reproposal.TogglesRestriction && g.State.IsGuarded() {
+	if len(isTargeted) == 0 && reproposal.IsEmpty() && g.State.IsGuarded() {
 		return
 	}
 	change, err := g.State.BuildChange(updated, removedKeys, isAnnouncementOnly)
@@ -197,6 +199,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		gi.outcomes.FinishIntents(conversation, schema.CauseOnlyAdmin, func(i schema.Intent) bool { return i.IsProposed })
 		return
 	}
+	change.Pins = proposePins(g, reproposal.PinEdits)
 	gi.composer.SendChangeMarker(conversation)
 	g.MarkerRound = gi.Clock.GetCurrentRound()
 	g.ProposalID = gi.composer.SendVersionPayload(conversation, schema.RouteChange,
@@ -216,7 +219,7 @@ func (gi *Intents) selectReproposal(g *schema.Group) group.Reproposal {
 		Updated: slices.DeleteFunc(slices.Clone(g.Reproposal.Updated), func(member group.Member) bool {
 			return isSkipped(member.MemberKey)
 		}),
-		TogglesRestriction: g.Reproposal.TogglesRestriction,
+		TogglesRestriction: g.Reproposal.TogglesRestriction, PinEdits: g.Reproposal.PinEdits,
 	}
 }
 
@@ -227,6 +230,7 @@ func (gi *Intents) failImpossibleIntents(conversation *schema.Conversation) {
 	isMember := func(i schema.Intent) bool {
 		return g.HasMember(i.Member.MemberKey) && !slices.Contains(g.Departed, i.Member.MemberKey)
 	}
+	gi.failExcessPins(conversation)
 	gi.outcomes.FinishIntents(conversation, schema.CauseNotMember, func(i schema.Intent) bool {
 		return i.Kind == schema.IntentSetAdmin && !isMember(i)
 	})

@@ -20,7 +20,7 @@ import (
 var changeKinds = map[schema.IntentKind]schema.GroupChangeKind{
 	schema.IntentAdd: schema.ChangeAdd, schema.IntentRemove: schema.ChangeRemove, schema.IntentSetAdmin: schema.ChangeSetAdmin,
 	schema.IntentSetAnnouncementOnly: schema.ChangeSetAnnouncementOnly, schema.IntentRename: schema.ChangeRename,
-	schema.IntentLeave: schema.ChangeLeave,
+	schema.IntentLeave: schema.ChangeLeave, schema.IntentPin: schema.ChangePin, schema.IntentSetDescription: schema.ChangeSetDescription,
 }
 
 func describeChange(i schema.Intent) schema.GroupChange {
@@ -31,11 +31,15 @@ func describeChange(i schema.Intent) schema.GroupChange {
 	if i.Member.MemberKey != [32]byte{} {
 		change.Member = franking.FormatFingerprint(i.Member.MemberKey)
 	}
+	if i.Kind == schema.IntentPin {
+		change.MessageID, change.IsEnabled = schema.ID(i.PinEdit.Pin.ID).String(), i.PinEdit.IsPinned
+	}
 	return change
 }
 
 func buildOutcomeKey(i schema.Intent, conversation *schema.Conversation) []byte {
-	return schema.TableGroupOutcomes.BuildKey(conversation.ID[:], []byte{byte(i.Kind)}, i.Member.MemberKey[:])
+	target := i.GetTarget()
+	return schema.TableGroupOutcomes.BuildKey(conversation.ID[:], []byte{byte(i.Kind)}, target[:])
 }
 
 // Outcomes ends this member's intents and posts, once a group has accepted or refused them.
@@ -48,6 +52,7 @@ type Outcomes struct {
 	groupOrder    *readpolicy.GroupOrder
 	outbox        *outbox.Outbox
 	welcomer      *groupannounce.Welcomer
+	pins          *groupannounce.Pins
 }
 
 // FinishIntents ends the intents that match. They have taken effect if cause is empty, and otherwise failed.
@@ -89,6 +94,9 @@ func (o *Outcomes) RecordOutcome(conversation *schema.Conversation, i schema.Int
 	}
 	if cause == "" && i.Kind == schema.IntentRemove { // The member may have left first.
 		o.authors.UpdateAuthor(conversation, i.Member.MemberKey, func(author *schema.Author) { author.WasRemoved = true })
+	}
+	if cause == "" && i.Kind == schema.IntentSetDescription && i.PinEdit.IsPinned {
+		o.pins.StoreDescription(conversation, i.PinEdit.Pin, i.Description)
 	}
 	o.DB.PutValue(buildOutcomeKey(i, conversation), change)
 }

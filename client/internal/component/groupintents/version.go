@@ -31,6 +31,7 @@ type Versions struct {
 	eraser        *eraser.Eraser
 	announcer     *groupannounce.Announcer
 	welcomer      *groupannounce.Welcomer
+	pins          *groupannounce.Pins
 	forks         *grouprepair.Forks
 	outcomes      *Outcomes
 }
@@ -60,6 +61,7 @@ func (v *Versions) SetGroupState(conversation *schema.Conversation, state *group
 	grouphistory.EraseHistory(v.Environment, conversation)
 	grouphistory.StoreRoot(v.Environment, conversation, state, round)
 	v.MoveToVersion(conversation, state, round)
+	v.pins.InvalidateCopies(conversation)
 	v.forks.UpdateRetainedChannels(conversation, nil)
 }
 
@@ -78,6 +80,7 @@ func (v *Versions) MoveToVersion(conversation *schema.Conversation, state *group
 	v.outbox.RemoveEntries(v.outbox.ListEntries(conversation, schema.RouteChange, schema.RouteChangeMarker,
 		schema.RouteCheck, schema.RouteRequest, schema.RouteReminder)...)
 	v.announcer.WithdrawAnnouncements(conversation)
+	v.pins.WithdrawUnpinnedCopies(conversation)
 	v.DB.Put(schema.TableGroupStates.BuildKey(conversation.ID[:]), state.EncodeSnapshot())
 	v.conversations.SaveConversation(conversation)
 	v.readers.UpdateReaders(conversation)

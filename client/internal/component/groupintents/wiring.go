@@ -29,16 +29,18 @@ func (c *Components) Wire(
 	c.Outcomes = Outcomes{
 		Environment: env, notices: &conversations.Notices, conversations: &conversations.Table, authors: &conversations.Authors,
 		timeline: &conversations.Timeline, groupOrder: &readpolicy.GroupOrder, outbox: outbox, welcomer: &groupannounce.Welcomer,
+		pins: &groupannounce.Pins,
 	}
 	c.Versions = Versions{
 		Environment: env, conversations: &conversations.Table, authors: &conversations.Authors, readers: &readers.Table, links: links,
 		groupOrder: &readpolicy.GroupOrder, readPolicy: &readpolicy.Policy, outbox: outbox, eraser: eraser,
 		announcer: &groupannounce.Announcer, welcomer: &groupannounce.Welcomer, forks: &grouprepair.Forks, outcomes: &c.Outcomes,
+		pins: &groupannounce.Pins,
 	}
 	c.Intents = Intents{
 		Environment: env, conversations: &conversations.Table, authors: &conversations.Authors, timeline: &conversations.Timeline, links: links,
 		groupOrder: &readpolicy.GroupOrder, outbox: outbox, composer: composer, announcer: &groupannounce.Announcer,
 		welcomer: &groupannounce.Welcomer, forks: &grouprepair.Forks, retransmitter: &grouprepair.Retransmitter,
-		outcomes: &c.Outcomes, versions: &c.Versions, readers: &readers.Table,
+		outcomes: &c.Outcomes, versions: &c.Versions, readers: &readers.Table, pins: &groupannounce.Pins,
 	}
 }

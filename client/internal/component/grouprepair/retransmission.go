@@ -29,6 +29,7 @@ type Retransmitter struct {
 	outbox    *outbox.Outbox
 	composer  *composer.Composer
 	announcer *groupannounce.Announcer
+	pins      *groupannounce.Pins
 	forks     *Forks
 }
 

@@ -27,6 +27,6 @@ func (c *Components) Wire(
 	}
 	c.Retransmitter = Retransmitter{
 		Environment: env, timeline: &conversations.Timeline, messages: messages, outbox: outbox, composer: composer,
-		announcer: &groupannounce.Announcer, forks: &c.Forks,
+		announcer: &groupannounce.Announcer, pins: &groupannounce.Pins, forks: &c.Forks,
 	}
 }

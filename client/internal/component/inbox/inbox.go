@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/component/contacts"
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/groupjoins"
 	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/component/messages"
@@ -28,6 +29,7 @@ type Inbox struct {
 	outbox          *outbox.Outbox
 	contacts        *contacts.Sync
 	contactRequests *contacts.Handshake
+	pins            *groupannounce.Pins
 	admissions      *groupjoins.Admissions
 	verifier        *verifier.Verifier
 }
@@ -133,11 +135,13 @@ func (ri *Inbox) CloseRequest(message *schema.Message) {
 // Wire connects ri to its dependencies, and precedes every other use.
 func (ri *Inbox) Wire(
 	env *environment.Environment, conversations *conversations.Components, messages *messages.Table, requests *requests.Table,
-	verifier *verifier.Verifier, links *links.Table, outbox *outbox.Outbox, contacts *contacts.Components, groupjoins *groupjoins.Components,
+	verifier *verifier.Verifier, links *links.Table, outbox *outbox.Outbox, contacts *contacts.Components,
+	groupannounce *groupannounce.Components, groupjoins *groupjoins.Components,
 ) {
 	*ri = Inbox{
 		Environment: env, conversations: &conversations.Table, messages: messages, requests: requests, links: links,
 		outbox: outbox, contacts: &contacts.Sync, contactRequests: &contacts.Handshake, admissions: &groupjoins.Admissions, verifier: verifier,
+		pins: &groupannounce.Pins,
 	}
 }
 
@@ -145,8 +149,9 @@ func (ri *Inbox) Wire(
 func (ri *Inbox) EraseText(message *schema.Message) {
 	_, request, requestErr := ri.requests.GetRequest(message.ID.String())
 	ri.messages.DeleteMessage(message)
-	if ri.conversations.ByID[message.ConversationID].Group != nil {
+	if conversation := ri.conversations.ByID[message.ConversationID]; conversation.Group != nil {
 		ri.messages.ErasePostFragments(message)
+		ri.pins.EraseCopy(conversation, message)
 	}
 	if requestErr == nil {
 		ri.requests.TakeRequest(message.ConversationID, message.Author)

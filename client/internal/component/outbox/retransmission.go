@@ -20,11 +20,12 @@ func (o *Outbox) FindSentEnvelope(entry *schema.OutboxEntry) *schema.SentEnvelop
 }
 
 // retainEnvelope keeps no envelope whose route holds a group's key. See grouprepair/change.go for changes and departures.
+// The copy of a pin is composed again from its current text.
 func (o *Outbox) retainEnvelope(entry *schema.OutboxEntry) {
 	var sent *schema.SentEnvelope
 	if entry.IsRetransmission {
 		sent = o.FindSentEnvelope(entry) // It is nil if the message was deleted during the retransmission.
-	} else if slices.Contains([]schema.RouteKind{
+	} else if entry.CopiedPin == nil && slices.Contains([]schema.RouteKind{
 		schema.RouteContact, schema.RoutePost, schema.RouteRequest, schema.RouteWelcome, schema.RouteSnapshot,
 	}, entry.Route.Kind) {
 		sent = schema.NewSentEnvelope(entry)

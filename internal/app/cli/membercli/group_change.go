@@ -11,7 +11,7 @@ import (
 
 const pendingChangeText = "Queued, and not yet in effect. 'hush group log' shows the outcome."
 
-// awaitChanges sends the group's changes of kind, one for each of members, and returns an error for those that failed.
+// awaitChanges sends the group's changes of kind, one for each of members or pinned posts, and returns an error for those that failed.
 func (i *invocation) awaitChanges(groupID string, kind client.GroupChangeKind, members ...string) (isApplied bool, err error) {
 	if err := i.sendQueued(i.Flush); err != nil {
 		return false, err
@@ -20,7 +20,7 @@ func (i *invocation) awaitChanges(groupID string, kind client.GroupChangeKind, m
 	appliedCount := 0
 	for _, change := range changes {
 		switch {
-		case change.Kind != kind || !slices.Contains(members, change.Member):
+		case change.Kind != kind || !slices.Contains(members, change.Member+change.MessageID):
 		case change.State == client.ChangeApplied:
 			appliedCount++
 		case change.State == client.ChangeFailed:

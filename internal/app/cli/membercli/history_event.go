@@ -32,7 +32,10 @@ var eventTemplates = map[client.HistoryEventKind]string{
 	client.HistoryTimerEnded:      "{actor} changed the timer; from here, messages are kept",
 	client.HistoryChangeFailed:    "{failure}",
 
-	client.HistoryRequestWithdrawn: "{actor} withdrew the request to join",
+	client.HistoryRequestWithdrawn:   "{actor} withdrew the request to join",
+	client.HistoryDescriptionChanged: "the description was changed{by}; 'hush group pins' shows it",
+	client.HistoryPinned:             "post {message} was pinned{by}",
+	client.HistoryUnpinned:           "post {message} was unpinned{by}",
 }
 
 var changeTemplates = map[client.GroupChangeKind]string{
@@ -42,6 +45,8 @@ var changeTemplates = map[client.GroupChangeKind]string{
 	client.ChangeSetAnnouncementOnly: "announcement-only was not changed",
 	client.ChangeRename:              "the group was not renamed",
 	client.ChangeLeave:               "you have not left the group",
+	client.ChangeSetDescription:      "the description was not changed",
+	client.ChangePin:                 "the pinned posts were not changed",
 }
 
 var causeTexts = map[client.FailureCause]string{
@@ -51,6 +56,8 @@ var causeTexts = map[client.FailureCause]string{
 	client.CauseGroupFull: "the group is full",
 	client.CauseWithdrawn: "the request was withdrawn",
 	client.CauseSuspended: "your account was suspended",
+
+	client.CauseTooManyPins: "other admins have used every pin; unpin a post first",
 }
 
 // formatParticipant puts the fingerprint first, where no display name can imitate it.

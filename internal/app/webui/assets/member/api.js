@@ -49,15 +49,16 @@ import { postJSON } from '../shared/rpc.js';
  *   'removal_delayed' | 'group_without_admin' | 'group_unconfirmed'} GroupNoticeKind */
 /**
  * @typedef {{
- *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'rename' | 'leave', is_enabled?: boolean,
- *   state: 'pending' | 'applied' | 'failed', cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'withdrawn',
+ *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'rename' | 'leave' | 'set_description' | 'pin', is_enabled?: boolean,
+ *   state: 'pending' | 'applied' | 'failed',
+ *   cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'withdrawn' | 'too_many_pins',
  * }} GroupChange
  */
 /** @typedef {{member: string, name: string, is_self?: boolean, is_unauthenticated?: boolean}} Participant */
 /**
  * @typedef {{
  *   kind: 'renamed' | 'group_renamed' | 'added' | 'key_replaced' | 'removed' | 'left' | 'promoted' | 'demoted' | 'restricted' | 'unrestricted' |
- *     'request_withdrawn' |
+ *     'request_withdrawn' | 'description_changed' | 'pinned' | 'unpinned' |
  *     'withheld' | 'collapsed' | 'posts_missed' | 'request_returned' | 'resynchronized' | 'change_failed' | 'requested' | 'timer_agreed' | 'timer_ended',
  *   before_id?: string, actor?: Participant, subject?: Participant, text?: string, message_id?: string, timer_seconds?: number, change?: GroupChange,
  * }} HistoryEvent

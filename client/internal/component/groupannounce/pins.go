@@ -1,0 +1,253 @@
+package groupannounce
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/component/composer"
+	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/payloads"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// A version names its pins, and each pin's author posts a copy of the text: after the pinning, an edit, an addition or a loss.
+// Nobody relays a copy, because whoever knows its seed can forge its sender binding. So a new member holds evidence against
+// the real author, with a whole reporting window. All members show the newest copy, so admins see what new members see.
+
+// pinRecord is what a member holds of one pin's text.
+type pinRecord struct {
+	// MessageID is that of the newest copy by another member.
+	MessageID schema.ID `cbor:",omitzero"`
+	// Deferred is the newest copy that a block hides, and DeferredEvidence its evidence.
+	Deferred         *schema.Message `cbor:",omitzero"`
+	DeferredEvidence []byte          `cbor:",omitempty"`
+	// Description is the text of this member's description.
+	Description string `cbor:",omitzero"`
+	// SentDigest is the SHA-256 of the text of this member's newest copy. It is zero if some member may lack that.
+	SentDigest [sha256.Size]byte `cbor:",omitzero"`
+}
+
+// Pins sends and stores the texts of a group's description and pinned posts.
+type Pins struct {
+	*environment.Environment
+	conversations *conversations.Table
+	messages      *messages.Table
+	outbox        *outbox.Outbox
+	composer      *composer.Composer
+}
+
+func buildPinKey(conversation *schema.Conversation, pin group.Pin) []byte {
+	return schema.TableGroupPins.BuildKey(conversation.ID[:], group.EncodePins([]group.Pin{pin}))
+}
+
+func (p *Pins) loadRecord(conversation *schema.Conversation, pin group.Pin) (record pinRecord) {
+	p.DB.LoadValue(buildPinKey(conversation, pin), &record)
+	return record
+}
+
+// FindCopiedPin returns the pin of which payload, a post of author, is a copy.
+func FindCopiedPin(author [32]byte, payload *hushpb.Payload) (_ group.Pin, isCopy bool) {
+	content, err := franking.ParseContent(payload.GetContent())
+	id, isDescription := payload.GetPinId(), content.Kind == franking.KindGroupDescription
+	if err != nil || len(id) != len(schema.ID{}) || !isDescription && content.Kind != franking.KindPinnedText {
+		return group.Pin{}, false
+	}
+	return group.Pin{Author: author, ID: schema.ID(id), IsDescription: isDescription}, true
+}
+
+// StoreDescription keeps the text of this member's description, for its copies.
+func (p *Pins) StoreDescription(conversation *schema.Conversation, pin group.Pin, text string) {
+	if record := p.loadRecord(conversation, pin); record.Description == "" {
+		record.Description = text
+		p.DB.PutValue(buildPinKey(conversation, pin), record)
+		p.conversations.EmitConversation(conversation)
+	}
+}
+
+// FindPost returns the post that pin names, or nil unless the history has it.
+func (p *Pins) FindPost(conversation *schema.Conversation, pin group.Pin) *schema.Message {
+	post := p.messages.FindMessage(pin.ID)
+	if pin.IsDescription || post == nil || post.ConversationID != conversation.ID || post.Author != pin.Author || !post.IsInHistory() {
+		return nil
+	}
+	return post
+}
+
+// IsDeleted reports whether the post that pin names has been deleted, by this member or for everyone.
+func (p *Pins) IsDeleted(conversation *schema.Conversation, pin group.Pin) bool {
+	return !pin.IsDescription && p.messages.IsErased(conversation.ID, pin.ID)
+}
+
+// FindText returns the message that is shown for pin, or nil.
+func (p *Pins) FindText(conversation *schema.Conversation, pin group.Pin) *schema.Message {
+	switch record := p.loadRecord(conversation, pin); {
+	case p.IsDeleted(conversation, pin):
+		return nil
+	case record.Description != "":
+		return &schema.Message{
+			ID: pin.ID, ConversationID: conversation.ID, Author: pin.Author, State: schema.MessageDelivered,
+			Content: franking.Content{Kind: franking.KindGroupDescription, Text: record.Description},
+		}
+	default:
+		post, copied := p.FindPost(conversation, pin), p.messages.FindMessage(record.MessageID)
+		if copied == nil || post != nil && getPinnedText(post) == copied.Content.Text && !p.Clock.IsExpired(post.Round) {
+			return post
+		}
+		return copied
+	}
+}
+
+// getPinnedText returns what a copy holds of message. It omits an attachment, whose chunks expire.
+func getPinnedText(message *schema.Message) string {
+	return cmp.Or(message.Content.Text, message.Content.Attachment.Name)
+}
+
+// ReceiveCopy takes copied, the verified copy of pin. A replaced copy with another text stays reportable.
+func (p *Pins) ReceiveCopy(conversation *schema.Conversation, pin group.Pin, copied *schema.Message) {
+	if pin.Author == p.Profile.MemberKey {
+		if pin.IsDescription { // Another copy of the profile may have set it.
+			p.StoreDescription(conversation, pin, copied.Content.Text)
+		}
+		return
+	}
+	record := p.loadRecord(conversation, pin)
+	previous := p.messages.FindMessage(record.MessageID)
+	if p.IsDeleted(conversation, pin) || previous != nil && previous.Sequence >= copied.Sequence {
+		return
+	}
+	if p.Profile.IsBlocked(pin.Author) {
+		if record.Deferred == nil || record.Deferred.Sequence < copied.Sequence {
+			record.Deferred, record.DeferredEvidence = copied, copied.Evidence
+			p.DB.PutValue(buildPinKey(conversation, pin), record)
+		}
+		return
+	}
+	if previous != nil && previous.Content == copied.Content && previous.Round <= copied.Round {
+		p.messages.DeleteMessage(previous)
+	}
+	p.messages.InsertPinCopy(conversation, copied)
+	record.MessageID = copied.ID
+	p.DB.PutValue(buildPinKey(conversation, pin), record)
+	p.conversations.EmitConversation(conversation)
+}
+
+// ApplyDeferredCopies shows the copies whose authors are no longer blocked, if they can still be reported.
+func (p *Pins) ApplyDeferredCopies(conversation *schema.Conversation) {
+	for _, pin := range conversation.Group.State.Pins {
+		if record := p.loadRecord(conversation, pin); record.Deferred != nil && !p.Profile.IsBlocked(pin.Author) {
+			copied := record.Deferred
+			copied.Evidence, record.Deferred, record.DeferredEvidence = record.DeferredEvidence, nil, nil
+			p.DB.PutValue(buildPinKey(conversation, pin), record)
+			if !p.Clock.IsExpired(copied.Round) {
+				p.ReceiveCopy(conversation, pin, copied)
+			}
+		}
+	}
+}
+
+// EraseCopy follows this member's deletion of post.
+func (p *Pins) EraseCopy(conversation *schema.Conversation, post *schema.Message) {
+	pin := group.Pin{Author: post.Author, ID: post.ID}
+	if copied := p.messages.FindMessage(p.loadRecord(conversation, pin).MessageID); copied != nil {
+		p.messages.DeleteMessage(copied)
+	}
+	p.DB.Delete(buildPinKey(conversation, pin))
+	p.withdrawCopies(conversation, func(queued group.Pin) bool { return queued == pin })
+}
+
+// ResetNewPins follows a move from previous to the current version. A post may have been edited since it was last pinned.
+func (p *Pins) ResetNewPins(conversation *schema.Conversation, previous *group.State) {
+	for _, pin := range conversation.Group.State.Pins {
+		if !slices.Contains(previous.Pins, pin) {
+			p.DB.PutValue(buildPinKey(conversation, pin), pinRecord{Description: p.loadRecord(conversation, pin).Description})
+		}
+	}
+}
+
+func (p *Pins) listOwnPins(conversation *schema.Conversation) (pins []group.Pin) {
+	if state := conversation.Group.State; state != nil {
+		for _, pin := range state.Pins {
+			if pin.Author == p.Profile.MemberKey {
+				pins = append(pins, pin)
+			}
+		}
+	}
+	return pins
+}
+
+// InvalidateCopies notes that some member may lack this member's copies.
+func (p *Pins) InvalidateCopies(conversation *schema.Conversation) {
+	for _, pin := range p.listOwnPins(conversation) {
+		p.DB.PutValue(buildPinKey(conversation, pin), pinRecord{Description: p.loadRecord(conversation, pin).Description})
+	}
+}
+
+// findOwnText returns the current text of this member's pin, or "" if it must not be copied.
+func (p *Pins) findOwnText(conversation *schema.Conversation, pin group.Pin) string {
+	message := p.FindText(conversation, pin)
+	if message == nil || message.TimerSeconds != 0 || !pin.IsDescription && message.Round == 0 {
+		return ""
+	}
+	return getPinnedText(message)
+}
+
+// SendCopies queues the copies that are due. The caller must have read the posts that may edit or delete their originals.
+func (p *Pins) SendCopies(conversation *schema.Conversation) {
+	for _, pin := range p.listOwnPins(conversation) {
+		record, text := p.loadRecord(conversation, pin), p.findOwnText(conversation, pin)
+		digest := sha256.Sum256([]byte(text))
+		if record.SentDigest == digest {
+			continue
+		}
+		record.SentDigest = digest
+		p.DB.PutValue(buildPinKey(conversation, pin), record)
+		p.withdrawCopies(conversation, func(queued group.Pin) bool { return queued == pin })
+		if text == "" {
+			continue
+		}
+		content := franking.Content{Kind: franking.KindPinnedText, Text: text}
+		if pin.IsDescription {
+			content.Kind = franking.KindGroupDescription
+		}
+		payload := payloads.NewContentPayload(content)
+		payload.Control = &hushpb.Payload_PinId{PinId: pin.ID[:]}
+		entry, _ := p.composer.SendPayload(conversation, payload)
+		entry.CopiedPin = &pin
+	}
+}
+
+// WithdrawUnpinnedCopies follows each new version, whose new members must not get the text of an earlier pin.
+func (p *Pins) WithdrawUnpinnedCopies(conversation *schema.Conversation) {
+	p.withdrawCopies(conversation, func(queued group.Pin) bool { return !slices.Contains(conversation.Group.State.Pins, queued) })
+}
+
+func (p *Pins) withdrawCopies(conversation *schema.Conversation, isMatch func(group.Pin) bool) {
+	p.outbox.RemoveEntries(slices.DeleteFunc(p.outbox.ListEntries(conversation, schema.RoutePost), func(entry *schema.OutboxEntry) bool {
+		return entry.CopiedPin == nil || !isMatch(*entry.CopiedPin)
+	})...)
+}
+
+// SweepCopies erases the copies that are neither shown nor reportable.
+func (p *Pins) SweepCopies(conversation *schema.Conversation) {
+	if conversation.Group.State == nil || len(p.DB.ListKeys(schema.TableGroupPins.BuildKey(conversation.ID[:]))) == 0 {
+		return
+	}
+	isShown := map[schema.ID]bool{}
+	for _, pin := range conversation.Group.State.Pins {
+		isShown[p.loadRecord(conversation, pin).MessageID] = true
+	}
+	for _, message := range database.ListValues[schema.Message](&p.DB, schema.TableNames.BuildKey(conversation.ID[:])) {
+		isCopy := message.Content.Kind == franking.KindPinnedText || message.Content.Kind == franking.KindGroupDescription
+		if isCopy && !isShown[message.ID] && p.Clock.IsExpired(message.Round) {
+			p.messages.DeleteMessage(message)
+		}
+	}
+}

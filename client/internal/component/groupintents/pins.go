@@ -1,0 +1,116 @@
+package groupintents
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
+)
+
+// SetDescription removes the description if text is blank.
+func (gi *Intents) SetDescription(groupID, text string) error {
+	conversation, err := gi.conversations.GetAdministeredGroup(groupID)
+	if err = cmp.Or(err, gi.outbox.CheckSpace()); err != nil {
+		return err
+	}
+	if len(text) > schema.MaxDescriptionSize {
+		return fmt.Errorf("%w: the description has %d bytes, and the limit is %d", schema.ErrLimitExceeded, len(text), schema.MaxDescriptionSize)
+	}
+	pin := group.Pin{Author: gi.Profile.MemberKey, ID: schema.GenerateID(), IsDescription: true}
+	gi.AddIntent(conversation, schema.Intent{
+		Kind: schema.IntentSetDescription, PinEdit: group.PinEdit{Pin: pin, IsPinned: strings.TrimSpace(text) != ""}, Description: text,
+	})
+	return nil
+}
+
+// PinPost takes a message of any conversation.
+func (gi *Intents) PinPost(post *schema.Message) error {
+	conversation, err := gi.conversations.GetAdministeredGroup(post.ConversationID.String())
+	edit := group.PinEdit{Pin: group.Pin{Author: post.Author, ID: post.ID}, IsPinned: true}
+	switch {
+	case err != nil:
+		return err
+	case gi.pins.FindPost(conversation, edit.Pin) == nil || post.State != schema.MessageDelivered || gi.pins.IsDeleted(conversation, edit.Pin):
+		return fmt.Errorf("%w: only a delivered post can be pinned", schema.ErrNotAllowed)
+	case post.TimerSeconds != 0:
+		return fmt.Errorf("%w: a disappearing post cannot be pinned", schema.ErrNotAllowed)
+	}
+	if _, ok := edit.Apply(listIntendedPins(conversation.Group)); !ok {
+		return fmt.Errorf("%w: the group has %d pinned posts; unpin one first", schema.ErrLimitExceeded, group.MaxPinCount)
+	}
+	gi.AddIntent(conversation, schema.Intent{Kind: schema.IntentPin, PinEdit: edit})
+	return nil
+}
+
+// UnpinPost needs no message, because this admin may lack the post.
+func (gi *Intents) UnpinPost(groupID, messageID string) error {
+	conversation, err := gi.conversations.GetAdministeredGroup(groupID)
+	if err != nil {
+		return err
+	}
+	for _, pin := range slices.Concat(conversation.Group.State.Pins, listIntendedPins(conversation.Group)) {
+		if !pin.IsDescription && pin.ID == schema.ParseID(messageID) {
+			gi.AddIntent(conversation, schema.Intent{Kind: schema.IntentPin, PinEdit: group.PinEdit{Pin: pin}})
+			return nil
+		}
+	}
+	return fmt.Errorf("pinned message %.40q %w", messageID, schema.ErrNotFound)
+}
+
+// listIntendedPins returns the pins that the group has once this admin's intents have taken effect.
+func listIntendedPins(g *schema.Group) []group.Pin {
+	pins, _ := applyPinIntents(g.State.Pins, g.Intents)
+	return pins
+}
+
+// applyPinIntents also returns the edits that exceed group.MaxPinCount. Removals go first, and so make room.
+func applyPinIntents(pins []group.Pin, intents []schema.Intent) (_ []group.Pin, refused []group.PinEdit) {
+	for _, isPinned := range []bool{false, true} {
+		for _, i := range intents {
+			if ok := true; i.EditsPins() && i.PinEdit.IsPinned == isPinned {
+				if pins, ok = i.PinEdit.Apply(pins); !ok {
+					refused = append(refused, i.PinEdit)
+				}
+			}
+		}
+	}
+	return pins, refused
+}
+
+// proposePins returns the pins of a GroupChange with reproposed and the proposed intents, or nil if those edit none.
+func proposePins(g *schema.Group, reproposed []group.PinEdit) []byte {
+	proposed := slices.DeleteFunc(slices.Clone(g.Intents), func(i schema.Intent) bool { return !i.IsProposed || !i.EditsPins() })
+	if len(proposed)+len(reproposed) == 0 {
+		return nil
+	}
+	pins, _ := applyPinIntents(applyPinEdits(g.State.Pins, reproposed), proposed)
+	return group.EncodePins(pins)
+}
+
+func applyPinEdits(pins []group.Pin, edits []group.PinEdit) []group.Pin {
+	for _, edit := range edits {
+		pins, _ = edit.Apply(pins)
+	}
+	return pins
+}
+
+func (gi *Intents) failExcessPins(conversation *schema.Conversation) {
+	g := conversation.Group
+	_, refused := applyPinIntents(applyPinEdits(g.State.Pins, g.Reproposal.PinEdits), g.Intents)
+	gi.outcomes.FinishIntents(conversation, schema.CauseTooManyPins, func(i schema.Intent) bool { return slices.Contains(refused, i.PinEdit) })
+}
+
+// ReconcilePins sends this member's copies, once it has read the posts of its absence.
+func (gi *Intents) ReconcilePins(conversation *schema.Conversation) {
+	g := conversation.Group
+	if conversation.State != schema.ConversationActive || len(g.State.Pins) == 0 {
+		return
+	}
+	gi.pins.ApplyDeferredCopies(conversation)
+	if g.Removal == nil && !gi.Profile.IsSuspended && gi.groupOrder.HasReadPosts(conversation, gi.Connection.Status.SyncRound) {
+		gi.pins.SendCopies(conversation)
+	}
+}

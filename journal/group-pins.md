@@ -1,0 +1,28 @@
+# A description and pins for new members
+
+## Problem
+
+In a trial with a building of 30, all 29 newcomers missed the meeting notice, because a new member derives no earlier key. Whatever it is shown must be reportable against the author that it sees (I1), and nobody may frank another's words (I2).
+
+## Who delivers the text
+
+All but the last were rejected on paper.
+
+| Option | Result |
+| --- | --- |
+| An admin relays the post and its trailer | The admin knows the seed, so it can frank the content itself and rewrite the sender binding. The newcomer sees one author, and its report names another. After 30 days the trailer is useless too |
+| The admin franks the text as its own | A report of an abusive post would name whoever pinned it |
+| Authors write to a lasting channel, which newcomers read from the servers | It needs no author online. But an author proof convinces only the roster of its time, so the newcomer would show an unauthenticated author. It would also find every text that was unpinned in the last 30 days |
+| The author writes the post's envelope again | Replies and edits would find it by its ID. But an envelope is retained for 32 days, and holds the text from before an edit |
+| **The author franks a copy of the current text** | A newcomer waits until that author is online, and each addition costs a record or more for each pin |
+
+An admin can thus make an old post reportable again. It is its author's real text, the author sees the pin, and deleting the post ends the copies.
+
+## Where the list is kept
+
+A last-writer-wins register among the posts would need its own repetition for newcomers, and its own repair after a loss. In the version it gets the admins' authority, the order, the snapshot and the reproposal of discarded changes at no cost. A pin then costs a change: a marker and one record.
+
+## What the checks found
+
+- The first rule showed the post to those who had it, and the copy to the others. An author could then show newcomers a text that no admin sees. Everyone now shows the newest copy.
+- `TestModel` found that a copy which arrived during a block was lost for good. It is now deferred, as names are.
