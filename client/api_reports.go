@@ -13,6 +13,9 @@ import (
 func (c *Client) PreviewReport(messageID string) (ReportPreview, error) {
 	return database.Evaluate(&c.env.DB, func() (ReportPreview, error) {
 		preview, _, err := c.reports.Table.GetEvidence(messageID)
+		if err == nil {
+			c.transfers.Copies.PinPreviewedFile(messageID)
+		}
 		return ReportPreview(preview), err
 	})
 }
@@ -42,7 +45,11 @@ func (c *Client) SubmitReport(messageID string, category Category) (Report, erro
 // [Client.PreviewReport] returned preview and [Client.ExportReport] returned evidence.
 func (c *Client) SubmitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
 	return evaluateView(c, c.presenter.presentReport, func() (*schema.Report, error) {
-		return c.reports.Table.SubmitPreviewedReport(messageID, category, schema.ReportPreview(preview), evidence)
+		report, err := c.reports.Table.SubmitPreviewedReport(messageID, category, schema.ReportPreview(preview), evidence)
+		if err == nil {
+			c.transfers.Copies.KeepCopy(report)
+		}
+		return report, err
 	})
 }
 

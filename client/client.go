@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/contacts"
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/eraser"
+	"hushmarket.example/hush/client/internal/component/files"
 	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/groupchanges"
 	"hushmarket.example/hush/client/internal/component/groupintents"
@@ -33,6 +34,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/sender"
 	"hushmarket.example/hush/client/internal/component/sendgate"
 	"hushmarket.example/hush/client/internal/component/slots"
+	"hushmarket.example/hush/client/internal/component/transfers"
 	"hushmarket.example/hush/client/internal/component/verifier"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/internal/client/session"
@@ -50,6 +52,7 @@ type Client struct {
 
 	// The components are in the order of wireComponents.
 	conversations conversations.Components
+	files         files.Table
 	messages      messages.Table
 	requests      requests.Table
 	resends       resends.Table
@@ -61,6 +64,7 @@ type Client struct {
 	composer      composer.Composer
 	eraser        eraser.Eraser
 	reports       reports.Components
+	transfers     transfers.Components
 	contacts      contacts.Components
 	resender      resender.Resender
 	groupannounce groupannounce.Components
@@ -91,6 +95,8 @@ func (c *Client) Run(ctx context.Context) error {
 	defer c.running.Done()
 	var requesting sync.WaitGroup
 	requesting.Go(func() { c.reports.Tokens.ObtainCredential(ctx) })
+	requesting.Go(func() { c.transfers.Uploads.RunUploads(ctx) })
+	requesting.Go(func() { c.transfers.Uploads.RunCoverUploads(ctx) })
 	runErr := c.session.Run(ctx)
 	cancel()
 	requesting.Wait()

@@ -92,6 +92,7 @@ func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {
 		return Message{}, err
 	}
 	if !h.isQuoteTimely(reply, stored) {
+		stored.FileID = schema.ID{}
 		stored.Content.Text = ""
 	}
 	return h.presenter.presentMessage(stored), nil

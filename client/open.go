@@ -160,6 +160,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 		c.readers.Table.UpdateReaders(conversation)
 	}
 	c.links.LoadLinks()
+	c.files.LoadFiles()
 	c.outbox.LoadOutbox()
 	c.rollback.LoadReplyLog()
 	c.reports.Table.LoadReports()

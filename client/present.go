@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/files"
 	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/transfers"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/history"
@@ -23,6 +25,10 @@ type presenter struct {
 	authors       *conversations.Authors
 	messages      *messages.Table
 	links         *links.Table
+	files         *files.Table
+	copies        *transfers.Copies
+	uploads       *transfers.Uploads
+	downloads     *transfers.Downloads
 }
 
 func (p *presenter) presentMessage(stored *schema.Message) Message {
@@ -36,6 +42,7 @@ func (p *presenter) presentListedMessage(stored *schema.Message, cache history.C
 		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: p.Profile.Name,
 		Text: stored.Content.Text, ReplyTo: stored.ReplyTo.String(), Time: time.UnixMilli(stored.TimeMs),
 		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds, IsCancelling: stored.IsCancelling,
+		Attachment: p.presentAttachment(stored),
 	}
 	if stored.Author != p.Profile.MemberKey {
 		log := p.OpenLog(stored.ConversationID)
@@ -99,7 +106,7 @@ func (p *presenter) presentLink(link *schema.Link) Link {
 func (p *presenter) presentReport(stored *schema.Report) Report {
 	report := Report{
 		ID: stored.ID.String(), MessageID: stored.MessageID.String(), Category: Category(stored.Filing.Category.String()),
-		CreatedAt: time.UnixMilli(stored.CreatedMs), Preview: ReportPreview(stored.Preview),
+		CreatedAt: time.UnixMilli(stored.CreatedMs), Preview: ReportPreview(stored.Preview), CopyState: p.presentCopyState(stored),
 	}
 	answer := stored.Answer
 	if stored.HasVerdict() {

@@ -26,7 +26,7 @@ func (s *simulation) expectValidSlots(offer session.Offer, slots session.Slots) 
 			s.t.Fatalf("FillSlots returned %d %v slots, expected at most %d", len(slots[class]), class, offer.SlotCounts[class])
 		}
 		for _, slot := range slots[class] {
-			isPage := slot.Operation.Kind == onion.OperationReadNewest
+			isPage := slot.Operation.Kind != onion.OperationRead
 			if isRead(slot.Operation) != (class == onion.ClassRead) && (!isRead(slot.Operation) || isPage || !offer.AcceptsReads) {
 				s.t.Fatalf("FillSlots put an operation of kind %d in a %v slot", slot.Operation.Kind, class)
 			}
@@ -35,7 +35,7 @@ func (s *simulation) expectValidSlots(offer session.Offer, slots session.Slots) 
 }
 
 func isRead(operation onion.Operation) bool {
-	return operation.Kind == onion.OperationRead || operation.Kind == onion.OperationReadNewest
+	return operation.Kind == onion.OperationRead || operation.Kind == onion.OperationReadNewest || operation.Kind == onion.OperationReadChunk
 }
 
 func readNewestPage(records []onion.Record, pageIndex uint64, pageSize int) onion.Result {
@@ -81,6 +81,8 @@ func (s *simulation) servePages(m *member, slots []session.Slot, injected fault)
 			pageSize := s.keys.GetLayout(onion.ClassRead).RecordsPerReply
 			if result = readMailbox(records, slot.Operation.StartIndex, pageSize); slot.Operation.Kind == onion.OperationReadNewest {
 				result = readNewestPage(records, slot.Operation.PageIndex, pageSize)
+			} else if slot.Operation.Kind == onion.OperationReadChunk {
+				result = s.readChunk(m, slot.Operation)
 			}
 			result.AsOf = asOf
 		}

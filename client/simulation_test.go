@@ -49,6 +49,8 @@ type simulation struct {
 
 	// front is nil unless the members use live reads.
 	front *simulatedFront
+	// chunkStore is nil unless the members send files.
+	chunkStore *simulatedChunkStore
 
 	// chooseFault and alterSlot may be nil.
 	chooseFault func(*member) fault
@@ -169,6 +171,7 @@ func (s *simulation) runRound() {
 		hints[write.Bucket] = append(hints[write.Bucket], write.Hint[:])
 	}
 	for _, m := range online {
+		s.serveUpload(m)
 		offer := s.buildSlotOffer(m, s.round)
 		filled, _ := sessionHandler{m.Client}.FillSlots(offer)
 		s.expectCurrentStatus(m)

@@ -20,6 +20,7 @@ func (h transactionHooks) PrepareCommit() {
 			c.gate.ApplyVerdicts()
 		}
 		c.accountsync.Applier.FinishTransaction()
+		c.files.EraseReleasedFiles()
 		c.env.Clock.StoreProgress()
 	}
 }

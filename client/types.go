@@ -183,6 +183,8 @@ type Message struct {
 	// SenderName is the author's local or display name, if known. For a request, it is the name in it.
 	SenderName string `json:"sender_name"`
 	Text       string `json:"text"`
+	// Attachment is set on a text with a file. Text is then its caption, and may be empty.
+	Attachment *Attachment `json:"attachment,omitempty"`
 	// ReplyTo is the ID of the quoted message. Resolve it with [Client.GetQuotedMessage].
 	ReplyTo string `json:"reply_to,omitempty"`
 	// Time is when the mailbox stored an incoming message, or when an outgoing one was queued.

@@ -47,6 +47,8 @@ type Report struct {
 	Resolution string    `json:"resolution,omitempty"`
 	CreatedAt  time.Time `json:"created_at"`
 	DueAt      time.Time `json:"due_at,omitzero"`
+	// CopyState is set on the open report of a message with a file.
+	CopyState CopyState `json:"copy_state,omitempty"`
 	// Preview outlives the message.
 	Preview ReportPreview `json:"preview,omitzero"`
 }
@@ -60,6 +62,11 @@ type ReportPreview struct {
 	Text            string    `json:"text"`
 	Time            time.Time `json:"time"`
 	ReportableUntil time.Time `json:"reportable_until"`
+	// AttachmentKind, FileName and FileSize are set for a message with a file. The moderator sees a photo's placeholder, and
+	// whatever this profile holds of the file and its preview: see [CopyState].
+	AttachmentKind string `json:"attachment_kind,omitempty"`
+	FileName       string `json:"file_name,omitempty"`
+	FileSize       int    `json:"file_size,omitempty"`
 }
 
 // ReportProof lets a third party check that a report was submitted, and how it was answered.

@@ -125,10 +125,12 @@ const (
 	// EventConversation means that a conversation was added or deleted, or that its properties,
 	// members, requests or existing messages changed.
 	EventConversation EventKind = "conversation"
-	EventLinks        EventKind = "links"
-	EventNotices      EventKind = "notices"
-	EventReport       EventKind = "report"
-	EventStatus       EventKind = "status"
+	// EventAttachment reports a change of the Attachment of Event.Message. Progress is reported once a second.
+	EventAttachment EventKind = "attachment"
+	EventLinks      EventKind = "links"
+	EventNotices    EventKind = "notices"
+	EventReport     EventKind = "report"
+	EventStatus     EventKind = "status"
 )
 
 // Event describes a committed change. Subscribers share its pointers and must not write through them.

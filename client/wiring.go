@@ -9,7 +9,8 @@ func (c *Client) wireComponents() {
 	env := &c.env
 	env.Wire()
 	c.conversations.Wire(env)
-	c.messages.Wire(env, &c.conversations)
+	c.files.Wire(env)
+	c.messages.Wire(env, &c.conversations, &c.files)
 	c.requests.Wire(env, &c.conversations, &c.messages)
 	c.resends.Wire(env, &c.conversations)
 	c.verifier.Wire(env)
@@ -20,6 +21,7 @@ func (c *Client) wireComponents() {
 	c.composer.Wire(env, &c.outbox)
 	c.eraser.Wire(env, &c.conversations, &c.messages, &c.requests, &c.resends, &c.readers, &c.outbox)
 	c.reports.Wire(env, c.session, &c.messages)
+	c.transfers.Wire(env, c.session, &c.conversations, &c.files, &c.messages, &c.outbox, &c.reports)
 	c.contacts.Wire(env, &c.conversations, &c.messages, &c.requests, &c.resends, &c.verifier, &c.readers,
 		&c.links, &c.outbox, &c.composer, &c.eraser)
 	c.resender.Wire(env, &c.conversations, &c.messages, &c.resends, &c.verifier, &c.readers, &c.outbox, &c.composer, &c.contacts)
@@ -35,16 +37,19 @@ func (c *Client) wireComponents() {
 		&c.groupjoins)
 	c.accountsync.Wire(env, &c.conversations, &c.messages, &c.requests, &c.resends, &c.readers, &c.links, &c.readpolicy,
 		&c.outbox, &c.contacts, &c.groupintents, &c.inbox)
-	c.sender.Wire(env, &c.conversations, &c.messages, &c.outbox, &c.composer, &c.contacts, &c.groupannounce, &c.groupintents, &c.accountsync)
+	c.sender.Wire(env, &c.conversations, &c.messages, &c.outbox, &c.composer, &c.contacts, &c.groupannounce, &c.groupintents,
+		&c.accountsync, &c.files)
 	c.recovery.Wire(env, &c.conversations, &c.messages, &c.resends, &c.readers, &c.links, &c.outbox,
 		&c.reports, &c.contacts, &c.resender, &c.groupintents, &c.accountsync, &c.sender)
 	c.corrector.Wire(env, &c.conversations, &c.messages, &c.outbox, &c.reports, &c.accountsync)
-	c.rollback.Wire(env, &c.conversations, &c.resends, &c.readers, &c.outbox, &c.reports, &c.grouprepair, &c.groupchanges, &c.accountsync)
+	c.rollback.Wire(env, &c.conversations, &c.resends, &c.readers, &c.outbox, &c.reports, &c.grouprepair, &c.groupchanges,
+		&c.accountsync, &c.transfers)
 	c.receive.Wire(env, &c.conversations, &c.messages, &c.resends, &c.verifier, &c.readers, &c.links,
 		&c.readpolicy, &c.contacts, &c.resender, &c.groupintents, &c.groupchanges, &c.groupjoins, &c.inbox, &c.recovery, &c.rollback)
 	c.gate.Wire(env, &c.conversations, &c.links, &c.readpolicy, &c.outbox, &c.contacts, &c.groupannounce,
-		&c.grouprepair, &c.groupintents, &c.accountsync, &c.sender, &c.recovery)
+		&c.grouprepair, &c.groupintents, &c.accountsync, &c.sender, &c.recovery, &c.files)
 	c.slots.Wire(env, c.session, &c.conversations, &c.requests, &c.verifier, &c.readers, &c.links, &c.readpolicy,
-		&c.outbox, &c.reports, &c.grouprepair, &c.groupintents, &c.groupchanges, &c.accountsync, &c.recovery, &c.rollback, &c.receive, &c.gate)
+		&c.outbox, &c.reports, &c.grouprepair, &c.groupintents, &c.groupchanges, &c.accountsync, &c.recovery, &c.rollback, &c.receive, &c.gate,
+		&c.transfers)
 	c.wireViews(env)
 }

@@ -54,6 +54,8 @@ type Flow struct {
 	IsBulk, IsUrgent bool
 	// IsSpare marks a deferred flow that follows all the others, because its tasks may be useless.
 	IsSpare bool
+	// IsIdle marks a deferred flow that follows even the spare ones, because it carries no text.
+	IsIdle bool
 	// ReadyRound is the round since which the flow has had work. *ServedRound is its last turn.
 	ReadyRound  uint64
 	ServedRound *uint64

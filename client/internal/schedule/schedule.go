@@ -74,8 +74,8 @@ func (s *Scheduler) fillPlan(plan *Plan, slotCount int, flows, deferred []Flow) 
 		*starvedRoundCount = 0
 	}
 	plan.serveFlows(flows, true, slotCount)
-	isSpare := func(flow Flow) bool { return flow.IsSpare }
-	plan.serveFlows(slices.DeleteFunc(slices.Clone(deferred), isSpare), true, slotCount)
+	plan.serveFlows(slices.DeleteFunc(slices.Clone(deferred), func(flow Flow) bool { return flow.IsSpare || flow.IsIdle }), true, slotCount)
+	plan.serveFlows(slices.DeleteFunc(slices.Clone(deferred), func(flow Flow) bool { return flow.IsIdle }), true, slotCount)
 	plan.serveFlows(deferred, true, slotCount)
 }
 

@@ -35,6 +35,9 @@ type Message struct {
 	// kept for a contact's paired text too, whose evidence lacks the secret.
 	Seed     []byte `cbor:",omitempty"`
 	IsPaired bool   `cbor:",omitzero"`
+	// Locators is Payload.Locators. It and FileID are set if Content has an attachment.
+	Locators []byte `cbor:",omitempty"`
+	FileID   ID     `cbor:",omitzero"`
 	// IsDated is Payload.IsDated.
 	IsDated bool `cbor:",omitzero"`
 	// FragmentRounds holds, for this member's direct text, the rounds of the fragments that were stored outside the period of Round.
@@ -78,6 +81,7 @@ func (m *Message) BuildKey() []byte {
 // BuildPayload returns the text m with a new seed, and without its timer.
 func (m *Message) BuildPayload() *hushpb.Payload {
 	payload := payloads.NewContentPayload(m.Content)
+	payload.Locators = m.Locators
 	payload.Sequence, payload.IsPaired, payload.IsDated = m.Sequence, m.IsPaired, m.IsDated
 	if !m.ReplyTo.IsZero() {
 		payload.ReplyTo = m.ReplyTo[:]

@@ -107,6 +107,9 @@ type ReportPreview struct {
 	Text            string    `cbor:"text"`
 	Time            time.Time `cbor:"time"`
 	ReportableUntil time.Time `cbor:"reportable_until"`
+	AttachmentKind  string    `cbor:"attachment_kind,omitempty"`
+	FileName        string    `cbor:"file_name,omitempty"`
+	FileSize        int       `cbor:"file_size,omitempty"`
 }
 
 // Acknowledgement is an Acknowledgement.

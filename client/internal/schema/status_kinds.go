@@ -30,6 +30,7 @@ const (
 	EventMessageReceived EventKind = "message_received"
 	EventMessageState    EventKind = "message_state"
 	EventConversation    EventKind = "conversation"
+	EventAttachment      EventKind = "attachment"
 	EventLinks           EventKind = "links"
 	EventNotices         EventKind = "notices"
 	EventReport          EventKind = "report"

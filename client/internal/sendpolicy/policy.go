@@ -39,7 +39,8 @@ type Facts struct {
 	// IsWithdrawn means that the member has revoked the offered link or deleted the text of a retransmission,
 	// or that another copy of the profile has resealed the envelope.
 	IsWithdrawn bool
-	// IsOutdated means that the envelope holds a display name that the member has since replaced, or a wrong date.
+	// IsOutdated means that the envelope holds a display name that the member has since replaced, a wrong date, or
+	// the locators of chunks that would expire before it.
 	IsOutdated bool
 	// IsUnconfirmed means that the envelope waits for the member to confirm a restore.
 	IsUnconfirmed bool

@@ -26,6 +26,14 @@ const (
 	firstRampStep     = 30 * time.Second
 )
 
+// GetReadInterval returns the time between two regular read slots in the foreground.
+func GetReadInterval(isLowData bool) time.Duration {
+	if isLowData {
+		return lowDataPageFrames * lowDataInterval
+	}
+	return readInterval
+}
+
 // schedule decides how many slots a round has. Its fields are all that the number depends on (I10).
 type schedule struct {
 	directory.Schedule

@@ -88,6 +88,8 @@ type Payload struct {
 	Content []byte `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
 	// In place of a long text's content: its DEFLATE stream (RFC 1951), which is at least a quarter as long.
 	DeflatedContent []byte `protobuf:"bytes,60,opt,name=deflated_content,json=deflatedContent,proto3" json:"deflated_content,omitempty"`
+	// With an attachment: the rendition.Locator of its file, and then that of any preview. No report holds them.
+	Locators []byte `protobuf:"bytes,70,opt,name=locators,proto3" json:"locators,omitempty"`
 	// The franking seed. Set exactly when content is.
 	Seed []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Increases with each message of one author in one conversation.
@@ -172,6 +174,13 @@ func (x *Payload) GetContent() []byte {
 func (x *Payload) GetDeflatedContent() []byte {
 	if x != nil {
 		return x.DeflatedContent
+	}
+	return nil
+}
+
+func (x *Payload) GetLocators() []byte {
+	if x != nil {
+		return x.Locators
 	}
 	return nil
 }
@@ -1296,10 +1305,11 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xb4\t\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xd0\t\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12)\n" +
-	"\x10deflated_content\x18< \x01(\fR\x0fdeflatedContent\x12\x12\n" +
+	"\x10deflated_content\x18< \x01(\fR\x0fdeflatedContent\x12\x1a\n" +
+	"\blocators\x18F \x01(\fR\blocators\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x19\n" +
 	"\breply_to\x18\x04 \x01(\fR\areplyTo\x12\x1b\n" +

@@ -53,20 +53,31 @@ func (a *Assembly) ListMissingPages(pageBlockCount int) (blockIndexes []int) {
 	return blockIndexes
 }
 
+// BuildRead is Locator.BuildRead.
+func (a *Assembly) BuildRead(blockIndex int) onion.Operation { return a.locator.BuildRead(blockIndex) }
+
 // BuildRead returns the operation, of the read class, whose result has the Data of the page at blockIndex.
-func (a *Assembly) BuildRead(blockIndex int) onion.Operation {
-	address := a.locator.Commitment.DeriveAddress(a.locator.deriveSalt(blockIndex / onion.ChunkBlockCount))
+func (l Locator) BuildRead(blockIndex int) onion.Operation {
+	address := l.Commitment.DeriveAddress(l.deriveSalt(blockIndex / onion.ChunkBlockCount))
 	return onion.Operation{Kind: onion.OperationReadChunk, Address: address, StartIndex: uint64(blockIndex % onion.ChunkBlockCount)}
+}
+
+// Validate returns nil if Assembly.AddPage accepts p for a rendition of renditionSize bytes.
+func (p Page) Validate(renditionSize int) error {
+	blockCount := len(p.Data) / onion.ChunkBlockSize
+	if p.BlockIndex < 0 || p.BlockIndex >= countUnits(renditionSize, onion.ChunkBlockSize) || blockCount == 0 ||
+		len(p.Data)%onion.ChunkBlockSize != 0 || p.BlockIndex%onion.ChunkBlockCount+blockCount > onion.ChunkBlockCount {
+		return fmt.Errorf("a page of %d bytes at block %d is not a run of blocks in one chunk of the file", len(p.Data), p.BlockIndex)
+	}
+	return nil
 }
 
 // AddPage retains page.Data. It keeps the first copy of each block.
 func (a *Assembly) AddPage(page Page) error {
-	blockCount := len(page.Data) / onion.ChunkBlockSize
-	if page.BlockIndex < 0 || page.BlockIndex >= len(a.blocks) || blockCount == 0 || len(page.Data)%onion.ChunkBlockSize != 0 ||
-		page.BlockIndex%onion.ChunkBlockCount+blockCount > onion.ChunkBlockCount {
-		return fmt.Errorf("a page of %d bytes at block %d is not a run of blocks in one chunk of the file", len(page.Data), page.BlockIndex)
+	if err := page.Validate(a.descriptor.Size); err != nil {
+		return err
 	}
-	for offset := range min(blockCount, len(a.blocks)-page.BlockIndex) {
+	for offset := range min(len(page.Data)/onion.ChunkBlockSize, len(a.blocks)-page.BlockIndex) {
 		if block := &a.blocks[page.BlockIndex+offset]; *block == nil {
 			*block = page.Data[offset*onion.ChunkBlockSize:][:onion.ChunkBlockSize]
 			a.missingCount--

@@ -59,6 +59,20 @@ type Locator struct {
 	Commitment onion.GuardCommitment
 }
 
+// LocatorSize is the size of an encoded Locator.
+const LocatorSize = len(Locator{}.Key) + len(Locator{}.Commitment)
+
+// Append appends the encoding of l to destination.
+func (l Locator) Append(destination []byte) []byte {
+	return append(append(destination, l.Key[:]...), l.Commitment[:]...)
+}
+
+// ParseLocator returns the Locator that starts encoded, or false if that is too short.
+func ParseLocator(encoded []byte) (locator Locator, _ bool) {
+	copy(locator.Commitment[:], encoded[copy(locator.Key[:], encoded):])
+	return locator, len(encoded) >= LocatorSize
+}
+
 // Descriptor identifies a rendition's plaintext. It belongs in the franked content (I1).
 type Descriptor struct {
 	Size   int

@@ -29,6 +29,16 @@ func ListUploadSlots(renditions ...*Sealed) (operations []onion.Operation, _ err
 	return append(operations, make([]onion.Operation, sizeClasses[index]-len(operations))...), nil
 }
 
+// CountUploadSlots returns the number of operations that ListUploadSlots returns for valid renditions of the given sizes.
+func CountUploadSlots(sizes ...int) int {
+	chunkCount := 0
+	for _, size := range sizes {
+		chunkCount += countUnits(size, onion.ChunkSize)
+	}
+	index, _ := slices.BinarySearch(sizeClasses, chunkCount)
+	return sizeClasses[min(index, len(sizeClasses)-1)]
+}
+
 // ListCoverSlots returns the operations of a cover upload, which store nothing. random must be uniform.
 func ListCoverSlots(random uint64) []onion.Operation {
 	return make([]onion.Operation, coverSlotCounts[random%uint64(len(coverSlotCounts))])

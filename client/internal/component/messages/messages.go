@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/files"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
@@ -24,6 +25,7 @@ type Table struct {
 	authors       *conversations.Authors
 	timeline      *conversations.Timeline
 	notices       *conversations.Notices
+	files         *files.Table
 
 	// nextExpiryMs is at most the earliest expiry of a disappearing message.
 	nextExpiryMs int64
@@ -36,6 +38,7 @@ func (t *Table) insertRow(conversation *schema.Conversation, message *schema.Mes
 		return
 	}
 	t.DB.SaveRecord(conversation)
+	t.files.AttachFile(conversation, message)
 	t.relocateRow(nil, message, round)
 	if message.Evidence != nil {
 		t.DB.Put(schema.TableEvidence.BuildKey(message.ID[:]), message.Evidence)
@@ -180,6 +183,7 @@ func (t *Table) DeleteMessage(message *schema.Message) {
 	t.DB.Delete(buildExpiryKey(message))
 	t.DB.Delete(schema.TableMessageKeys.BuildKey(message.ID[:]))
 	t.DB.Delete(schema.TableEvidence.BuildKey(message.ID[:]))
+	t.files.ReleaseFile(message)
 	if message.Author == t.Profile.MemberKey {
 		t.DB.Delete(schema.BuildSentEnvelopeKey(message.ConversationID, message.ID))
 		t.RecordSentMark(message, message.Sequence)
@@ -273,9 +277,9 @@ func (t *Table) HasText(sent *schema.SentEnvelope) bool {
 }
 
 // Wire connects t to its dependencies, and precedes every other use.
-func (t *Table) Wire(env *environment.Environment, conversations *conversations.Components) {
+func (t *Table) Wire(env *environment.Environment, conversations *conversations.Components, files *files.Table) {
 	*t = Table{
 		Environment: env, conversations: &conversations.Table, authors: &conversations.Authors, timeline: &conversations.Timeline,
-		notices: &conversations.Notices,
+		notices: &conversations.Notices, files: files,
 	}
 }

@@ -24,6 +24,8 @@ func (t *Table) GetEvidence(messageID string) (preview schema.ReportPreview, evi
 	return schema.ReportPreview{
 		Sender: franking.FormatFingerprint(message.Author), Kind: message.Content.Kind.String(), Name: message.Content.Name,
 		Text: message.Content.Text, Time: time.UnixMilli(message.TimeMs), ReportableUntil: t.messages.FindReportDeadline(message),
+		AttachmentKind: schema.GetAttachmentKind(message.Content.Attachment), FileName: message.Content.Attachment.Name,
+		FileSize: int(message.Content.Attachment.File.Size),
 	}, bytes.Clone(t.messages.LoadEvidence(message)), nil
 }
 

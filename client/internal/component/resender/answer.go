@@ -124,7 +124,7 @@ func (re *Resender) answerHistory(conversation *schema.Conversation, builder *An
 			// An earlier release kept no FragmentRounds, and its last fragments may be in the next period.
 			period := channel.FindPeriod(re.Network, message.Round, false)
 			answer.WrittenRounds = append(answer.WrittenRounds, message.Round)
-			if len(message.Content.Text) > re.Network.OnionLayout.RecordBodySize/2 {
+			if len(message.Content.Text) > re.Network.OnionLayout.RecordBodySize/2 || !message.Content.Attachment.IsZero() {
 				answer.WrittenRounds = append(answer.WrittenRounds, period.LastRound+1)
 			}
 			answer.WrittenRounds = append(answer.WrittenRounds, message.FragmentRounds...)

@@ -178,6 +178,7 @@ func (re *Resender) ApplyReturnedText(conversation *schema.Conversation, text *h
 	if text.Round > re.Profile.RestoredRound { // No replay of the log has covered it.
 		re.notices.AddNotice(schema.NoticeOutdated, schema.ID{}, re.Network.CloseTime(text.Round))
 	}
+	message.ParseLocators(payload)
 	message.SenderTimerSeconds = new(uint32) // A disappearing text is never returned.
 	re.messages.InsertText(conversation, message)
 }

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/component/transfers"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
@@ -38,6 +39,7 @@ type Detector struct {
 	log           *accountsync.Log
 	reports       *reports.Table
 	copies        *reports.Backups
+	uploads       *transfers.Uploads
 
 	ReplyLog schema.ReplyLog
 }
@@ -122,6 +124,7 @@ func (d *Detector) recoverLostRecords(firstRound, lastRound uint64) {
 	d.Account.MarkLost(firstRound, lastRound)
 	d.reports.RecoverReports(lastRound)
 	d.copies.RetransmitLostBackups(schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})
+	d.uploads.RepeatLostUploads(schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})
 	d.notices.ExtendNotice(schema.NoticeRollback, d.Network.OpenTime(firstRound))
 }
 
@@ -129,12 +132,12 @@ func (d *Detector) recoverLostRecords(firstRound, lastRound uint64) {
 func (d *Detector) Wire(
 	env *environment.Environment, conversations *conversations.Components, resends *resends.Table, readers *readers.Components,
 	outbox *outbox.Outbox, reports *reports.Components, grouprepair *grouprepair.Components, groupchanges *groupchanges.Components,
-	accountsync *accountsync.Components,
+	accountsync *accountsync.Components, transfers *transfers.Components,
 ) {
 	*d = Detector{
 		Environment: env, notices: &conversations.Notices, conversations: &conversations.Table, readers: &readers.Table, outbox: outbox,
 		retransmitter: &grouprepair.Retransmitter, groupChecks: &groupchanges.Checks, log: &accountsync.Log,
-		reports: &reports.Table, resends: resends, copies: &reports.Backups,
+		reports: &reports.Table, resends: resends, copies: &reports.Backups, uploads: &transfers.Uploads,
 	}
 }
 

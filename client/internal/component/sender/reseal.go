@@ -13,6 +13,7 @@ func (s *Sender) ResealText(conversation *schema.Conversation, entry *schema.Out
 	if entry.MinSequence != 0 {
 		message.Sequence, message.IsDated = entry.MinSequence, s.Clock.SequenceLead <= entry.SealedRound
 	}
+	s.files.RenewStaleUpload(&message)
 	payload := s.buildTextPayload(conversation, &message)
 	if conversation.Group != nil {
 		sealed := entry.ParsePost()

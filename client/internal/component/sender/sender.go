@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/composer"
 	"hushmarket.example/hush/client/internal/component/contacts"
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/files"
 	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/component/messages"
@@ -31,6 +32,7 @@ type Sender struct {
 	announcer     *groupannounce.Announcer
 	intents       *groupintents.Intents
 	log           *accountsync.Log
+	files         *files.Table
 }
 
 func (s *Sender) SendReply(conversationID, text, replyToID string) (*schema.Message, error) {
@@ -62,6 +64,9 @@ func (s *Sender) RetryMessage(messageID string) (*schema.Message, error) {
 
 // replaceText sends the content of failed as a new text.
 func (s *Sender) replaceText(failed *schema.Message) (*schema.Message, error) {
+	if !failed.FileID.IsZero() {
+		return s.replaceFile(failed)
+	}
 	message, err := s.SendText(s.conversations.ByID[failed.ConversationID], failed.Content.Text, failed.ReplyTo)
 	if err == nil {
 		s.messages.DeleteMessage(failed)
@@ -80,6 +85,12 @@ func (s *Sender) SendText(conversation *schema.Conversation, text string, replyT
 		Author: s.Profile.MemberKey, Content: franking.Content{Kind: franking.KindText, Text: text}, State: schema.MessageQueued,
 		ReplyTo: replyTo, TimeMs: s.Clock.GetNetworkTime().UnixMilli(),
 	}
+	s.enqueueMessage(conversation, message)
+	return message, nil
+}
+
+// enqueueMessage seals and stores this member's new text or action, and sets its ID.
+func (s *Sender) enqueueMessage(conversation *schema.Conversation, message *schema.Message) {
 	payload := s.buildTextPayload(conversation, message)
 	if conversation.Contact != nil {
 		s.log.RecordSentText(conversation)
@@ -96,7 +107,6 @@ func (s *Sender) SendText(conversation *schema.Conversation, text string, replyT
 			s.announcer.AnnounceName(conversation)
 		}
 	}
-	return message, nil
 }
 
 // buildTextPayload returns the payload of this member's unsealed text, and keeps the seed of a direct one in message.
@@ -175,10 +185,10 @@ func (s *Sender) ReleaseName() {
 func (s *Sender) Wire(
 	env *environment.Environment, conversations *conversations.Components, messages *messages.Table, outbox *outbox.Outbox,
 	composer *composer.Composer, contacts *contacts.Components, groupannounce *groupannounce.Components,
-	groupintents *groupintents.Components, accountsync *accountsync.Components,
+	groupintents *groupintents.Components, accountsync *accountsync.Components, files *files.Table,
 ) {
 	*s = Sender{
 		Environment: env, conversations: &conversations.Table, messages: messages, outbox: outbox, composer: composer,
-		contacts: &contacts.Sync, announcer: &groupannounce.Announcer, intents: &groupintents.Intents, log: &accountsync.Log,
+		contacts: &contacts.Sync, announcer: &groupannounce.Announcer, intents: &groupintents.Intents, log: &accountsync.Log, files: files,
 	}
 }

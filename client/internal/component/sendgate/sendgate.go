@@ -6,6 +6,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/accountsync"
 	"hushmarket.example/hush/client/internal/component/contacts"
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/files"
 	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/component/grouprepair"
@@ -34,6 +35,7 @@ type Gate struct {
 	contacts      *contacts.Sync
 	announcer     *groupannounce.Announcer
 	intents       *groupintents.Intents
+	files         *files.Table
 }
 
 // ApplyVerdicts ends, holds, reseals and releases entries. It precedes each commit that writes, and the slots of each round.
@@ -111,7 +113,7 @@ func (g *Gate) collectFacts(entry *schema.OutboxEntry) sendpolicy.Facts {
 		link := g.findOfferedLink(entry)
 		facts.IsWithdrawn = link == nil || g.Profile.IsBlocked(link.Offer.MemberKey)
 	}
-	if entry.IsOutdated(g.Profile.Name) {
+	if entry.IsOutdated(g.Profile.Name) || g.files.IsUploadStale(g.outbox.FindEntryMessage(entry)) {
 		facts.IsOutdated, facts.Progress = true, getProgress(entry, &g.Profile)
 		facts.MayLackSettings = g.log.MayLackSettings() || entry.HasReplacedName(g.Profile.Name) && g.Profile.IsNameHeld()
 	}
@@ -127,7 +129,8 @@ func (g *Gate) isPostRefused(conversation *schema.Conversation, entry *schema.Ou
 
 // mustWait reports whether a record that this member has yet to read or to write must precede entry.
 func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxEntry, round uint64) bool {
-	if g.log.MustHoldEntry(conversation, entry) || g.outbox.AwaitsSnapshot(conversation, entry) || g.outbox.QuotesOutdatedText(entry) {
+	if g.log.MustHoldEntry(conversation, entry) || g.outbox.AwaitsSnapshot(conversation, entry) || g.outbox.QuotesOutdatedText(entry) ||
+		g.files.AwaitsUpload(g.outbox.FindEntryMessage(entry)) {
 		return true
 	}
 	// The log may raise the SequenceLead, or show that another copy has resealed an envelope with a name.
@@ -207,10 +210,11 @@ func (g *Gate) Wire(
 	env *environment.Environment, conversations *conversations.Components, links *links.Table, readpolicy *readpolicy.Components,
 	outbox *outbox.Outbox, contacts *contacts.Components, groupannounce *groupannounce.Components, grouprepair *grouprepair.Components,
 	groupintents *groupintents.Components, accountsync *accountsync.Components, sender *sender.Sender, recovery *recovery.Recovery,
+	files *files.Table,
 ) {
 	*g = Gate{
 		Environment: env, conversations: &conversations.Table, links: links, groupOrder: &readpolicy.GroupOrder, outbox: outbox,
 		log: &accountsync.Log, sender: sender, retransmitter: &grouprepair.Retransmitter, recovery: recovery,
-		contacts: &contacts.Sync, announcer: &groupannounce.Announcer, intents: &groupintents.Intents,
+		contacts: &contacts.Sync, announcer: &groupannounce.Announcer, intents: &groupintents.Intents, files: files,
 	}
 }

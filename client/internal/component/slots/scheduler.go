@@ -6,6 +6,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/recovery"
 	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/client/internal/component/rollback"
+	"hushmarket.example/hush/client/internal/component/transfers"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/internal/client/session"
@@ -22,6 +23,9 @@ type Scheduler struct {
 	reads        *readScheduler
 	writes       *WriteScheduler
 	reportSender *reports.Sender
+	copies       *transfers.Copies
+	uploads      *transfers.Uploads
+	downloads    *transfers.Downloads
 
 	Rounds schedule.Scheduler
 }
@@ -38,6 +42,9 @@ func (s *Scheduler) FillSlots(offer session.Offer) session.Slots {
 	flows, deferred := s.reads.appendReadFlows(make([]schedule.Flow, 0, 4))
 	if !s.Connection.IsLogOnly {
 		flows = s.reportSender.AppendReportFlows(s.writes.appendWriteFlows(flows), round)
+		deferred = s.downloads.AppendDownloadFlow(deferred, round)
+		s.copies.SweepCopies(round)
+		s.uploads.StartDueUpload()
 	}
 	flows = s.log.AppendLogFlow(flows, round)
 	if offer.SlotCounts[onion.ClassWrite] == 1 && followsWrite {

@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/component/rollback"
 	"hushmarket.example/hush/client/internal/component/sendgate"
+	"hushmarket.example/hush/client/internal/component/transfers"
 	"hushmarket.example/hush/client/internal/component/verifier"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/internal/client/session"
@@ -36,7 +37,7 @@ func (c *Components) Wire(
 	verifier *verifier.Verifier, readers *readers.Components, links *links.Table, readpolicy *readpolicy.Components, outbox *outbox.Outbox,
 	reports *reports.Components, grouprepair *grouprepair.Components, groupintents *groupintents.Components,
 	groupchanges *groupchanges.Components, accountsync *accountsync.Components, recovery *recovery.Recovery,
-	rollback *rollback.Detector, receive *receive.Components, sendgate *sendgate.Gate,
+	rollback *rollback.Detector, receive *receive.Components, sendgate *sendgate.Gate, transfers *transfers.Components,
 ) {
 	c.reminders = linkReminders{
 		Environment: env, requests: requests, verifier: verifier, readers: &readers.Table, links: links,
@@ -53,6 +54,7 @@ func (c *Components) Wire(
 	c.Scheduler = Scheduler{
 		Environment: env, log: &accountsync.Log, recovery: recovery, rollback: rollback, groupChecks: &groupchanges.Checks,
 		reads: &c.reads, writes: &c.Writes, reportSender: &reports.Sender,
+		copies: &transfers.Copies, uploads: &transfers.Uploads, downloads: &transfers.Downloads,
 	}
 	c.Control = SessionControl{
 		Environment: env, session: clientSession, notices: &conversations.Notices, conversations: &conversations.Table,

@@ -33,7 +33,7 @@ func (v *Verifier) VerifyContent(envelope *schema.ReceivedEnvelope, payload *hus
 		}
 		content, parseErr := franking.ParseContent(report.Content)
 		evidence, err := report.Encode()
-		isUnknown := len(report.Content) > 1 && report.Content[1] != 0 && !franking.ContentKind(report.Content[1]).IsDefined()
+		isUnknown := parseErr != nil && len(report.Content) > 1 && report.Content[1] != 0 && !franking.ContentKind(report.Content[1]).IsDefined()
 		if err != nil || !isUnknown && (parseErr != nil || content.Kind == franking.KindControl || isEmptyContent(content)) {
 			return nil
 		}
@@ -57,6 +57,7 @@ func (v *Verifier) VerifyContent(envelope *schema.ReceivedEnvelope, payload *hus
 	if len(payload.ReplyTo) == len(message.ReplyTo) {
 		message.ReplyTo = schema.ID(payload.ReplyTo)
 	}
+	message.ParseLocators(payload)
 	if payload.IsPaired && len(payload.PairedName) > 0 {
 		if name := buildMessage(derivePairedNameID(envelope.ID), payloads.PairIndexName); name != nil &&
 			name.Content.Kind == franking.KindDisplayName {
@@ -83,6 +84,8 @@ func (v *Verifier) findOriginalRound(sequence, headRound uint64) uint64 {
 func isEmptyContent(content franking.Content) bool {
 	if content.Kind == franking.KindContactRequest {
 		return content.Name == ""
+	} else if !content.Attachment.IsZero() {
+		return false
 	}
 	return content.Text == ""
 }
