@@ -3,6 +3,7 @@ package dataflow
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -82,6 +83,22 @@ func isWellFormed(plan *hushpb.RoundPlan) bool {
 // runsInLane reports whether only the node of one of the plan's lanes can run the task.
 func (t Task) runsInLane(plan *hushpb.RoundPlan) bool {
 	return GetClass(plan) != onion.ClassWrite && t.Operator == directory.Entry && !t.runsOnWorker()
+}
+
+// separateFromLanes reorders the candidates of one of hop 1's Unshuffle tasks. Once a shuffle is released, a repetition needs
+// every lane that it mixed. So if its worker also holds a lane, the second candidate runs the Unshuffle task, and with it a copy
+// of the shuffle, and the round survives the loss of either node. The plan must give no reason why that candidate would be slower.
+func (p placement) separateFromLanes(candidates []string) []string {
+	if len(candidates) < 2 || FindLane(p.plan, candidates[0]) < 0 || p.getRank(candidates[0]) != p.getRank(candidates[1]) ||
+		slices.Contains(p.plan.UnavailableWorkers, candidates[1]) || slices.Contains(p.plan.SlowWorkers, candidates[1]) {
+		return candidates
+	}
+	return slices.Concat(candidates[1:2], candidates[:1], candidates[2:])
+}
+
+// FindLane returns the input partition of a node's lane, or -1. plan may be nil.
+func FindLane(plan *hushpb.RoundPlan, nodeName string) int {
+	return slices.IndexFunc(plan.GetLanes(), func(lane *hushpb.RoundPlan_Lane) bool { return lane.NodeName == nodeName })
 }
 
 // isLostLane reports whether err, from a fetch of t, means that a lane's onions are gone: its node is unreachable or has restarted.

@@ -181,11 +181,7 @@ func (e *Engine) Compute(ctx context.Context, plan *hushpb.RoundPlan, stage hush
 	if err != nil {
 		return nil, err
 	}
-	return forward.wait(ctx, e.getOverdueTimeout, func() {}, func() {
-		if caller, isTask := ctx.Value(executionKey{}).(*execution); isTask {
-			caller.markIsolated()
-		}
-	})
+	return forward.wait(ctx, e.getOverdueTimeout, func() {}, func() { ReportIsolation(ctx) })
 }
 
 func (e *Engine) getOverdueTimeout() time.Duration {

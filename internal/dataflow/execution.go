@@ -59,6 +59,13 @@ func StartInputWait(ctx context.Context) func() {
 	})
 }
 
+// ReportIsolation makes the consumers of the task running under ctx, if any, ask another node too.
+func ReportIsolation(ctx context.Context) {
+	if e, isTask := ctx.Value(executionKey{}).(*execution); isTask {
+		e.markIsolated()
+	}
+}
+
 // addInputElements adds count to the input size of the task running under ctx, if any.
 func addInputElements(ctx context.Context, count uint32) {
 	steptrace.AddInput(ctx, int(count), 0)

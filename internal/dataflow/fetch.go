@@ -122,6 +122,9 @@ func (e *Engine) fetchPart(ctx context.Context, placed placement, source source,
 		request := &hushpb.FetchRequest{
 			Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: source.selector, StripeCount: uint32(stripes.count), TimeoutMs: getTimeoutMs(ctx),
 		}
+		if attempt.NodeName != nodeNames[0] {
+			request.SuspectedNodes = e.pool.ListSuspectedNodes(nodeNames)
+		}
 		reportOverdue := func(isIsolated bool) {
 			if isIsolated {
 				attempt.MarkSlow() // Load is not the cause, so neither copyGate nor the backoff applies.

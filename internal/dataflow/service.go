@@ -53,6 +53,11 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 			return err
 		}
 	}
+	for _, name := range request.SuspectedNodes[:min(len(request.SuspectedNodes), maxCandidateCount)] {
+		if e.store.Topology(e.operator).FindNode(name) != nil {
+			e.pool.CheckSuspicion(name)
+		}
+	}
 	part, err := e.computePart(ctx, request, func(isIsolated bool) {
 		// A later write reports a broken connection.
 		_ = response.WriteFrame((&chunk{isOverdue: true, isIsolated: isIsolated}).encodeHeader())

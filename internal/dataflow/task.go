@@ -200,5 +200,8 @@ func (t Task) listNodes(placed placement, callerName string) []string {
 		}
 		return replicas
 	}
+	if t.Operator == directory.Entry && t.Stage == Unshuffle {
+		return placed.separateFromLanes(placed.listWorkers(t.Partition))
+	}
 	return placed.listWorkers(t.Partition)
 }

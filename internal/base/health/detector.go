@@ -43,6 +43,8 @@ type Detector struct {
 	isProbing, probeFailed bool
 	// unansweredSince is the start of the first probe after lastRead, if it is later than that.
 	unansweredSince time.Time
+	// reportTime is that of the last RecordSuspicionReport.
+	reportTime time.Time
 	// minRoundTrip is the duration of the shortest probe, or 0.
 	minRoundTrip time.Duration
 	// longestSilence follows the longest that the node has kept a probe waiting, as of longestSilenceEnd.
@@ -143,7 +145,26 @@ func (d *Detector) IsUnresponsive(now time.Time) bool { return d.isSilentFor(now
 func (d *Detector) isSilentFor(now time.Time, margin time.Duration) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.probeFailed || d.measureSilence(now) >= margin+d.overloadMargin+min(MinSuspicionTimeout+2*d.recallSilence(now), MaxSuspicionTimeout)
+	timeout := MinSuspicionTimeout
+	if d.reportTime.After(d.lastRead) {
+		timeout, margin = ProbeInterval, 0
+	}
+	return d.probeFailed || d.measureSilence(now) >= margin+d.overloadMargin+min(timeout+2*d.recallSilence(now), MaxSuspicionTimeout)
+}
+
+// RecordSuspicionReport records that another caller suspects the node. Until the next read, a short silence confirms that.
+// A report alone causes no suspicion, because the reporter's own link may be at fault.
+func (d *Detector) RecordSuspicionReport(now time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.reportTime = now
+}
+
+// HasFailedProbe reports whether the last probe was refused or timed out.
+func (d *Detector) HasFailedProbe() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.probeFailed
 }
 
 // SetAvoided records whether the node asks to be avoided.

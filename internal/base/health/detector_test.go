@@ -57,6 +57,19 @@ func TestDistanceAndOverloadLengthenTheSuspicionTimeout(t *testing.T) {
 	}
 }
 
+func TestShortSilenceConfirmsAnotherCallersSuspicion(t *testing.T) {
+	start := time.Now()
+	detector := &Detector{isProbing: true, probeStart: start}
+	detector.RecordSuspicionReport(start)
+	if deadline := start.Add(ProbeInterval); detector.IsSuspected(deadline.Add(-1)) || !detector.IsUnresponsive(deadline) {
+		t.Errorf("expected the node to be unresponsive after %v, and not suspected before", ProbeInterval)
+	}
+	readTime := start.Add(time.Millisecond)
+	if detector.RecordRead(readTime); detector.IsSuspected(readTime.Add(MinSuspicionTimeout - 1)) {
+		t.Error("the report has shortened the timeout after a later read")
+	}
+}
+
 func TestNodeWasUnavailableAfterAnOutage(t *testing.T) {
 	detector := &Detector{isProbing: true, probeStart: time.Now()}
 	resumed := detector.probeStart.Add(MaxSuspicionTimeout)

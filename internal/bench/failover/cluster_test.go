@@ -40,6 +40,8 @@ type cluster struct {
 	store      *directory.Store
 	nodes      map[string]*node.Node
 	inviteCode string
+	// environments maps a node's name to its *role.Environment.
+	environments sync.Map
 }
 
 func startCluster(t *testing.T, shape provision.Shape, sites []string) *cluster {
@@ -90,7 +92,11 @@ func (c *cluster) newNode(t *testing.T, operator directory.Operator, name string
 	testutil.RequireNoError(t, store.Merge(c.store.Export(nil)))
 	return testutil.RequireValue(node.New(node.Config{
 		Name: name, Store: store, IdentityKey: identityKey, Certificate: testutil.RequireValue(identitytls.IssueCertificate(identityKey, name)),
-		DataDirectory: dataDirectory, BuildRoles: server.BuildRoles,
+		DataDirectory: dataDirectory,
+		BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+			c.environments.Store(name, env)
+			return server.BuildRoles(env)
+		},
 		Listen: func(_, address string) (net.Listener, error) { return c.network.listen(name, address), nil },
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
 	}))
@@ -106,6 +112,16 @@ func (c *cluster) findReplica(operator directory.Operator, group role.Group, isL
 		}
 	}
 	panic(fmt.Sprintf("group %s of %s has no replica with IsLeader %t", group.Name, operator, isLeader))
+}
+
+// listIsolatedNodes returns the nodes that have found themselves cut off, and so ask to be avoided.
+func (c *cluster) listIsolatedNodes() (names []string) {
+	for name, env := range c.environments.Range {
+		if env.(*role.Environment).Outlier.IsBehind() {
+			names = append(names, name.(string))
+		}
+	}
+	return names
 }
 
 func (c *cluster) listSiteNodes(site string) (names []string) {

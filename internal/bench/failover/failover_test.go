@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,6 +128,9 @@ func TestDeliveryResumesDuringAFaultThatHeartbeatsPass(t *testing.T) {
 			heal := s.network.startPartition(fault.cut)
 			time.Sleep(4 * settleTime)
 			s.expectDelay(t, fault.name, settleTime, time.Second)
+			if isolated := s.listIsolatedNodes(); !slices.Equal(isolated, fault.cut.hosts) {
+				t.Errorf("%s: nodes %v have found themselves cut off, expected %v", fault.name, isolated, fault.cut.hosts)
+			}
 			heal()
 			time.Sleep(settleTime)
 		}

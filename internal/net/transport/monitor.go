@@ -30,6 +30,35 @@ func (p *Pool) ProbeNode(nodeName string) {
 	}
 }
 
+// ProbePath sends the named node a probe that needs large packets, at most once in paddedProbeInterval.
+func (p *Pool) ProbePath(nodeName string) {
+	if link, err := p.getLink(nodeName); err == nil {
+		link.probePath()
+	}
+}
+
+// IsUnreachable probes the named node, and reports whether its last probe was refused or timed out.
+func (p *Pool) IsUnreachable(nodeName string) bool {
+	link, err := p.getLink(nodeName)
+	return err == nil && link.probe() && link.detector.HasFailedProbe()
+}
+
+// ListSuspectedNodes returns those of nodeNames that are suspected.
+func (p *Pool) ListSuspectedNodes(nodeNames []string) []string {
+	return slices.DeleteFunc(slices.Clone(nodeNames), func(name string) bool {
+		link, err := p.getLink(name)
+		return err != nil || !link.detector.IsSuspected(time.Now())
+	})
+}
+
+// CheckSuspicion probes a node that another caller suspects, with a shorter timeout.
+func (p *Pool) CheckSuspicion(nodeName string) {
+	if link, err := p.getLink(nodeName); err == nil {
+		link.detector.RecordSuspicionReport(time.Now())
+		link.probe()
+	}
+}
+
 // IsAvailable reports whether new work should go to the named node: it is neither unresponsive, avoided nor warming up.
 func (p *Pool) IsAvailable(nodeName string) bool {
 	link, err := p.getLink(nodeName)

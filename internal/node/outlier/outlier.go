@@ -7,6 +7,7 @@
 // a leader with a slow link gives its followers an apply lag too. Both exclude the least round trip to
 // that peer, so distance makes no outlier. Only a comparison with both peers makes one, so an overload
 // of all nodes moves no work. The same samples show when a node has caught up after an outage, and may lead.
+// A node also counts as cut off if it exchanges no large packets with its peers, or cannot connect to its leader.
 // No safety property depends on this package.
 package outlier
 
@@ -143,8 +144,10 @@ type sampler struct {
 	response, apply, link health.Classifier
 	recovery              *health.Recovery
 	lastSample            time.Time
-	isLagging, isAvoided  bool
-	backoffs              map[string]claimBackoff
+	// leaderLossTime is the first of the consecutive samples at which a replica had an unreachable leader, or zero.
+	leaderLossTime       time.Time
+	isLagging, isAvoided bool
+	backoffs             map[string]claimBackoff
 }
 
 func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) {
@@ -152,7 +155,8 @@ func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) 
 	now, reports := time.Now(), d.listFreshReports()
 	wasPaused, isCurrent := now.Sub(s.lastSample) > maxSampleGap, d.isCurrent(applySample, reports)
 	s.lastSample = now
-	s.recovery.AddSample(now, len(reports) == 0 || wasPaused, isCurrent)
+	isIsolated := d.checkIsolation(now, reports, s)
+	s.recovery.AddSample(now, isIsolated || wasPaused, isCurrent)
 	if d.isBehind.Store(s.recovery.IsBehind); s.recovery.IsBehind {
 		s.response, s.apply = health.Classifier{}, health.Classifier{} // Their hold would outlast that of the site's other nodes.
 	}
@@ -181,6 +185,22 @@ func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) 
 	} else if s.recovery.MayLead(start) && isCurrent { // A leader drops proposals until its successor has caught up.
 		d.claimLeaderships(now, s.backoffs)
 	}
+}
+
+// checkIsolation includes the faults that pass a caller's probes, and that each caller would otherwise detect at the cost of a round.
+func (d *Detector) checkIsolation(now time.Time, reports []*peerReport, s *sampler) bool {
+	pool, reachesPeer := d.config.Pool, false
+	for _, report := range reports {
+		pool.ProbePath(report.nodeName)
+		reachesPeer = reachesPeer || !pool.IsUnreachable(report.nodeName)
+	}
+	lacksLeader := func(status replica.Status) bool { return status.Ready && pool.IsUnreachable(status.Leader) }
+	if !slices.ContainsFunc(d.config.Replicas.Statuses(), lacksLeader) {
+		s.leaderLossTime = time.Time{}
+		return !reachesPeer
+	}
+	s.leaderLossTime = cmp.Or(s.leaderLossTime, now)
+	return !reachesPeer || now.Sub(s.leaderLossTime) > peerTimeout // A leader that has failed is replaced sooner.
 }
 
 func (d *Detector) updateAvoidance(s *sampler) {

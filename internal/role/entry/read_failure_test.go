@@ -71,11 +71,18 @@ type interruptedRound struct {
 }
 
 // interruptRound returns false if the round did not take both links' reads and the first link's write.
-func interruptRound(cluster *nodetest.Cluster, pauser *nodetest.Pauser, links [2]*testLink, read onion.Operation) (_ interruptedRound, ok bool) {
+// The round's number is a multiple of roundMultiple.
+func interruptRound(
+	cluster *nodetest.Cluster, pauser *nodetest.Pauser, links [2]*testLink, read onion.Operation, roundMultiple uint64,
+) (_ interruptedRound, ok bool) {
 	const peeledMetric, refusedMetric = "hush_read_mix_onions_total", "hush_read_lane_submissions_total"
 	hop3Count, finishedCount := cluster.GetMetric("hop3-1", peeledMetric, ""), cluster.SumMetric(directory.Entry, refusedMetric, "")
 	links[0].updateClockOffset()
-	number := links[0].getCurrentRound() + 1
+	var number uint64
+	nodetest.WaitUntil(links[0].t, "the next round has a suitable number", func() bool {
+		number = links[0].getCurrentRound() + 1
+		return number%roundMultiple == 0
+	})
 	round := interruptedRound{reads: links[0].buildReads(number, read), write: links[0].buildSubmission(number, 1)}
 	otherReads := links[1].buildReads(number, read)
 	pauser.SetPausedNode(cluster.Store.Topology(directory.Entry + 3).FindNode("hop4-1"))
@@ -134,9 +141,13 @@ func TestNodeFailuresDuringAReadRound(t *testing.T) {
 	for _, victim := range []string{"hop2", "hop5-1", "mailbox-1", "hop1-1"} {
 		links := [2]*testLink{link, newMember(t, cluster, 1).connectNode("hop1-1")}
 		var round interruptedRound
+		roundMultiple := uint64(1)
+		if victim == "hop1-1" {
+			roundMultiple = 3 // It has then released the round's shuffle too.
+		}
 		nodetest.WaitUntil(t, "a round is interrupted", func() (ok bool) {
 			link.readPages(read)
-			round, ok = interruptRound(cluster, pauser, links, read)
+			round, ok = interruptRound(cluster, pauser, links, read, roundMultiple)
 			return ok
 		})
 		if victim == "hop2" {
@@ -144,9 +155,8 @@ func TestNodeFailuresDuringAReadRound(t *testing.T) {
 		}
 		cluster.StopNode(victim)
 		pauser.SetPausedNode(nil)
-		if outcome, pages := link.takePages(round.reads.Round, round.reads); victim != "hop1-1" || outcome != hushpb.LaneReplies_OUTCOME_FAILED {
-			checkPage(victim, pages)
-		}
+		_, pages := link.takePages(round.reads.Round, round.reads)
+		checkPage(victim, pages)
 		if isCommitted, _ := link.takeOutcome(round.write); !isCommitted {
 			t.Fatalf("after the failure of %s: write round %d aborted", victim, round.write.Round)
 		}

@@ -92,9 +92,9 @@ func (l *shardLog) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, pa
 	var appliedIndex uint64
 	for progressTime := time.Now(); !l.waitForPhase(ctx, plan.Round, entrystate.PhaseSealed, retryInterval) && ctx.Err() == nil; {
 		switch current := l.group.Status(); {
-		case !current.Ready:
-			return nil, status.Errorf(codes.Unavailable, "node %s has no leader for entry shard %d", l.env.NodeName, shard)
-		case current.AppliedIndex > appliedIndex || current.AppliedIndex >= current.CommitIndex && l.reachesLeader():
+		case !l.reachesLeader():
+			return nil, status.Errorf(codes.Unavailable, "node %s reaches no leader of entry shard %d", l.env.NodeName, shard)
+		case current.AppliedIndex > appliedIndex || current.AppliedIndex >= current.CommitIndex:
 			appliedIndex, progressTime = current.AppliedIndex, time.Now()
 		case time.Since(progressTime) > applyTimeout:
 			return nil, status.Errorf(codes.Unavailable, "node %s has applied no committed command of entry shard %d for %v", l.env.NodeName, shard, applyTimeout)

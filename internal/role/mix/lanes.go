@@ -44,6 +44,7 @@ func (p *pipeline) bindLanes(ctx context.Context, plan *hushpb.RoundPlan, partit
 			continue
 		}
 		for parts[index].Manifest == nil && time.Now().Before(deadline) && notify.Sleep(ctx, health.ProbeInterval) == nil {
+			dataflow.ReportIsolation(ctx) // The node that bound the lane may still have it.
 			if parts[index], err = p.engine.Fetch(ctx, plan, task, &hushpb.Selector{Index: partition}); err != nil {
 				return err
 			}

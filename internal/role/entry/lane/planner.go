@@ -102,7 +102,7 @@ func (p *Planner) JoinRound(ctx context.Context, request *hushpb.JoinRoundReques
 		return nil, err
 	}
 	plan, isShed := p.getPlan(request, round)
-	if !isShed && findLane(plan, nodeName) < 0 {
+	if !isShed && dataflow.FindLane(plan, nodeName) < 0 {
 		return nil, status.Errorf(codes.FailedPrecondition, "round %d was skipped, or planned without node %s", request.Round, nodeName)
 	}
 	return &hushpb.JoinRoundResponse{Plan: plan}, nil
@@ -171,9 +171,4 @@ func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]j
 		plan.Lanes = append(plan.Lanes, &hushpb.RoundPlan_Lane{NodeName: nodeNames[index], Quota: quota})
 	}
 	return plan, false
-}
-
-// findLane returns the input partition of a node's lane, or -1. plan may be nil.
-func findLane(plan *hushpb.RoundPlan, nodeName string) int {
-	return slices.IndexFunc(plan.GetLanes(), func(lane *hushpb.RoundPlan_Lane) bool { return lane.NodeName == nodeName })
 }

@@ -96,7 +96,7 @@ func (l *Lane[R]) joinRound(ctx context.Context, r *round[R]) (*hushpb.RoundPlan
 	if err == nil && plan == nil {
 		return nil, hushpb.LaneReplies_OUTCOME_OVERLOADED
 	}
-	if err != nil || plan.GetRound() != r.number || findLane(plan, l.Env.NodeName) < 0 {
+	if err != nil || plan.GetRound() != r.number || dataflow.FindLane(plan, l.Env.NodeName) < 0 {
 		return nil, hushpb.LaneReplies_OUTCOME_ROUND_CLOSED
 	}
 	return plan, hushpb.LaneReplies_OUTCOME_ANSWERED
@@ -154,7 +154,7 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 			slotCounts[index], offeredCount = permittedCount, offeredCount+permittedCount
 		}
 	}
-	if plan != nil && capEqually(slotCounts, int(plan.Lanes[findLane(plan, l.Env.NodeName)].Quota)) {
+	if plan != nil && capEqually(slotCounts, int(plan.Lanes[dataflow.FindLane(plan, l.Env.NodeName)].Quota)) {
 		for _, planned := range plan.Lanes {
 			r.reachedCapacity += planned.Quota
 		}
@@ -184,7 +184,7 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 func (l *Lane[R]) fetchReplies(ctx context.Context, r *round[R]) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, dataflow.GetLaneTimeout(l.Env.Network))
 	defer cancel()
-	task := dataflow.Task{Operator: directory.Entry, Stage: dataflow.Wrap, Partition: uint32(findLane(r.plan, l.Env.NodeName))}
+	task := dataflow.Task{Operator: directory.Entry, Stage: dataflow.Wrap, Partition: uint32(dataflow.FindLane(r.plan, l.Env.NodeName))}
 	part, err := l.engine.Fetch(ctx, r.plan, task, &hushpb.Selector{})
 	if err == nil && len(part.Elements) != len(r.onions) {
 		err = fmt.Errorf("received %d replies, expected %d", len(part.Elements), len(r.onions))
@@ -215,7 +215,7 @@ func (l *Lane[R]) serveSealed(ctx context.Context, plan *hushpb.RoundPlan, parti
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if !proto.Equal(plan, r.plan) || findLane(plan, l.Env.NodeName) != int(partition) {
+	if !proto.Equal(plan, r.plan) || dataflow.FindLane(plan, l.Env.NodeName) != int(partition) {
 		return nil, status.Errorf(codes.FailedPrecondition, "%v round %d was not sealed under this plan", l.Class, plan.Round)
 	}
 	return dataflow.Parts{{Elements: r.onions}}, nil
