@@ -47,6 +47,8 @@ type Detector struct {
 	reportTime time.Time
 	// minRoundTrip is the duration of the shortest probe, or 0.
 	minRoundTrip time.Duration
+	// answerCount counts the answered probes. The first also waits for the connection, and so overstates the round trip.
+	answerCount int
 	// longestSilence follows the longest that the node has kept a probe waiting, as of longestSilenceEnd.
 	longestSilence    time.Duration
 	longestSilenceEnd time.Time
@@ -122,7 +124,7 @@ func (d *Detector) FinishProbe(now time.Time, isAnswered bool) (hasFailed bool) 
 	defer d.mutex.Unlock()
 	duration := now.Sub(d.probeStart)
 	if isAnswered {
-		d.minRoundTrip = min(cmp.Or(d.minRoundTrip, duration), duration)
+		d.minRoundTrip, d.answerCount = min(cmp.Or(d.minRoundTrip, duration), duration), d.answerCount+1
 	}
 	isBusy := duration >= ProbeTimeout && now.Sub(d.lastRead) < MinSuspicionTimeout
 	d.isProbing, d.probeFailed = false, !isAnswered && !isBusy
@@ -205,7 +207,8 @@ func (d *Detector) IsBackgroundProbeDue(now time.Time, maxSilence time.Duration)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	probeAge := now.Sub(d.probeStart)
-	return probeAge >= idleProbeInterval || (d.probeFailed || now.Before(d.watchEnd)) && min(probeAge, now.Sub(d.lastRead)) >= maxSilence
+	return probeAge >= idleProbeInterval || d.answerCount == 1 && !d.probeFailed ||
+		(d.probeFailed || now.Before(d.watchEnd)) && min(probeAge, now.Sub(d.lastRead)) >= maxSilence
 }
 
 func selectLater(first, second time.Time) time.Time {

@@ -98,6 +98,20 @@ func TestBackgroundProbeNeedsAMissedRound(t *testing.T) {
 	expectProbe(idleProbeInterval, true)
 }
 
+func TestRoundTripIsMeasuredAgainAfterTheHandshake(t *testing.T) {
+	now, detector := time.Now(), new(Detector)
+	for _, duration := range []time.Duration{150 * time.Millisecond, 8 * time.Millisecond} {
+		if !detector.IsBackgroundProbeDue(now, time.Second) || !detector.StartProbe(now) {
+			t.Fatalf("the probe that takes %v is not due", duration)
+		}
+		detector.FinishProbe(now.Add(duration), true)
+		now = now.Add(duration + ProbeInterval)
+	}
+	if detector.IsBackgroundProbeDue(now, time.Second) || detector.GetMinRoundTrip() != 8*time.Millisecond {
+		t.Errorf("the round trip is %v, expected 8ms and no further probe", detector.GetMinRoundTrip())
+	}
+}
+
 func TestOverloadNeedsSlowAnswersFromSeveralNodes(t *testing.T) {
 	start := time.Now()
 	now := start.Add(MinSuspicionTimeout)
