@@ -58,3 +58,26 @@ Each is one detection or one election. A front's members wait for 1.05 s of sile
 
 The test failed once, with 1.025 s for a mailbox shard's leader. That leader had also published a range of buckets. The fronts detected its silence and asked another replica, which then fetched rows from it and detected the same silence again,
 although its Raft group had already elected a successor. A replica now probes the leader that it has lost. With that node as the leader, the gap grew by 0.67 to 1.00 s in four runs before, and by 0.55 to 0.65 s in six after.
+
+## Detecting one failure once
+
+`internal/bench/failover` failed about once in 45 runs, with 1.2 s for a link that drops large packets and 1.4 s for a silent worker. It runs in virtual time, so load was not the cause:
+leaders, routes and members' choices are random. Neither failure recurred in the runs below. Traces of the worst runs, with the end of every task and the start of every hedge, showed four causes.
+
+| Cause | Change |
+| --- | --- |
+| A follower that could not connect to its leader was never an outlier, because that needs an answer from both peers. Its lane then waited 0.5 s in every round | It refuses the Sealed stage at once, and counts itself as cut off after 1.5 s |
+| Each pair of nodes found a link that drops large packets by itself, 2 s into the first call that needed it. Rounds rotate over the workers, so some pair was still new 10 s later. If the faulty node kept the roster, that named a healthy worker | Each node sends its two peers a padded probe every 2 s. One that reaches neither asks to be avoided, which moves every caller at once |
+| The spare of a silent worker needs that worker's Peel output, and detected the silence again | A fetch names the candidates that its caller suspects. The spare probes those at once, and 100 ms of silence confirm the report |
+| A link's only measured round trip included its handshake, for up to 10 s. That added 150 ms to the suspicion timeout | A second probe follows the first |
+
+| Fault | Added latency before, s | After |
+| --- | --- | --- |
+| A follower cannot connect to its leader | 0.39 to 0.76 in 15 of 28 runs, and otherwise under 0.06 | At most 0.08 in 12 |
+| A worker's link drops large packets | 0.25 to 0.31 in 7 of 28 | At most 0.04 in 12 |
+| A worker is silent | 0.48 to 0.82 in 73, and a gap of 0.60 to 0.90 | With the report alone, 0.42 to 0.70 in 12, and a gap of 0.55 to 0.64. With the second probe too, 0.43 to 0.57 in 8, and a gap of 0.56 |
+
+Rejected on paper: letting a spare compute the Peel task itself, which doubles a hop's heaviest work after a false suspicion.
+
+**What remains.** In one of those 73 runs a front got its first members during the fault. Its route of share workers was new, so that route detected the silent worker after the round had, and added 0.43 s for those members.
+Together with a gap of 0.9 s, that fits the 1.4 s. It is an inference, and such a route still costs its own detection.

@@ -11,7 +11,10 @@ A lane that was only suspected, and is missing from some partition, answers `OUT
 That version also let a repeated Shuffle task choose its lanes again, so a false suspicion made its binding fail. The binding now lists the omitted lanes, and a refusal returns it.
 The task then drops those lanes, and waits up to 3 s for the others (`TestRepeatedShuffleMixesTheBoundLanes`).
 
-**What cannot be fixed without replicating the lanes.** If one node holds a lane and has released a shuffle of it, its loss takes the only copy of that permutation's input.
-No other node can route the replies, and the round fails. Members read again in their next slot. Dedicated workers at hop 1 avoid this.
+**A node that holds a lane and has released a shuffle of it** took the only copy of that permutation's input with it, and the round failed. I first thought that only replicated lanes could fix that.
+Instead, the partition's Unshuffle task runs on the second candidate, which therefore shuffles too. Either node can then finish the round. That costs a second transfer and sort, and no cryptography.
+It is left out if the second candidate is in another site, because every read would take two more round trips between sites. Dedicated workers at hop 1 need none of this.
 
-**Test.** `TestLostLaneIsLeftOutOfItsRound` in `internal/role/entry`, and the last check of `TestReadRoundIsBoundAndRepeatable` in `internal/role/mix`.
+With two shuffles, one may not reach a lane that the other has bound. It then tells its consumers to ask the other, where it used to fail the round after 3 s.
+
+**Test.** `TestLostLaneIsLeftOutOfItsRound` and `TestNodeFailuresDuringAReadRound` in `internal/role/entry`, and the last check of `TestReadRoundIsBoundAndRepeatable` in `internal/role/mix`.

@@ -15,7 +15,7 @@ On real processes, with the fault at each of ten nodes or links, the first texts
 | Pad every probe | Up to 90 kB a second for each watched node |
 | Limit the segment size of every connection | Any limit is too high for some path, and costs all others throughput |
 
-**Cost.** Up to 4.5 kB a second to each node that keeps a call waiting. Each caller detects the fault for itself, so the first round loses several seconds.
+**Cost.** Up to 4.5 kB a second to each node that keeps a call waiting. The first round loses several seconds. Each caller detected the fault for itself, until [the node did](../failover-cost.md#detecting-one-failure-once).
 The probe's answer was small, so a path that drops only large responses needed [another fix](large-responses-dropped.md).
 
 **Test.** `TestDeliveryResumesDuringAFaultThatHeartbeatsPass` in `internal/bench/failover`.
