@@ -67,7 +67,7 @@ func (l *Lane[R]) runRound(ctx context.Context, r *round[R]) {
 	delete(l.rounds, r.number)
 	l.mutex.Unlock()
 	if plan != nil {
-		partition := uint32(findLane(plan, l.Env.NodeName))
+		partition := uint32(dataflow.FindLane(plan, l.Env.NodeName))
 		l.engine.TraceSends(ctx, r.number, dataflow.AnswerStep, partition, len(answers), func() { l.sendAnswers(answers) })
 	}
 }
