@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -106,12 +107,23 @@ func (s *simulation) expectReportable(m *member, conversationID string) {
 		if message.Direction == Outgoing {
 			continue
 		}
-		outcome := s.chain.NewVerifier().VerifyReport(
-			testutil.RequireValue(franking.ParseReport(testutil.RequireValue(m.ExportReport(message.ID)))), s.chain.EnvelopeKey)
-		if outcome.Verdict != franking.VerdictVerified || franking.FormatFingerprint(outcome.Sender) != message.Sender ||
-			outcome.Content.Text != message.Text {
-			s.t.Fatalf("the report of %+v has the outcome %+v", message, outcome)
+		if !message.IsDeleted {
+			s.expectVerifiedReport(m, cmp.Or(message.EditID, message.ID), message.Sender, message.Text)
 		}
+		if message.IsDeleted || message.EditID != "" {
+			for _, version := range testutil.RequireValue(m.ListMessageVersions(message.ID)) {
+				s.expectVerifiedReport(m, version.ID, message.Sender, version.Text)
+			}
+		}
+	}
+}
+
+func (s *simulation) expectVerifiedReport(m *member, messageID, sender, text string) {
+	s.t.Helper()
+	outcome := s.chain.NewVerifier().VerifyReport(
+		testutil.RequireValue(franking.ParseReport(testutil.RequireValue(m.ExportReport(messageID)))), s.chain.EnvelopeKey)
+	if outcome.Verdict != franking.VerdictVerified || franking.FormatFingerprint(outcome.Sender) != sender || outcome.Content.Text != text {
+		s.t.Fatalf("the report of %q from %s has the outcome %+v", text, sender, outcome)
 	}
 }
 

@@ -92,8 +92,7 @@ func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {
 		return Message{}, err
 	}
 	if !h.isQuoteTimely(reply, stored) {
-		stored.FileID = schema.ID{}
-		stored.Content.Text = ""
+		stored.Content.Text, stored.FileID, stored.Annotations.EditID = "", schema.ID{}, schema.ID{}
 	}
 	return h.presenter.presentMessage(stored), nil
 }
@@ -121,7 +120,7 @@ func (h *historyReader) searchMessages(conversationID, query string, limit int) 
 		scannedCount = 0
 		if err := h.DB.Run(func() error {
 			for stored := range database.ScanValues[schema.Message](&h.DB, span) {
-				if strings.Contains(textfold.FoldPhrase(stored.Content.Text), query) {
+				if shown := h.messages.FindShownVersion(stored); shown != nil && strings.Contains(textfold.FoldPhrase(shown.Content.Text), query) {
 					matches = append(matches, h.presenter.presentMessage(stored))
 				}
 				scannedCount++

@@ -37,6 +37,13 @@ func (p *presenter) presentMessage(stored *schema.Message) Message {
 
 // presentListedMessage takes the cache of a listing, or nil.
 func (p *presenter) presentListedMessage(stored *schema.Message, cache history.Cache) Message {
+	message := p.presentVersion(stored, cache)
+	p.applyActions(&message, stored)
+	return message
+}
+
+// presentVersion is presentListedMessage without the effect of any action.
+func (p *presenter) presentVersion(stored *schema.Message, cache history.Cache) Message {
 	message := Message{
 		ID: stored.ID.String(), ConversationID: stored.ConversationID.String(), Kind: stored.Content.Kind.String(),
 		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: p.Profile.Name,
@@ -52,6 +59,7 @@ func (p *presenter) presentListedMessage(stored *schema.Message, cache history.C
 		message.IsAfterRemoval = stored.IsInHistory() && p.conversations.ByID[stored.ConversationID].Group != nil &&
 			log.WasRemoved(stored.Author, stored.Round)
 	}
+	message.TargetID = schema.ID(stored.Target.ID).String()
 	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
 	if stored.ExpiryMs != 0 {
 		message.ExpiresAt = time.UnixMilli(stored.ExpiryMs)

@@ -197,6 +197,17 @@ type Message struct {
 	ReportableUntil time.Time `json:"reportable_until,omitzero"`
 	// IsLate marks an incoming message that was read over two days after it was stored. Show ReportableUntil with it.
 	IsLate bool `json:"is_late,omitempty"`
+	// EditID is set if Text is that of an edit, and then reports Text. ID always reports the first version.
+	// ReportableUntil and IsLate are those of the edit. See [Client.ListMessageVersions].
+	EditID   string    `json:"edit_id,omitempty"`
+	EditedAt time.Time `json:"edited_at,omitzero"`
+	// IsDeleted marks a message that is deleted for everyone, whose Text is empty. RemovedBy is set if an admin did that to another's post.
+	IsDeleted bool        `json:"is_deleted,omitempty"`
+	RemovedBy Participant `json:"removed_by,omitzero"`
+	// UnsentAction is this member's newest action on the message, unless that is delivered.
+	UnsentAction *UnsentAction `json:"unsent_action,omitempty"`
+	// TargetID is set on an action, and is the message that it modifies.
+	TargetID string `json:"target_id,omitempty"`
 	// TimerSeconds is not 0 for a disappearing message. ExpiresAt is set once its timer has started.
 	TimerSeconds uint32    `json:"timer_seconds,omitempty"`
 	ExpiresAt    time.Time `json:"expires_at,omitzero"`

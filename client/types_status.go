@@ -122,6 +122,8 @@ const (
 	EventMessageReceived EventKind = "message_received"
 	// EventMessageState reports that the outgoing Event.Message is new, or has a new state.
 	EventMessageState EventKind = "message_state"
+	// EventMessageChanged replaces Event.Message in its history, after an edit, a deletion, a reaction or a vote.
+	EventMessageChanged EventKind = "message_changed"
 	// EventConversation means that a conversation was added or deleted, or that its properties,
 	// members, requests or existing messages changed.
 	EventConversation EventKind = "conversation"

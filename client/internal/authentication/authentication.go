@@ -111,8 +111,12 @@ func GetParties(p *schema.Profile, contact *schema.Contact) ratchet.Parties {
 // computeSeedMAC returns the second half of the seed of a direct text. The first half is random. It lets
 // the author, and nobody else, recognize its own text when a contact returns it.
 func computeSeedMAC(p *schema.Profile, conversation *schema.Conversation, payload *hushpb.Payload) []byte {
+	reference := payload.ReplyTo
+	if content, _ := franking.ParseContent(payload.Content); content.Kind.IsAction() {
+		reference = slices.Concat(payload.TargetAuthor, payload.TargetId, schema.EncodeUint64(uint64(payload.Option)))
+	}
 	mac := symmetric.ComputeMAC(p.Identity.Private[:], []byte(labelOwnSeed), conversation.ID[:], payload.Seed[:seedNonceSize],
-		schema.EncodeUint64(uint64(len(payload.ReplyTo))), payload.ReplyTo, payload.Content)
+		schema.EncodeUint64(uint64(len(reference))), reference, payload.Content)
 	return mac[:franking.SeedSize-seedNonceSize]
 }
 

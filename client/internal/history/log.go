@@ -4,7 +4,7 @@
 // A conversation's keys start with Log.Prefix:
 //
 //	'a' || kind || author || sequence || ID                  -> Entry without a target
-//	't' || target || author || sequence || ID                -> Entry with a target
+//	't' || target || kind || author || sequence || ID        -> Entry with a target
 //	'n' || author || round of the position || sequence || ID -> the name of a KindName
 //	'm' || member || round                                   -> 1 for a removal from the group, and 0 for an addition
 package history
@@ -59,10 +59,10 @@ func EncodePosition(position projection.Position) []byte {
 	return append(binary.BigEndian.AppendUint64(encoded, position.Sequence), position.ID[:]...)
 }
 
-// buildStreamPrefix starts the keys of the updates that have u's author, and its kind or its target.
+// buildStreamPrefix starts the keys of the updates that have u's author, its kind and its target.
 func (l Log) buildStreamPrefix(u update.Update) []byte {
-	if u.Target != (update.Reference{}) {
-		return slices.Concat(l.buildTargetPrefix(u.Target), u.Reference.Author[:])
+	if !u.Target.IsZero() {
+		return slices.Concat(l.buildActionPrefix(u.Target, u.Kind), u.Reference.Author[:])
 	}
 	return slices.Concat(l.Prefix, []byte{'a', byte(u.Kind)}, u.Reference.Author[:])
 }
@@ -104,9 +104,22 @@ func (l Log) FindLast(kind update.Kind, author [32]byte) *Entry {
 
 // selectStream returns a descending span.
 func (l Log) selectStream(kind update.Kind, author [32]byte) store.Span {
-	span := store.SelectPrefix(l.buildStreamPrefix(update.Update{Kind: kind, Reference: update.Reference{Author: author}}))
+	return selectDescending(l.buildStreamPrefix(update.Update{Kind: kind, Reference: update.Reference{Author: author}}))
+}
+
+func selectDescending(prefix []byte) store.Span {
+	span := store.SelectPrefix(prefix)
 	span.IsDescending = true
 	return span
+}
+
+// listLastOfStreams returns the last update of each author and kind whose keys start with prefix.
+func (l Log) listLastOfStreams(prefix []byte) (updates []update.Update) {
+	span := selectDescending(prefix)
+	for last := l.findFirst(span); last != nil; last = l.findFirst(span) {
+		updates, span.End = append(updates, last.Update), l.buildStreamPrefix(last.Update)
+	}
+	return updates
 }
 
 func (l Log) findFirst(span store.Span) *Entry {
@@ -202,11 +215,6 @@ func (l Log) truncateStream(u update.Update, maxCount int) {
 func (l Log) DeleteText(u update.Update) []Change {
 	l.DB.Delete(l.buildKey(u))
 	return l.reorderBefore(u, getOrderRound(l.FindNext(u)))
-}
-
-// ListRelated returns the updates that modify target, by author and sequence number.
-func (l Log) ListRelated(target update.Reference) []update.Update {
-	return l.listUpdates(store.SelectPrefix(l.buildTargetPrefix(target)))
 }
 
 // List returns author's updates of kind that have no target, newest first.

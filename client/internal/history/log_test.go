@@ -112,10 +112,10 @@ func TestUpdateIsFoundByATargetThatHasNotArrived(t *testing.T) {
 	log, target := newLog(), update.Reference{Author: [32]byte{1}, ID: update.ID{2}}
 	expected := update.Update{Reference: update.Reference{Author: [32]byte{3}}, Kind: 200, Target: target, Body: []byte("body")}
 	log.Merge(expected, nil)
-	if related := log.ListRelated(target); !reflect.DeepEqual(related, []update.Update{expected}) {
+	if related := log.ListActions(target, 200); !reflect.DeepEqual(related, []update.Update{expected}) {
 		t.Errorf("the related updates are %+v, expected %+v", related, expected)
 	}
-	if related := log.ListRelated(update.Reference{Author: [32]byte{4}, ID: target.ID}); related != nil {
+	if related := log.ListActions(update.Reference{Author: [32]byte{4}, ID: target.ID}, 200); related != nil {
 		t.Errorf("another author's text with the same ID has the related updates %+v, expected none", related)
 	}
 }

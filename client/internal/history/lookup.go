@@ -76,11 +76,7 @@ func (l Log) FindRename(name Entry) (projection.Rename, bool) {
 func (l Log) FindGroupName() update.Update {
 	var candidates []update.Update
 	for _, kind := range []update.Kind{update.KindGroupName, update.KindRepeatedGroupName} {
-		span := store.SelectPrefix(slices.Concat(l.Prefix, []byte{'a', byte(kind)}))
-		span.IsDescending = true
-		for last := l.findFirst(span); last != nil; last = l.findFirst(span) {
-			candidates, span.End = append(candidates, last.Update), l.buildStreamPrefix(last.Update)
-		}
+		candidates = append(candidates, l.listLastOfStreams(slices.Concat(l.Prefix, []byte{'a', byte(kind)}))...)
 	}
 	return projection.FindGroupName(candidates)
 }

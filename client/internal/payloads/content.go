@@ -15,9 +15,10 @@ func NewContentPayload(content franking.Content) *hushpb.Payload {
 	return &hushpb.Payload{Content: encoded, Seed: seed[:]}
 }
 
+// IsTextPayload reports whether payload is a text or an action. Both are delivered by the same rules.
 func IsTextPayload(payload *hushpb.Payload) bool {
 	content, err := franking.ParseContent(payload.GetContent())
-	return err == nil && content.Kind.IsMessage()
+	return err == nil && (content.Kind.IsMessage() || content.Kind.IsAction())
 }
 
 // FindPayloadName returns the display name that payload carries, or "".
@@ -41,5 +42,5 @@ func IsOrderedPayload(payload *hushpb.Payload) bool {
 	_, isTimer := payload.GetControl().(*hushpb.Payload_TimerSeconds)
 	content, _ := franking.ParseContent(payload.GetContent())
 	isGroupName := content.Kind == franking.KindGroupName && payload.GetControl() == nil
-	return isTimer || isGroupName || content.Kind.IsMessage() || FindPayloadName(payload) != ""
+	return isTimer || isGroupName || IsTextPayload(payload) || FindPayloadName(payload) != ""
 }

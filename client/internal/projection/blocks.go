@@ -64,10 +64,14 @@ func (b Blocks) ContainsSequence(sequence uint64) bool {
 // Names and timers are state that their author does not repeat, so a block only defers them. The date of a text is its
 // author's word, and only keeps an honest client's queue from ending a block early. Without IsDated it is a lower bound,
 // so the text may have been written during any block between that date and its HeadRound.
+//
+// A deletion and a vote show nothing that their author wrote. They count despite a block, so that all members agree.
 func FindVisibility(u update.Update, blocks Blocks) Visibility {
 	isState := u.Kind == update.KindName || u.Kind == update.KindGroupName || u.Kind == update.KindRepeatedGroupName ||
 		u.Kind == update.KindTimer
 	switch {
+	case u.Kind == update.KindDeletion || u.Kind == update.KindVote:
+		return Shown
 	case !isState && (blocks.FindEnd(u.HeadRound) != 0 || u.IsDated && blocks.ContainsSequence(u.Sequence)):
 		return Discarded
 	case blocks.IsActive:

@@ -12,7 +12,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// Message is the row of a text, a name or a request: a cache of its update for paging and search, and its local state.
+// Message is the row of a text, an action, a name or a request: a cache of its update for paging and search, and its local state.
 type Message struct {
 	ID             ID
 	ConversationID ID
@@ -54,6 +54,12 @@ type Message struct {
 	IsUnsentInBackup bool `cbor:",omitzero"`
 	// IsCollapsed is set on a text that is projection.Collapsed, until the member expands it.
 	IsCollapsed bool `cbor:",omitzero"`
+	// Target and Option are those of an action's update.
+	Target update.Reference `cbor:",omitzero"`
+	Option uint8            `cbor:",omitzero"`
+	// Annotations caches the effect of the actions on a text. UnsentActionID is that of client.Message.UnsentAction.
+	Annotations    projection.Annotations `cbor:",omitzero"`
+	UnsentActionID ID                     `cbor:",omitzero"`
 
 	// Evidence and AnnouncementRound are set on a new incoming message. CompletionRound is also set at a delivery.
 	Evidence                           []byte `cbor:"-"`
@@ -74,6 +80,8 @@ func (m *Message) BuildKey() []byte {
 	list := TableNames
 	if m.IsInHistory() {
 		list = TableHistory
+	} else if m.IsAction() {
+		list = TableActions
 	}
 	return list.BuildKey(m.ConversationID[:], history.EncodePosition(m.GetPosition()))
 }
@@ -85,6 +93,9 @@ func (m *Message) BuildPayload() *hushpb.Payload {
 	payload.Sequence, payload.IsPaired, payload.IsDated = m.Sequence, m.IsPaired, m.IsDated
 	if !m.ReplyTo.IsZero() {
 		payload.ReplyTo = m.ReplyTo[:]
+	}
+	if m.IsAction() {
+		payload.TargetAuthor, payload.TargetId, payload.Option = m.Target.Author[:], m.Target.ID[:], uint32(m.Option)
 	}
 	return payload
 }

@@ -29,6 +29,7 @@ type EventKind string
 const (
 	EventMessageReceived EventKind = "message_received"
 	EventMessageState    EventKind = "message_state"
+	EventMessageChanged  EventKind = "message_changed"
 	EventConversation    EventKind = "conversation"
 	EventAttachment      EventKind = "attachment"
 	EventLinks           EventKind = "links"

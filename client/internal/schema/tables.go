@@ -47,6 +47,8 @@ const (
 	TableHistory          Table = 62  // conversation, projection.Position -> Message of a text
 	TableNames            Table = 63  // the same -> Message of a name, a request or a collapsed text
 	TableHistoryEvents    Table = 64  // the same -> HistoryEvent
+	TableActions          Table = 110 // the same -> Message of an action
+	TableActionReviews    Table = 111 // round, action -> action
 	TableExpiredTexts     Table = 90  // conversation, message -> messages.expiredText
 	TableBufferedRecords  Table = 70  // the key in TableCursors, index -> onion.Record
 	TableGroupPins        Table = 120 // conversation, group.Pin -> groupannounce.pinRecord

@@ -19,6 +19,9 @@ type Reference struct {
 	ID     ID
 }
 
+// IsZero reports whether r names no update.
+func (r Reference) IsZero() bool { return r == Reference{} }
+
 // Kind says what an update states. The values are part of the disk format. An update of a kind that is not
 // listed here is stored, and has no effect.
 type Kind uint8
@@ -39,7 +42,15 @@ const (
 	KindInert Kind = 6
 	// KindUnknown is franked content of a kind that this release cannot parse.
 	KindUnknown Kind = 7
+	// KindEdit, KindDeletion, KindReaction and KindVote are the actions. Each has a Target.
+	KindEdit     Kind = 8
+	KindDeletion Kind = 9
+	KindReaction Kind = 10
+	KindVote     Kind = 11
 )
+
+// ActionKinds holds the kinds that have a Target.
+var ActionKinds = []Kind{KindEdit, KindDeletion, KindReaction, KindVote}
 
 // PendingRound is the StoredRound of this member's post while it waits in the outbox. It follows every other round.
 const PendingRound = math.MaxUint64
@@ -74,6 +85,10 @@ type Update struct {
 	IsDated bool `cbor:",omitzero"`
 	// IsSilent means that a name causes no event in the history.
 	IsSilent bool `cbor:",omitzero"`
+	// Option is the number of a vote's option, from 1. 0 withdraws the previous vote.
+	Option uint8 `cbor:",omitzero"`
+	// IsVoid marks this member's action that has failed or was cancelled.
+	IsVoid bool `cbor:",omitzero"`
 }
 
 // Merge combines two readings of one envelope. It is commutative, associative and idempotent.

@@ -106,6 +106,11 @@ type Payload struct {
 	IsDated bool `protobuf:"varint,19,opt,name=is_dated,json=isDated,proto3" json:"is_dated,omitempty"`
 	// With group_leave, has_left or is_abandoned: the ID of the fork key of the version that it is for. Earlier releases omit it.
 	VersionId []byte `protobuf:"bytes,50,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// In an action (an edit, a deletion, a reaction or a vote): the member key of its target's author, and the target's ID.
+	TargetAuthor []byte `protobuf:"bytes,80,opt,name=target_author,json=targetAuthor,proto3" json:"target_author,omitempty"`
+	TargetId     []byte `protobuf:"bytes,81,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	// In a vote: the number of the option, from 1. 0 withdraws the author's vote.
+	Option uint32 `protobuf:"varint,82,opt,name=option,proto3" json:"option,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
 	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
 	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
@@ -239,6 +244,27 @@ func (x *Payload) GetVersionId() []byte {
 		return x.VersionId
 	}
 	return nil
+}
+
+func (x *Payload) GetTargetAuthor() []byte {
+	if x != nil {
+		return x.TargetAuthor
+	}
+	return nil
+}
+
+func (x *Payload) GetTargetId() []byte {
+	if x != nil {
+		return x.TargetId
+	}
+	return nil
+}
+
+func (x *Payload) GetOption() uint32 {
+	if x != nil {
+		return x.Option
+	}
+	return 0
 }
 
 func (x *Payload) GetAuthorProof() []byte {
@@ -1305,7 +1331,8 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xd0\t\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xaa\n" +
+	"\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12)\n" +
 	"\x10deflated_content\x18< \x01(\fR\x0fdeflatedContent\x12\x1a\n" +
@@ -1320,7 +1347,10 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x19\n" +
 	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12\x1d\n" +
 	"\n" +
-	"version_id\x182 \x01(\fR\tversionId\x12!\n" +
+	"version_id\x182 \x01(\fR\tversionId\x12#\n" +
+	"\rtarget_author\x18P \x01(\fR\ftargetAuthor\x12\x1b\n" +
+	"\ttarget_id\x18Q \x01(\fR\btargetId\x12\x16\n" +
+	"\x06option\x18R \x01(\rR\x06option\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +

@@ -18,7 +18,7 @@ func (a *Applier) DeleteText(messageID string) error {
 	if err != nil {
 		return err
 	}
-	if !message.State.IsFinal() || !message.Content.Kind.IsMessage() {
+	if !message.State.IsFinal() || !message.Content.Kind.IsMessage() && (!message.IsAction() || message.State == schema.MessageDelivered) {
 		return fmt.Errorf("%w: only a delivered, failed or cancelled text can be deleted", schema.ErrNotAllowed)
 	}
 	a.Account.WriteChoice(account.NewKey(account.KindTextDeletion, account.BuildTextSubject(message.ConversationID, message.ID)), true)

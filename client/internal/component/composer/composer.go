@@ -86,7 +86,7 @@ func (c *Composer) SealEncoded(conversation *schema.Conversation, encoded []byte
 func (c *Composer) EncodePayload(conversation *schema.Conversation, payload *hushpb.Payload) []byte {
 	conversation.Sequence = max(conversation.Sequence+1, c.Clock.GetMinSequence())
 	content, _ := franking.ParseContent(payload.Content)
-	payload.IsDated = c.Clock.IsSequenceDated() && (content.Kind.IsMessage() || content.Kind == franking.KindContactRequest)
+	payload.IsDated = c.Clock.IsSequenceDated() && (payloads.IsTextPayload(payload) || content.Kind == franking.KindContactRequest)
 	payload.Sequence = conversation.Sequence
 	return payloads.EncodePayload(payload)
 }

@@ -192,12 +192,12 @@ func (s *Sync) ApplyContactPayload(conversation *schema.Conversation, payload *h
 	case message == nil && hasTimer:
 		s.applyPeerTimer(conversation, timer.TimerSeconds, projection.GetSequenceRound(payload.Sequence), payload.Sequence)
 	case message == nil:
-	case message.Content.Kind.IsMessage():
+	case message.IsTextOrAction():
 		message.SenderTimerSeconds = new(payload.GetTimerSeconds())
 		if payload.IsPaired {
 			message.Seed, message.IsPaired = payload.Seed, true
 		}
-		if s.messages.ScreenDisappearedText(conversation, message) || !s.messages.InsertText(conversation, message) {
+		if !message.IsAction() && s.messages.ScreenDisappearedText(conversation, message) || !s.messages.InsertText(conversation, message) {
 			break
 		}
 		if !conversation.IsListed() {

@@ -31,7 +31,7 @@ func (e *Eraser) DeleteContent(conversation *schema.Conversation) {
 	id := conversation.ID
 	e.resends.DeleteResend(id)
 	e.notices.RemoveChatNotices(id)
-	for _, list := range []schema.Table{schema.TableHistory, schema.TableNames} {
+	for _, list := range []schema.Table{schema.TableHistory, schema.TableActions, schema.TableNames} {
 		for _, message := range database.ListValues[schema.Message](&e.DB, list.BuildKey(id[:])) {
 			e.messages.DeleteMessage(message)
 		}

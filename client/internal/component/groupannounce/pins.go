@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/client/internal/update"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -83,7 +84,8 @@ func (p *Pins) FindPost(conversation *schema.Conversation, pin group.Pin) *schem
 
 // IsDeleted reports whether the post that pin names has been deleted, by this member or for everyone.
 func (p *Pins) IsDeleted(conversation *schema.Conversation, pin group.Pin) bool {
-	return !pin.IsDescription && p.messages.IsErased(conversation.ID, pin.ID)
+	return !pin.IsDescription && (p.messages.IsErased(conversation.ID, pin.ID) ||
+		p.messages.IsDeletedForEveryone(conversation.ID, update.Reference{Author: pin.Author, ID: pin.ID}))
 }
 
 // FindText returns the message that is shown for pin, or nil.
@@ -98,7 +100,7 @@ func (p *Pins) FindText(conversation *schema.Conversation, pin group.Pin) *schem
 		}
 	default:
 		post, copied := p.FindPost(conversation, pin), p.messages.FindMessage(record.MessageID)
-		if copied == nil || post != nil && getPinnedText(post) == copied.Content.Text && !p.Clock.IsExpired(post.Round) {
+		if copied == nil || post != nil && p.getPinnedText(post) == copied.Content.Text && !p.Clock.IsExpired(post.Round) {
 			return post
 		}
 		return copied
@@ -106,8 +108,8 @@ func (p *Pins) FindText(conversation *schema.Conversation, pin group.Pin) *schem
 }
 
 // getPinnedText returns what a copy holds of message. It omits an attachment, whose chunks expire.
-func getPinnedText(message *schema.Message) string {
-	return cmp.Or(message.Content.Text, message.Content.Attachment.Name)
+func (p *Pins) getPinnedText(message *schema.Message) string {
+	return cmp.Or(cmp.Or(p.messages.FindShownVersion(message), message).Content.Text, message.Content.Attachment.Name)
 }
 
 // ReceiveCopy takes copied, the verified copy of pin. A replaced copy with another text stays reportable.
@@ -196,7 +198,7 @@ func (p *Pins) findOwnText(conversation *schema.Conversation, pin group.Pin) str
 	if message == nil || message.TimerSeconds != 0 || !pin.IsDescription && message.Round == 0 {
 		return ""
 	}
-	return getPinnedText(message)
+	return p.getPinnedText(message)
 }
 
 // SendCopies queues the copies that are due. The caller must have read the posts that may edit or delete their originals.

@@ -231,10 +231,10 @@ func (p *Posts) applyGroupContent(conversation *schema.Conversation, post receiv
 			p.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapLateWelcome, FirstRound: round, LastRound: round})
 		}
 		return false
-	case message.Content.Kind.IsMessage() && post.role < group.RolePoster,
+	case message.IsTextOrAction() && post.role < message.FindRequiredRole(),
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
 		return false // These fragments may be copies of ones that precede the change of role.
-	case message.Content.Kind.IsMessage():
+	case message.IsTextOrAction():
 		p.applyText(conversation, message)
 	case post.payload.GetPinId() != nil:
 		p.applyPinCopy(conversation, post, message)
@@ -269,7 +269,7 @@ func (p *Posts) deferBlockedName(conversation *schema.Conversation, post receive
 	case message == nil:
 	case post.payload.GetPinId() != nil:
 		p.applyPinCopy(conversation, post, message)
-	case message.Content.Kind.IsMessage() && post.role >= group.RolePoster, message.Content.Kind == franking.KindDisplayName,
+	case message.IsTextOrAction() && post.role >= message.FindRequiredRole(), message.Content.Kind == franking.KindDisplayName,
 		message.Content.Kind == franking.KindGroupName && post.laterRole == group.RoleAdmin:
 		p.messages.DeferUpdate(conversation, message, post.getNameOrder())
 		if message.PairedName != nil {

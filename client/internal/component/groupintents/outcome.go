@@ -136,6 +136,8 @@ func (o *Outcomes) SettlePosts(conversation *schema.Conversation) {
 			entry.WasHeld = entry.WasHeld || o.mayIgnoreDeadline(conversation.Group, *deadline)
 			o.outbox.FinishEntry(entry, schema.MessageFailed)
 		case deadline == nil && state != nil && o.groupOrder.MayLackChange(conversation, entry.GetCompletionRound()-1):
+		case o.lacksRequiredRole(conversation, entry):
+			o.outbox.FinishEntry(entry, schema.MessageFailed)
 		default:
 			entry.AwaitsRetransmission = entry.IsStoredPrivately(conversation.Group) || o.missesNewMember(conversation, entry)
 			o.outbox.FinishEntry(entry, schema.MessageDelivered)

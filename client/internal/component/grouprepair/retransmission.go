@@ -114,7 +114,7 @@ func (re *Retransmitter) HoldPost(sent schema.SentEnvelope) {
 		Seed: sent.Seed, Content: sent.Content,
 	}
 	entry.IsPartlyShown = true
-	if message := re.messages.FindMessage(entry.MessageID); message == nil || !message.Content.Kind.IsMessage() {
+	if message := re.messages.FindMessage(entry.MessageID); message == nil || !message.IsTextOrAction() {
 		return
 	}
 	for _, fragment := range sent.Fragments {

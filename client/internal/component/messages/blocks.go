@@ -26,11 +26,16 @@ func BuildDeferredPrefix(groupID schema.ID) []byte {
 	return schema.TableReceived.BuildKey(groupID[:], []byte("deferred "))
 }
 
-// DeferUpdate keeps each text from before the block. Of the names, it keeps only the author's last of each kind.
+// DeferUpdate keeps each text, edit and reaction from before the block. Of the names, it keeps only the author's last of each kind.
 func (t *Table) DeferUpdate(conversation *schema.Conversation, message *schema.Message, order GroupNameOrder) {
 	key := slices.Concat(BuildDeferredPrefix(conversation.ID), message.Author[:], []byte{byte(message.Content.Kind)})
 	switch {
-	case message.Content.Kind.IsMessage():
+	case message.IsAction() && !message.Content.Kind.IsReportable(): // See projection.FindVisibility.
+		unnamed := *message
+		unnamed.PairedName = nil
+		t.insertAction(conversation, &unnamed)
+		return
+	case message.IsTextOrAction():
 		blocks := t.Profile.GetBlocks(message.Author)
 		blocks.IsActive = true
 		if projection.FindVisibility(message.BuildUpdate(update.KindText), blocks) == projection.Discarded {
@@ -57,7 +62,7 @@ func (t *Table) ApplyDeferredUpdates(conversation *schema.Conversation) {
 		t.DB.Delete(key)
 		switch {
 		case t.Clock.IsExpired(message.Round) || t.FindMessage(message.ID) != nil:
-		case message.Content.Kind.IsMessage():
+		case message.IsTextOrAction():
 			t.InsertText(conversation, message)
 		case message.Content.Kind == franking.KindGroupName:
 			t.InsertGroupName(conversation, message, deferred.Order)
@@ -88,7 +93,7 @@ func (t *Table) ExpandMessage(messageID string) (*schema.Message, error) {
 	}
 	conversation, u := t.conversations.ByID[message.ConversationID], t.LoadUpdate(message)
 	message.Evidence = t.LoadEvidence(message)
-	t.DeleteMessage(message)
+	t.deleteRow(message)
 	t.DB.Delete(buildTombstoneKey(conversation.ID, message.ID))
 	u.Kind, message.IsCollapsed = update.KindText, false
 	if conversation.Contact != nil {

@@ -79,6 +79,8 @@ func (t *Table) expireText(message *schema.Message) {
 		expired := expiredText{message, t.LoadUpdate(message), t.LoadEvidence(message), minMs + ExpiredTextRetention.Milliseconds()}
 		t.DB.PutValue(expired.buildKey(), expired)
 		t.Clock.HasExpiredTexts = true
+		t.deleteRow(message)
+		return
 	}
 	t.DeleteMessage(message)
 }
@@ -91,6 +93,7 @@ func (t *Table) eraseExpiredTexts() {
 	for _, expired := range database.ListValues[expiredText](&t.DB, schema.TableExpiredTexts.BuildKey()) {
 		if t.Clock.Estimator.IsConfirmed() || t.Clock.Estimator.GetMinMs() >= min(expired.ErasureMs, expired.Message.ExpiryMs) {
 			t.DB.Delete(expired.buildKey())
+			t.eraseActions(expired.Message)
 		} else {
 			t.Clock.HasExpiredTexts = true
 		}

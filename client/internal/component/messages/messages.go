@@ -79,11 +79,19 @@ func (t *Table) refreshPosition(message *schema.Message) bool {
 
 // PutMessage stores a change of the local state of message.
 func (t *Table) PutMessage(message *schema.Message) {
-	if message.Author == t.Profile.MemberKey && message.State != schema.MessageSaved && message.State != schema.MessageRetrying {
+	isOwn := message.Author == t.Profile.MemberKey
+	if isOwn && message.State != schema.MessageSaved && message.State != schema.MessageRetrying {
 		t.syncOwnText(message)
 	}
-	if t.refreshPosition(message) {
-		t.DB.PutValue(message.BuildKey(), message)
+	if !t.refreshPosition(message) {
+		return
+	}
+	if stored := new(schema.Message); isOwn && t.DB.LoadValue(message.BuildKey(), stored) { // An outbox entry caches its row.
+		message.Annotations, message.UnsentActionID = stored.Annotations, stored.UnsentActionID
+	}
+	t.DB.PutValue(message.BuildKey(), message)
+	if isOwn && message.IsAction() {
+		t.syncOwnAction(message)
 	}
 }
 
@@ -174,8 +182,16 @@ func (t *Table) markUnread(message *schema.Message) {
 	t.relocateRow(nil, message, message.Position)
 }
 
-// DeleteMessage erases a row and its evidence, and the update of a text.
+// DeleteMessage erases a row, its evidence, the update of a text or an action, and the actions on a text.
 func (t *Table) DeleteMessage(message *schema.Message) {
+	t.deleteRow(message)
+	if message.Content.Kind.IsMessage() {
+		t.eraseActions(message)
+	}
+}
+
+// deleteRow is DeleteMessage, but keeps the actions on message.
+func (t *Table) deleteRow(message *schema.Message) {
 	t.clearUnread(message)
 	t.RemoveFailure(message)
 	t.TakeHeldEntry(message)
@@ -225,6 +241,9 @@ func (t *Table) MarkSpanRead(span *store.Span, firstTimedKey []byte, limit int) 
 }
 
 func (t *Table) AddFailure(message *schema.Message) {
+	if message.IsAction() && t.isTargetErased(message) { // syncOwnAction erases it.
+		return
+	}
 	conversation := t.conversations.ByID[message.ConversationID]
 	conversation.FailedIDs = schema.AppendBounded(conversation.FailedIDs, message.ID, schema.MaxOutboxSize)
 	t.conversations.SaveConversation(conversation)
@@ -257,9 +276,10 @@ func (t *Table) ListUnacceptedMessages(conversation *schema.Conversation) []*sch
 	})
 }
 
-// EmitMessage tells the subscribers of message, unless the member has deleted its group.
+// EmitMessage tells the subscribers of message, unless the member has deleted its group. They learn of an action from its target.
 func (t *Table) EmitMessage(kind schema.EventKind, message *schema.Message) {
-	if conversation := t.conversations.ByID[message.ConversationID]; conversation == nil || !conversation.IsDeletedGroup() {
+	if conversation := t.conversations.ByID[message.ConversationID]; !message.IsAction() &&
+		(conversation == nil || !conversation.IsDeletedGroup()) {
 		t.Events.EmitMessage(kind, message)
 	}
 }
@@ -270,10 +290,10 @@ func (t *Table) FindReportDeadline(message *schema.Message) time.Time {
 	return time.UnixMilli(frankedMs).Add(directory.MessageLifetime)
 }
 
-// HasText reports whether sent is the envelope of a text that the history shows.
+// HasText reports whether sent is the envelope of a text or an action that the history shows.
 func (t *Table) HasText(sent *schema.SentEnvelope) bool {
 	message := t.FindMessage(schema.DeriveID(sent.JoinFragments()))
-	return message != nil && message.Content.Kind.IsMessage()
+	return message != nil && message.IsTextOrAction()
 }
 
 // Wire connects t to its dependencies, and precedes every other use.

@@ -68,6 +68,12 @@ func (t *Table) IsDuplicate(ownerID schema.ID, envelope *schema.ReceivedEnvelope
 			}
 			t.SettleHeldMessage(message, envelope.Head.Round)
 		}
+	case message.IsRecovered && message.IsAction() && t.conversations.ByID[message.ConversationID].Contact != nil:
+		moved := *message
+		moved.ID, moved.Evidence = schema.GenerateID(), t.LoadEvidence(message)
+		t.DeleteMessage(message)
+		t.insertAction(t.conversations.ByID[message.ConversationID], &moved)
+		return false
 	case message.IsRecovered && t.conversations.ByID[message.ConversationID].Contact != nil:
 		u, moved := t.LoadUpdate(message), *message
 		moved.ID, moved.Evidence = schema.GenerateID(), t.LoadEvidence(message)

@@ -26,6 +26,9 @@ func (t *Table) recordReadMark(message *schema.Message) {
 func (t *Table) ScreenDisappearedText(conversation *schema.Conversation, message *schema.Message) bool {
 	timerSeconds := conversation.Contact.SelectTimer(message)
 	if t.IsDeletedText(conversation, message) || t.hasDisappeared(conversation, message, timerSeconds) {
+		message.ConversationID = conversation.ID
+		t.recordTombstone(conversation, message.ID) // Its edits must not be stored either.
+		t.eraseActions(message)
 		return true
 	}
 	t.noteReturnedText(conversation, message, timerSeconds)

@@ -2,6 +2,7 @@ package messages
 
 import (
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/franking"
 )
 
 // Each transmission of a post has its own round, tag and evidence. A member shows the first that it reads. If a change has overtaken
@@ -11,7 +12,7 @@ import (
 // PrefersRetransmission reports whether the head of round replaces that of message, if it is valid.
 func (t *Table) PrefersRetransmission(message *schema.Message, round uint64) bool {
 	conversation := t.conversations.ByID[message.ConversationID]
-	if conversation.Group == nil || !message.Content.Kind.IsMessage() ||
+	if conversation.Group == nil || !message.Content.Kind.IsMessage() && message.Content.Kind != franking.KindEdit ||
 		message.Author == t.Profile.MemberKey && !message.IsRecovered {
 		return false
 	}

@@ -11,14 +11,19 @@ import (
 
 // Each function here stores one update, and then rewrites the rows that package history names. See docs/history.md.
 
-// InsertText stores a new text, and the name that it carries. It reports whether the history now shows the text.
+// InsertText stores a new text or action, and the name that it carries. It reports whether the history has gained a text.
 func (t *Table) InsertText(conversation *schema.Conversation, message *schema.Message) bool {
+	if message.IsAction() {
+		t.insertAction(conversation, message)
+		return false
+	}
 	u, isOwn := message.BuildUpdate(update.KindText), message.Author == t.Profile.MemberKey
 	if name := message.PairedName; name != nil && !isOwn && conversation.Group != nil {
 		t.InsertName(conversation, name)
 	}
 	if message.Round != 0 && (t.DB.HasKey(buildTombstoneKey(conversation.ID, message.ID)) || t.IsDeletedText(conversation, message)) {
 		message.ConversationID = conversation.ID
+		t.eraseActions(message)
 		if conversation.Group != nil {
 			t.ErasePostFragments(message)
 		}
@@ -53,10 +58,9 @@ func (t *Table) showText(conversation *schema.Conversation, message *schema.Mess
 		author.TextSequence = message.Sequence
 		t.authors.PutAuthor(conversation.ID, message.Author, author)
 	}
-	kind := schema.EventMessageState
-	if message.Author != t.Profile.MemberKey {
-		kind, message.IsUnread = schema.EventMessageReceived, true
-		conversation.UnreadCount++
+	kind, isIncoming := schema.EventMessageState, message.Author != t.Profile.MemberKey
+	if message.IsUnread = isIncoming; isIncoming {
+		kind = schema.EventMessageReceived
 	}
 	conversation.UpdatedMs = max(conversation.UpdatedMs, message.TimeMs)
 	t.storeText(conversation, message, u)
@@ -78,13 +82,21 @@ func (t *Table) MovesManyRows(conversation *schema.Conversation, author [32]byte
 
 // storeText stores u, and message as its row.
 func (t *Table) storeText(conversation *schema.Conversation, message *schema.Message, u update.Update) {
-	changes := t.OpenLog(conversation.ID).Merge(u, nil)
+	log := t.OpenLog(conversation.ID)
+	message.Annotations = log.Annotate(u.Reference, t.Profile.MemberKey) // Its actions may have preceded it.
+	if message.IsUnread = message.IsUnread && !message.IsDeleted(); message.IsUnread {
+		conversation.UnreadCount++
+	}
+	changes := log.Merge(u, nil)
 	t.ApplyChanges(conversation, changes[1:])
 	t.insertRow(conversation, message, changes[0].OrderRound)
 }
 
 // MergeText takes another transmission of a text that the history shows.
 func (t *Table) MergeText(conversation *schema.Conversation, transmission *schema.Message) {
+	if transmission.IsAction() { // Its rounds have no effect.
+		return
+	}
 	changes := t.OpenLog(conversation.ID).Merge(transmission.BuildUpdate(update.KindText), nil)
 	t.ApplyChanges(conversation, changes)
 	if row := t.FindMessage(transmission.ID); row != nil {
@@ -242,9 +254,11 @@ func (t *Table) buildNameEvent(conversation *schema.Conversation, name history.E
 	return nil
 }
 
-// eraseUpdate deletes the update of a text, and keeps a hash of its reference.
+// eraseUpdate deletes the update of an action or a text. Of a text, it keeps a hash of the reference.
 func (t *Table) eraseUpdate(message *schema.Message) {
-	if message.Content.Kind.IsMessage() {
+	if message.IsAction() {
+		t.changeTarget(message, t.OpenLog(message.ConversationID).DeleteAction)
+	} else if message.Content.Kind.IsMessage() {
 		conversation := t.conversations.ByID[message.ConversationID]
 		t.ApplyChanges(conversation, t.OpenLog(conversation.ID).DeleteText(message.BuildLogKey()))
 		t.syncNextPost(conversation, message.BuildLogKey())
@@ -252,13 +266,10 @@ func (t *Table) eraseUpdate(message *schema.Message) {
 	}
 }
 
-// reinsertText undoes DeleteMessage, whose argument had the update u. message may have another ID by now.
+// reinsertText undoes deleteRow, whose argument had the update u. message may have another ID by now.
 func (t *Table) reinsertText(message *schema.Message, u update.Update) {
 	conversation := t.conversations.ByID[message.ConversationID]
 	u.Reference.ID = message.ID
-	if message.IsUnread {
-		conversation.UnreadCount++
-	}
 	t.DB.Delete(buildTombstoneKey(conversation.ID, message.ID))
 	t.storeText(conversation, message, u)
 	t.conversations.EmitConversation(conversation)

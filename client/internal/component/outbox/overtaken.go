@@ -11,7 +11,7 @@ import (
 // The retry of a held text is for the members of its own time.
 func (o *Outbox) FindOvertakingRound(conversation *schema.Conversation, entry *schema.OutboxEntry, history *conversations.Timeline) uint64 {
 	message := o.FindEntryMessage(entry)
-	if message == nil || entry.WasHeld || entry.SealedRound > conversation.Group.VersionRound {
+	if message == nil || message.IsAction() || entry.WasHeld || entry.SealedRound > conversation.Group.VersionRound {
 		return 0
 	}
 	next := o.OpenLog(conversation.ID).FindNext(message.BuildLogKey())

@@ -67,7 +67,7 @@ func (o *Outbox) RetransmitEnvelope(sent schema.SentEnvelope) {
 	entry.Seed, entry.Content, entry.IsRetransmission = sent.Seed, sent.Content, true
 	if sent.Route.Kind == schema.RouteContact {
 		entry.OriginalRound = sent.GetOriginalRound()
-		if text := o.messages.FindMessage(schema.DeriveID(sent.JoinFragments())); text != nil && text.Content.Kind.IsMessage() {
+		if text := o.messages.FindMessage(schema.DeriveID(sent.JoinFragments())); text != nil && text.IsTextOrAction() {
 			entry.OriginalID = text.ID
 		}
 	}

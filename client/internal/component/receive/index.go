@@ -185,6 +185,7 @@ func (f *IndexFollower) SweepTransients() {
 	f.DB.DeleteTransients(store.Span{Start: schema.TableIdleCursors.BuildKey(), End: schema.TableEnd.BuildKey()},
 		round-min(round, f.Network.CountRounds(directory.ReportWindow)))
 	f.contacts.SweepDismissed()
+	f.consumer.messages.ReviewActions(round)
 	f.Account.EvictExpiredRegisters()
 	f.Clock.SweepRound = round
 	f.Clock.SaveProgress()

@@ -21,6 +21,9 @@ func (t *Table) GetEvidence(messageID string) (preview schema.ReportPreview, evi
 	if message.Author == t.Profile.MemberKey {
 		return preview, nil, fmt.Errorf("%w: you cannot report your own message", schema.ErrNotAllowed)
 	}
+	if message.IsAction() && message.Content.Text == "" {
+		return preview, nil, fmt.Errorf("%w: the %s shows nothing to report", schema.ErrNotAllowed, message.Content.Kind)
+	}
 	return schema.ReportPreview{
 		Sender: franking.FormatFingerprint(message.Author), Kind: message.Content.Kind.String(), Name: message.Content.Name,
 		Text: message.Content.Text, Time: time.UnixMilli(message.TimeMs), ReportableUntil: t.messages.FindReportDeadline(message),

@@ -129,17 +129,31 @@ func (re *Resender) answerHistory(conversation *schema.Conversation, builder *An
 			}
 			answer.WrittenRounds = append(answer.WrittenRounds, message.FragmentRounds...)
 			builder.size += authentication.ResentTextOverhead + len(message.FragmentRounds)*binary.MaxVarintLen64
-		} else if report, err := franking.ParseReport(re.messages.LoadEvidence(message)); err == nil && message.TimerSeconds == 0 {
-			seed := report.Seed[:]
-			if message.IsPaired {
-				seed = message.Seed
-			}
+		} else if seed := re.findReturnedSeed(message); seed != nil {
 			answer.ReturnedTexts = append(answer.ReturnedTexts, builder.BuildText(message, seed))
 		}
 	}
 }
 
-// listTextsOfRounds returns the unexpired texts that request selects, in order of sequence number.
+// findReturnedSeed returns the seed of a contact's text or action, or nil if that must not be returned.
+func (re *Resender) findReturnedSeed(message *schema.Message) []byte {
+	text := message
+	if message.IsAction() {
+		text = re.messages.FindMessage(message.Target.ID)
+	}
+	if text == nil || text.TimerSeconds != 0 {
+		return nil
+	}
+	if message.IsPaired {
+		return message.Seed
+	}
+	if report, err := franking.ParseReport(re.messages.LoadEvidence(message)); err == nil {
+		return report.Seed[:]
+	}
+	return nil
+}
+
+// listTextsOfRounds returns the unexpired texts and actions that request selects, in order of sequence number.
 func (re *Resender) listTextsOfRounds(conversation *schema.Conversation, request *hushpb.ResendRequest) (texts []*schema.Message) {
 	firstRound, olderCount := max(request.FirstRound, re.Clock.GetFirstLiveRound(re.Clock.GetCurrentRound())), 0
 	for message := range re.messages.ScanTextsBackward(conversation) {
@@ -152,6 +166,11 @@ func (re *Resender) listTextsOfRounds(conversation *schema.Conversation, request
 		}
 		if olderCount > messages.MaxReorderDistance {
 			break
+		}
+	}
+	for action := range re.messages.ScanActions(conversation) {
+		if max(firstRound, 1) <= action.Round && action.Round <= request.LastRound && action.Sequence >= request.FirstSequence {
+			texts = append(texts, action)
 		}
 	}
 	slices.SortFunc(texts, func(a, b *schema.Message) int { return cmp.Compare(a.Sequence, b.Sequence) })

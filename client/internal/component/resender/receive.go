@@ -2,6 +2,7 @@ package resender
 
 import (
 	"bytes"
+	"iter"
 
 	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/channel"
@@ -132,9 +133,11 @@ func (re *Resender) applyReturnedTexts(conversation *schema.Conversation, texts 
 		return
 	}
 	idsBySeed := map[string][]byte{}
-	for message := range re.messages.ScanTexts(conversation) {
-		if message.Author == re.Profile.MemberKey {
-			idsBySeed[string(message.Seed)] = message.ID[:]
+	for _, rows := range []iter.Seq[*schema.Message]{re.messages.ScanTexts(conversation), re.messages.ScanActions(conversation)} {
+		for message := range rows {
+			if message.Author == re.Profile.MemberKey {
+				idsBySeed[string(message.Seed)] = message.ID[:]
+			}
 		}
 	}
 	for _, text := range texts {
@@ -150,7 +153,7 @@ func (re *Resender) applyReturnedTexts(conversation *schema.Conversation, texts 
 func (re *Resender) ApplyReturnedText(conversation *schema.Conversation, text *hushpb.ResentText) {
 	payload := text.GetPayload()
 	content, err := franking.ParseContent(payload.GetContent())
-	if err != nil || !content.Kind.IsMessage() || len(text.Id) != len(schema.ID{}) || text.Round > re.Clock.GetCurrentRound() ||
+	if err != nil || !payloads.IsTextPayload(payload) || len(text.Id) != len(schema.ID{}) || text.Round > re.Clock.GetCurrentRound() ||
 		!authentication.IsOwnSeed(&re.Profile, conversation, payload) {
 		return
 	}
@@ -171,10 +174,12 @@ func (re *Resender) ApplyReturnedText(conversation *schema.Conversation, text *h
 		TimeMs: re.Network.CloseTime(text.Round).UnixMilli(), Round: text.Round, Tag: tag[:], Seed: payload.Seed,
 		IsPaired: payload.IsPaired, IsRecovered: true,
 	}
-	if re.messages.IsDeletedText(conversation, message) {
+	if message.IsAction() && !message.ParseAction(payload) || re.messages.IsDeletedText(conversation, message) {
 		return
 	}
-	copy(message.ReplyTo[:], payload.ReplyTo)
+	if !message.IsAction() {
+		copy(message.ReplyTo[:], payload.ReplyTo)
+	}
 	if text.Round > re.Profile.RestoredRound { // No replay of the log has covered it.
 		re.notices.AddNotice(schema.NoticeOutdated, schema.ID{}, re.Network.CloseTime(text.Round))
 	}

@@ -64,10 +64,18 @@ func (s *Sender) RetryMessage(messageID string) (*schema.Message, error) {
 
 // replaceText sends the content of failed as a new text.
 func (s *Sender) replaceText(failed *schema.Message) (*schema.Message, error) {
+	if failed.IsAction() {
+		return s.repeatAction(failed)
+	}
+	shown := s.messages.FindShownVersion(failed)
+	if shown == nil {
+		return nil, fmt.Errorf("%w: the message is deleted for everyone", schema.ErrNotAllowed)
+	}
 	if !failed.FileID.IsZero() {
+		failed.Content.Text = shown.Content.Text
 		return s.replaceFile(failed)
 	}
-	message, err := s.SendText(s.conversations.ByID[failed.ConversationID], failed.Content.Text, failed.ReplyTo)
+	message, err := s.SendText(s.conversations.ByID[failed.ConversationID], shown.Content.Text, failed.ReplyTo)
 	if err == nil {
 		s.messages.DeleteMessage(failed)
 	}

@@ -54,7 +54,10 @@ func (v *Verifier) VerifyContent(envelope *schema.ReceivedEnvelope, payload *hus
 	if message == nil {
 		return nil
 	}
-	if len(payload.ReplyTo) == len(message.ReplyTo) {
+	if message.IsAction() && !message.ParseAction(payload) {
+		return nil
+	}
+	if len(payload.ReplyTo) == len(message.ReplyTo) && !message.IsAction() {
 		message.ReplyTo = schema.ID(payload.ReplyTo)
 	}
 	message.ParseLocators(payload)
@@ -87,7 +90,7 @@ func isEmptyContent(content franking.Content) bool {
 	} else if !content.Attachment.IsZero() {
 		return false
 	}
-	return content.Text == ""
+	return !content.Kind.IsAction() && content.Text == ""
 }
 
 func (v *Verifier) VerifyTrailer(round uint64, seed franking.Seed, content, trailer []byte, author [32]byte) (franking.Report, bool) {

@@ -31,12 +31,7 @@ func newSendCommand() *cobra.Command {
 			addWaitFlag(flags)
 			flags.String("reply-to", "", "`ID` of the message that this one answers")
 		},
-		readInput: func(command *cobra.Command, arguments []string) (string, error) {
-			if arguments[1] != "-" {
-				return arguments[1], nil
-			}
-			return readMessageText(command.InOrStdin())
-		},
+		readInput: readTextArgument,
 		run: withConversation(func(i *invocation, conversation client.Conversation) error {
 			if conversation.IsGroup && !conversation.CanSend { // An acceptance or a new role may be waiting.
 				if err := i.Sync(i.connectClient()); err != nil {
@@ -48,6 +43,14 @@ func newSendCommand() *cobra.Command {
 			return i.deliverMessage(i.SendReply(conversation.ID, i.caller.Input, i.getString("reply-to")))
 		}),
 	}.buildCommand()
+}
+
+// readTextArgument returns the second argument, or standard input if that is "-".
+func readTextArgument(command *cobra.Command, arguments []string) (string, error) {
+	if arguments[1] != "-" {
+		return arguments[1], nil
+	}
+	return readMessageText(command.InOrStdin())
 }
 
 // readMessageText reads UTF-8, or UTF-16 with a byte order mark.
@@ -205,7 +208,7 @@ func countUnread(messages []client.Message) (count int) {
 }
 
 func newMessageCommand() *cobra.Command {
-	return newParentCommand("message", "Search, retry, cancel and delete messages",
+	return newParentCommand("message", "Search, edit, retry, cancel and delete messages",
 		action{
 			use: "search QUERY [NAME]", short: "Search your stored messages, newest first", example: "message search rent\nmessage search rent steward",
 			addFlags: func(flags *pflag.FlagSet) { flags.Int("limit", 100, "the most messages to print; 0 means all") },
@@ -228,12 +231,7 @@ func newMessageCommand() *cobra.Command {
 				return i.printMessages([]client.Message{message}, err)
 			},
 		},
-		action{
-			use: "delete ID", short: "Erase a message and its evidence from this profile", example: "message delete \"$MESSAGE_ID\"",
-			run: func(i *invocation) error {
-				return i.confirmDeletion(i.DeleteMessage(i.arguments[0]), "Deleted from this profile. Others keep their copies.")
-			},
-		},
+		editAction, deleteAction, versionsAction,
 	)
 }
 
@@ -285,7 +283,7 @@ func (i *invocation) printMessages(messages []client.Message, err error, events 
 			if message.ReplyTo != "" {
 				author = "reply to " + message.ReplyTo + "  " + author
 			}
-			fmt.Fprintf(output, "%s  %s  %s\n%s%s\n", i.caller.Zone.FormatTime(message.Time), message.ID, author, textIndent, safetext.RenderLines(message.Text, textIndent))
+			fmt.Fprintf(output, "%s  %s  %s\n%s", i.caller.Zone.FormatTime(message.Time), message.ID, author, i.formatMessageBody(message))
 		}
 		i.writeEvents(output, events, "")
 	})

@@ -49,6 +49,7 @@ func newReportCommand() *cobra.Command {
 		addFlags: func(flags *pflag.FlagSet) {
 			addWaitFlag(flags)
 			flags.String("category", string(client.CategoryOther), "threat, harassment, spam or other")
+			flags.Int("version", 0, "of an edited message, report version `N`, where 1 is the first")
 			flags.Bool("block", false, "also block the sender")
 			flags.Bool("preview", false, "show what a moderator would see, and send nothing")
 			flags.String("export", "", "write the report to `FILE`, and send nothing")
@@ -62,7 +63,10 @@ func newReportCommand() *cobra.Command {
 }
 
 func reportMessage(i *invocation) error {
-	messageID := i.arguments[0]
+	messageID, err := i.selectVersion(i.arguments[0])
+	if err != nil {
+		return err
+	}
 	if i.command.Flags().Changed("export") {
 		encoded, err := i.ExportReportFile(messageID)
 		return i.writeEvidence(i.getString("export"), encoded, err)

@@ -1,0 +1,153 @@
+package messages
+
+import (
+	"cmp"
+	"iter"
+
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/projection"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/client/internal/update"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+// An action is stored whether or not its target has arrived. The target's row caches the result of projection.Annotate.
+
+// insertAction stores a new action, and the name that it carries. In a group, the caller has checked its author's role.
+func (t *Table) insertAction(conversation *schema.Conversation, action *schema.Message) {
+	isOwn := action.Author == t.Profile.MemberKey
+	if name := action.PairedName; name != nil && !isOwn && conversation.Group != nil {
+		t.InsertName(conversation, name)
+	}
+	action.ConversationID = conversation.ID
+	if conversation.Contact != nil && action.FindRequiredRole() == group.RoleAdmin || t.isTargetErased(action) ||
+		action.Round != 0 && t.IsDeletedText(conversation, action) ||
+		projection.FindVisibility(action.BuildActionUpdate(), t.Profile.GetBlocks(action.Author)) != projection.Shown {
+		return
+	}
+	if action.Content.Text == "" { // It has nothing to report.
+		action.Evidence = nil
+	}
+	t.insertRow(conversation, action, action.Round)
+	t.scheduleReview(action, directory.ReportWindow)
+	t.storeAction(action)
+}
+
+func (t *Table) isTargetErased(action *schema.Message) bool {
+	return t.findTarget(action) == nil && (t.DB.HasKey(buildTombstoneKey(action.ConversationID, action.Target.ID)) ||
+		action.Round != 0 && t.Account.IsTextDeleted(action.ConversationID, action.Target.ID, action.Round))
+}
+
+// findTarget returns the text that action modifies, or nil.
+func (t *Table) findTarget(action *schema.Message) *schema.Message {
+	if target := t.FindMessage(action.Target.ID); target != nil && target.ConversationID == action.ConversationID &&
+		target.Author == action.Target.Author && target.Content.Kind.IsMessage() {
+		return target
+	}
+	return nil
+}
+
+// storeAction makes the update of action follow its row.
+func (t *Table) storeAction(action *schema.Message) {
+	t.changeTarget(action, t.OpenLog(action.ConversationID).PutAction)
+}
+
+// changeTarget applies change, a method of history.Log, to the update of action and to the row of its target.
+func (t *Table) changeTarget(action *schema.Message, change func(update.Update, *projection.Annotations, [32]byte)) {
+	target := t.findTarget(action)
+	if target == nil {
+		change(action.BuildActionUpdate(), new(projection.Annotations), t.Profile.MemberKey)
+		return
+	}
+	previousEditID := target.GetEditID()
+	change(action.BuildActionUpdate(), &target.Annotations, t.Profile.MemberKey)
+	if action.Author == t.Profile.MemberKey {
+		target.UnsentActionID = t.findUnsentAction(target)
+	}
+	switch {
+	case target.IsDeleted():
+		t.clearUnread(target)
+	case target.Author != t.Profile.MemberKey && target.IsInHistory() && !target.IsUnread && target.TimerSeconds != 0 &&
+		(target.ExpiryMs == 0 || target.GetEditID() != previousEditID):
+		// An edit just before the expiry would otherwise leave no time for a report. A deletion may have failed.
+		t.DB.Delete(buildExpiryKey(target))
+		t.StartTimer(target)
+	}
+	t.DB.PutValue(target.BuildKey(), target)
+	if target.IsInHistory() {
+		t.EmitMessage(schema.EventMessageChanged, target)
+	}
+}
+
+// findUnsentAction returns the ID of this member's newest action on target that is the last of its kind and is not delivered, or zero.
+func (t *Table) findUnsentAction(target *schema.Message) (id schema.ID) {
+	var sequence uint64
+	for _, kind := range update.ActionKinds {
+		stream := update.Update{Reference: update.Reference{Author: t.Profile.MemberKey}, Kind: kind, Target: target.GetReference()}
+		if last := t.OpenLog(target.ConversationID).FindLastAction(stream); last != nil && last.Sequence >= sequence {
+			if action := t.FindMessage(last.Reference.ID); action != nil && action.State != schema.MessageDelivered {
+				id, sequence = action.ID, last.Sequence
+			}
+		}
+	}
+	return id
+}
+
+// syncOwnAction follows a change of the state of this member's action.
+func (t *Table) syncOwnAction(action *schema.Message) {
+	if !t.outlivesTarget(action) && t.isTargetErased(action) {
+		t.DeleteMessage(action)
+	} else {
+		t.storeAction(action)
+	}
+}
+
+// ListActions returns the rows of the actions on text that have one of kinds, by kind, author and sequence number.
+func (t *Table) ListActions(text *schema.Message, kinds ...update.Kind) (actions []*schema.Message) {
+	for _, u := range t.OpenLog(text.ConversationID).ListActions(text.GetReference(), kinds...) {
+		if action := t.FindMessage(u.Reference.ID); action != nil {
+			actions = append(actions, action)
+		}
+	}
+	return actions
+}
+
+// ScanActions yields the actions of a conversation. The caller must not write meanwhile.
+func (t *Table) ScanActions(conversation *schema.Conversation) iter.Seq[*schema.Message] {
+	return database.ScanValues[schema.Message](&t.DB, store.SelectPrefix(schema.TableActions.BuildKey(conversation.ID[:])))
+}
+
+// eraseActions follows the erasure of text.
+func (t *Table) eraseActions(text *schema.Message) {
+	for _, action := range t.ListActions(text, update.ActionKinds...) {
+		if !t.outlivesTarget(action) {
+			t.DeleteMessage(action)
+		}
+	}
+}
+
+// outlivesTarget reports whether action is still needed for sending. The servers may yet lose a deletion, which holds no text.
+func (t *Table) outlivesTarget(action *schema.Message) bool {
+	return !action.State.IsFinal() ||
+		action.Author == t.Profile.MemberKey && action.State == schema.MessageDelivered && action.Content.Kind == franking.KindDeletion
+}
+
+// FindShownVersion returns the row with the text that the history shows for text: an edit, or text itself.
+// It returns nil if text is deleted for everyone.
+func (t *Table) FindShownVersion(text *schema.Message) *schema.Message {
+	switch editID := text.GetEditID(); {
+	case text.IsDeleted():
+		return nil
+	case !editID.IsZero():
+		return cmp.Or(t.FindMessage(editID), text)
+	}
+	return text
+}
+
+// IsDeletedForEveryone needs no row of target.
+func (t *Table) IsDeletedForEveryone(conversationID schema.ID, target update.Reference) bool {
+	return projection.Annotate(t.OpenLog(conversationID).ListActions(target, update.KindDeletion), t.Profile.MemberKey).IsDeleted()
+}

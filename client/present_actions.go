@@ -1,0 +1,51 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/client/internal/update"
+)
+
+// applyActions makes message, the original version of stored, show the effect of the actions on it.
+func (p *presenter) applyActions(message *Message, stored *schema.Message) {
+	conversation := p.conversations.ByID[stored.ConversationID]
+	if !stored.IsInHistory() || !conversation.IsListed() { // A request shows the text that its ID reports.
+		return
+	}
+	switch shown := p.messages.FindShownVersion(stored); {
+	case shown == nil:
+		message.Text, message.ReplyTo, message.Attachment, message.IsDeleted = "", "", nil, true
+		if deleterKey := stored.Annotations.DeleterKey; deleterKey != stored.Author {
+			message.RemovedBy = p.presentParticipant(conversation, p.authors.DescribeMember(conversation, deleterKey))
+		}
+	case shown != stored:
+		message.Text, message.EditID, message.EditedAt = shown.Content.Text, shown.ID.String(), time.UnixMilli(shown.TimeMs)
+		if message.Direction == Incoming {
+			message.ReportableUntil, message.IsLate = p.messages.FindReportDeadline(shown), shown.IsLate
+		}
+	}
+	if id := stored.UnsentActionID; !id.IsZero() {
+		if action := p.messages.FindMessage(id); action != nil {
+			message.UnsentAction = &UnsentAction{id.String(), action.Content.Kind.String(), action.State}
+		}
+	}
+}
+
+// listVersions is Client.ListMessageVersions.
+func (p *presenter) listVersions(messageID string) ([]Message, error) {
+	text, err := p.messages.GetMessage(messageID)
+	if err != nil {
+		return nil, err
+	}
+	versions := []*schema.Message{text}
+	if !text.GetEditID().IsZero() {
+		versions = append(versions, p.messages.ListActions(text, update.KindEdit)...)
+	}
+	versions = slices.DeleteFunc(versions, func(version *schema.Message) bool {
+		return version != text && version.BuildActionUpdate().IsVoid ||
+			text.IsDeleted() && (text.Author == p.Profile.MemberKey || !p.messages.CanReport(version))
+	})
+	return presentAll(versions, func(version *schema.Message) Message { return p.presentVersion(version, nil) }), nil
+}

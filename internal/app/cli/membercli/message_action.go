@@ -1,0 +1,92 @@
+package membercli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/safetext"
+)
+
+// This file has the commands that modify a message, and prints their effects.
+
+var editAction = action{
+	use: "edit ID TEXT", short: "Replace the text of your message; its earlier versions stay visible",
+	example: "message edit \"$MESSAGE_ID\" \"Meeting at 8\" --wait", addFlags: addWaitFlag, readInput: readTextArgument,
+	run: func(i *invocation) error {
+		return i.deliverAction(func() (client.Message, error) { return i.EditMessage(i.arguments[0], i.caller.Input) })
+	},
+}
+
+var deleteAction = action{
+	use: "delete ID", short: "Erase a message and its evidence from this profile, or hide it for everyone",
+	example: "message delete \"$MESSAGE_ID\"\nmessage delete \"$MESSAGE_ID\" --everyone --wait",
+	addFlags: func(flags *pflag.FlagSet) {
+		addWaitFlag(flags)
+		flags.Bool("everyone", false, "hide your message, or any post if you are an admin, for all; they can still report it for 30 days")
+	},
+	run: func(i *invocation) error {
+		if i.getBool("everyone") {
+			return i.deliverAction(func() (client.Message, error) { return i.DeleteForEveryone(i.arguments[0]) })
+		}
+		return i.confirmDeletion(i.DeleteMessage(i.arguments[0]), "Deleted from this profile. Others keep their copies.")
+	},
+}
+
+var versionsAction = action{
+	use: "versions ID", short: "Show each version of an edited or deleted message", example: "message versions \"$MESSAGE_ID\"",
+	run: func(i *invocation) error { return i.printMessages(i.ListMessageVersions(i.arguments[0])) },
+}
+
+// deliverAction is deliverMessage for the result of enqueue.
+func (i *invocation) deliverAction(enqueue func() (client.Message, error)) error {
+	if err := i.checkReinstatement(); err != nil {
+		return err
+	}
+	var message client.Message
+	err := i.retryAfterSync(func() (err error) {
+		message, err = enqueue()
+		return err
+	})
+	return i.deliverMessage(message, err)
+}
+
+// selectVersion returns the ID that "hush report" reports. Without a choice, an edit could replace what the member has read.
+func (i *invocation) selectVersion(messageID string) (string, error) {
+	versions, err := i.ListMessageVersions(messageID)
+	number, _ := i.command.Flags().GetInt("version")
+	switch isChosen := i.command.Flags().Changed("version"); {
+	case !isChosen && len(versions) <= 1: // A report outlives its message, so the caller handles an unknown ID.
+		return messageID, nil
+	case err != nil:
+		return "", err
+	case number < 1 || number > len(versions):
+		return "", fmt.Errorf("the message has %d versions, which 'hush message versions %s' lists: choose one with --version 1 to %[1]d",
+			len(versions), messageID)
+	}
+	return versions[number-1].ID, nil
+}
+
+// formatMessageBody returns the indented lines below the heading of message. Each line that the client adds has a smaller
+// indent, so no text can imitate one.
+func (i *invocation) formatMessageBody(message client.Message) string {
+	var body strings.Builder
+	addNote := func(format string, arguments ...any) { fmt.Fprintf(&body, "  "+format+"\n", arguments...) }
+	switch {
+	case message.RemovedBy.Member != "":
+		addNote("removed by the admin %s", message.RemovedBy.Member)
+	case message.IsDeleted:
+		addNote("deleted for everyone")
+	default:
+		fmt.Fprintf(&body, "%s%s\n", textIndent, safetext.RenderLines(message.Text, textIndent))
+	}
+	if message.EditID != "" {
+		addNote("edited %s", i.caller.Zone.FormatTime(message.EditedAt))
+	}
+	if unsent := message.UnsentAction; unsent != nil {
+		addNote("your %s %s is %s", unsent.Kind, unsent.ID, unsent.State)
+	}
+	return body.String()
+}
