@@ -30,6 +30,7 @@ func flipBit(file []byte, offset, bit int) []byte {
 }
 
 func TestAlteredHeaderOfAnExportIsRejected(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	keys := n.waitForDirectory()
 	sender, _ := frankingtest.NewMember()
@@ -55,6 +56,7 @@ func TestAlteredHeaderOfAnExportIsRejected(t *testing.T) {
 }
 
 func TestAlteredFileOfVersion1IsRejectedUnlessItsRoundWasMissed(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	n.waitForDirectory()
 	sender, _ := frankingtest.NewMember()
@@ -84,6 +86,7 @@ func TestAlteredFileOfVersion1IsRejectedUnlessItsRoundWasMissed(t *testing.T) {
 }
 
 func TestAlteredProofIsRejected(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	keys := c.GetNodeStore(c.ListNodes(directory.Moderation)[0]).FindNewestDirectory(testutil.RequireValue(franking.ParseReport(c.report)).Round)
 	file := reportwire.EncodeFile(c.report, &hushpb.ReportAttachments{KeysId: reportwire.ComputeKeysID(keys), Directory: keys.Signed})

@@ -61,6 +61,7 @@ func (n *fakeNetwork) waitForStoredResolution(report sealedReport) {
 }
 
 func TestUpgradeRecognizesTheReportersOfAnEarlierClosure(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetworkWithOptions(t, nodetest.Options{IsUnreplicated: true})
 	sender, _ := frankingtest.NewMember()
 	encoded := moderationtest.BuildReport(n.chain, sender, 1, "text")

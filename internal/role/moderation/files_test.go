@@ -48,6 +48,7 @@ func (s *fakeChunkStore) storeCopy(report sealedReport, file []byte, flippedBits
 }
 
 func TestReportedFileComesFromALaterCopyAndOutlivesIt(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetworkWithOptions(t, nodetest.Options{IsUnreplicated: true})
 	sender, _ := frankingtest.NewMember()
 	file := bytes.Repeat([]byte("notice"), franking.MaxFileSize/6)

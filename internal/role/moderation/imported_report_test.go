@@ -10,6 +10,7 @@ import (
 )
 
 func TestImportedReportIsCountedOnce(t *testing.T) {
+	t.Parallel()
 	const removedShard = 9
 	n := startFakeNetwork(t)
 	// An original, its copy, and a copy from a shard that was removed before moderation read it.

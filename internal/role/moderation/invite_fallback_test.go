@@ -23,6 +23,7 @@ func (c *conversation) waitForFirstIntake() (intakeUnixMs uint64) {
 }
 
 func TestUnstartedShardDoesNotShortenAnInvite(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	intakeUnixMs := c.waitForFirstIntake()
 	c.ChangeTopology(directory.Mailbox, func(topology *hushpb.Topology) {
@@ -43,6 +44,7 @@ func TestUnstartedShardDoesNotShortenAnInvite(t *testing.T) {
 }
 
 func TestInviteWithoutAMajorityOfHopsNeedsAConfirmedClock(t *testing.T) {
+	t.Parallel()
 	c, _ := startWithoutMailbox(t)
 	for _, hop := range directory.Hops[1:] {
 		c.stopOperator(hop)

@@ -32,6 +32,7 @@ func (c *testCluster) wipeModeration(generation uint64) {
 }
 
 func TestOneKeyBackupSurvivesRepeatedLosses(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
 	conversationID := testutil.RequireValue(c.sender.ListConversations())[0].ID
@@ -55,6 +56,7 @@ func TestOneKeyBackupSurvivesRepeatedLosses(t *testing.T) {
 }
 
 func TestLateKeyImportRebuildsATimelyCase(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
 	c.advanceClock(29 * day)
@@ -72,6 +74,7 @@ func TestLateKeyImportRebuildsATimelyCase(t *testing.T) {
 }
 
 func TestRollbackToBeforeARecoveryRestoresItsKeys(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
 	c.stopOperator(directory.Moderation)
@@ -87,6 +90,7 @@ func TestRollbackToBeforeARecoveryRestoresItsKeys(t *testing.T) {
 }
 
 func TestBackupFromAfterTheErasureRebuildsAnUnresolvedCase(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	c.advanceClock(29 * day)
 	c.waitForVerdict(c.submitReport(), franking.VerdictVerified)
@@ -115,6 +119,7 @@ func TestBackupFromAfterTheErasureRebuildsAnUnresolvedCase(t *testing.T) {
 }
 
 func TestStatusNamesLostKeysUntilTheirImport(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
 	c.wipeModeration(2)
@@ -136,6 +141,7 @@ func TestStatusNamesLostKeysUntilTheirImport(t *testing.T) {
 }
 
 func TestBackupIsImportedAfterTheLossOfEveryServer(t *testing.T) {
+	t.Parallel()
 	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})}
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
 	c.wipeEveryServer()
@@ -166,6 +172,7 @@ func (c *testCluster) wipeEveryServer() {
 }
 
 func TestBackupDerivesTheKeysFromAfterTheLossOfEveryServer(t *testing.T) {
+	t.Parallel()
 	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})}
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
 	c.wipeEveryServer()
@@ -183,6 +190,7 @@ func TestBackupDerivesTheKeysFromAfterTheLossOfEveryServer(t *testing.T) {
 }
 
 func TestStartErasesTheSeedOfAKilledBootstrap(t *testing.T) {
+	t.Parallel()
 	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})}
 	c.stopOperator(directory.Moderation)
 	seed := []byte(keyring.EncodeBackup(keyring.GenerateRatchet()))
@@ -231,6 +239,7 @@ func (c *testCluster) recoverEveryServer() {
 }
 
 func TestStatusNamesLostKeysAfterTheLossOfEveryServer(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	backup := c.expectLostKeys(false)
 	c.recoverEveryServer()
@@ -243,6 +252,7 @@ func TestStatusNamesLostKeysAfterTheLossOfEveryServer(t *testing.T) {
 }
 
 func TestStatusNamesNoLostKeysAfterTheirExpiry(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	c.recoverEveryServer()
 	c.expectLostKeys(true)
@@ -252,6 +262,7 @@ func TestStatusNamesNoLostKeysAfterTheirExpiry(t *testing.T) {
 }
 
 func TestStatusNamesNoLostKeysWithASurvivor(t *testing.T) {
+	t.Parallel()
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ReplicatedOperators: []directory.Operator{directory.Moderation}})
 	c := &testCluster{Cluster: cluster, t: t, ctx: t.Context()}
 	c.admin = c.connectModerator(modclient.NewCredential(c.Store, modclient.DeriveAdminToken(c.IdentityKeys[directory.Moderation])))
@@ -269,6 +280,7 @@ func TestStatusNamesNoLostKeysWithASurvivor(t *testing.T) {
 }
 
 func TestIncompleteBackupDoesNotClearTheLostKeys(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	complete := c.expectLostKeys(false)
 	c.recoverEveryServer()

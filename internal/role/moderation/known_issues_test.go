@@ -56,6 +56,7 @@ func startWithoutMailbox(t *testing.T) (c *conversation, startMailbox func()) {
 }
 
 func TestInviteFromBeforeTheFirstRoundExpiresInTime(t *testing.T) {
+	t.Parallel()
 	c, startMailbox := startWithoutMailbox(t)
 	c.setModerationOffset(day)
 	code := c.createShortInvite().Code
@@ -66,6 +67,7 @@ func TestInviteFromBeforeTheFirstRoundExpiresInTime(t *testing.T) {
 }
 
 func TestInviteExpiresInTimeWhileTheClockStaysAhead(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	c.setModerationOffset(2 * time.Hour)
 	code := c.createShortInvite().Code
@@ -75,6 +77,7 @@ func TestInviteExpiresInTimeWhileTheClockStaysAhead(t *testing.T) {
 }
 
 func TestInviteFromAClockThatWasAheadExpiresInTime(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	c.setModerationOffset(day)
 	code := c.createShortInvite().Code
@@ -95,6 +98,7 @@ func (c *testCluster) requireExpiredInvite(code string) {
 }
 
 func TestCredentialWorksAfterEveryReplicaMovedAtOnce(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles})
 	c.WaitReady()
 	c.ChangeTopology(directory.Moderation, func(topology *hushpb.Topology) {

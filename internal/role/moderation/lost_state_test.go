@@ -20,6 +20,7 @@ import (
 )
 
 func TestExportedReportIsNotRejectedForALostDirectory(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	held, lostChain := n.waitForDirectory(), *n.chain
 	lostChain.PrivateKeys[2][0] ^= 1
@@ -45,6 +46,7 @@ func TestExportedReportIsNotRejectedForALostDirectory(t *testing.T) {
 }
 
 func TestWholeClusterRollbackDoesNotReturnASingleUseInvite(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	code, keptCode := c.createInvite(1), c.createInvite(1)
 	dataRoot, oldDisks := filepath.Dir(c.GetDataDirectory(c.ListNodes(directory.Moderation)[0])), t.TempDir()

@@ -33,6 +33,7 @@ import (
 )
 
 func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	sender, memberKey := frankingtest.NewMember()
 	faultyEntry := *n.chain
@@ -91,6 +92,7 @@ func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
 }
 
 func TestRecoveryFromLossOfEveryDisk(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	backup, err := n.admin.ExportKeys(n.ctx, nil)
 	testutil.RequireNoError(n.t, err)
@@ -123,6 +125,7 @@ func TestRecoveryFromLossOfEveryDisk(t *testing.T) {
 }
 
 func TestServices(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	runSubtest := func(name string, test func(*testing.T, *fakeNetwork)) {
 		t.Run(name, func(t *testing.T) { n.t = t; test(t, n) })

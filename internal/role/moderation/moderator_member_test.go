@@ -11,6 +11,7 @@ import (
 )
 
 func TestModeratorIsTiedOnlyToAMember(t *testing.T) {
+	t.Parallel()
 	c, unknown := startConversation(t), franking.FormatFingerprint([32]byte{1})
 	for moderator, expected := range map[*hushpb.Moderator]codes.Code{
 		{Name: "blank", Member: " "}:                                  codes.InvalidArgument,

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRevocationRemovesExactlyTheNamedModerator(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	names := []struct{ stored, typed string }{
 		{"josé", "josé"},

@@ -110,6 +110,7 @@ func (c *conversation) isOnModerationDisks(secret []byte) (isFound bool) {
 }
 
 func TestReportWindowAndKeyErasure(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	backup, err := c.admin.ExportKeys(c.ctx, nil)
 	testutil.RequireNoError(c.t, err)
@@ -145,6 +146,7 @@ func TestReportWindowAndKeyErasure(t *testing.T) {
 }
 
 func TestRollbackKeepsSuspensionsAndRebuildsCases(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	c.stopOperator(directory.Moderation)
 	oldDisks := c.saveDisks()

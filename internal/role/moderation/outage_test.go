@@ -12,6 +12,7 @@ import (
 )
 
 func TestOutageKeepsUnusedInvites(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	expectJoin := func(code string) {
 		t.Helper()
@@ -26,6 +27,7 @@ func TestOutageKeepsUnusedInvites(t *testing.T) {
 }
 
 func TestMemberCanBeSuspendedByFingerprintAfterALoss(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	backup, member := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil)), c.sender.GetProfile().Member
 	c.wipeModeration(2)
@@ -40,6 +42,7 @@ func TestMemberCanBeSuspendedByFingerprintAfterALoss(t *testing.T) {
 }
 
 func TestOutageKeepsUnusedInvitesWhileOneEntryReplicaRuns(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	code := c.createInvite(1)
 	c.stopOperator(directory.Moderation)

@@ -26,6 +26,7 @@ func (m *fakeMailbox) resendReport(report sealedReport, round uint64) {
 }
 
 func TestResendGetsTheAnswerThatItsReporterMissed(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	sender, _ := frankingtest.NewMember()
 	encoded := moderationtest.BuildReport(n.chain, sender, 1, "text")
@@ -70,6 +71,7 @@ func TestResendGetsTheAnswerThatItsReporterMissed(t *testing.T) {
 }
 
 func TestResolutionIsWrittenAgainUntilADecisionFollows(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	sender, _ := frankingtest.NewMember()
 	report := n.sealReports(moderationtest.BuildReport(n.chain, sender, 1, "text"))[0]

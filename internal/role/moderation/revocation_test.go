@@ -26,6 +26,7 @@ func (c *testCluster) addModerator(name string) *modclient.Client {
 }
 
 func TestRollbackKeepsRevocations(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	revokedModerator, keptModerator := c.addModerator("revoked"), c.addModerator("kept")
 	revokedCode, keptCode := c.createInvite(1), c.createInvite(1)
@@ -56,6 +57,7 @@ func TestRollbackKeepsRevocations(t *testing.T) {
 }
 
 func TestRestartedGroupGrantsNoAccessWithoutTheEntry(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	moderator, code, recipient := n.addModerator("ana"), testutil.RequireValue(invite.ParseCode(n.createInvite(1))), n.waitForDirectory()
 	memberKey, _ := frankingtest.NewMember()

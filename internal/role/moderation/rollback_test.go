@@ -31,6 +31,7 @@ func (c *conversation) sendText(sender, recipient *client.Client, conversationID
 
 // The old disks hold no directory of the message's epoch, and the restarted hops publish new keys for it.
 func TestRollbackPastTheDirectoryOfAReport(t *testing.T) {
+	t.Parallel()
 	for name, operators := range map[string][]directory.Operator{
 		"hops and moderation": append(slices.Clone(directory.Hops), directory.Moderation),
 		"whole cluster":       directory.Operators,
@@ -90,6 +91,7 @@ func TestRollbackPastTheDirectoryOfAReport(t *testing.T) {
 }
 
 func TestRollbackDoesNotReturnTheUseOfAnInvite(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	code := c.createInvite(1)
 	c.stopOperator(directory.Moderation)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestForgedReportThatNamesUnknownKeysIsRejected(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	sender, _ := frankingtest.NewMember()
 	forged := n.sealReport(n.waitForDirectory(), moderationtest.BuildReport(frankingtest.NewChain(), sender, 1, "text"), &hushpb.ReportAttachments{KeysId: 1})
@@ -30,6 +31,7 @@ func TestForgedReportThatNamesUnknownKeysIsRejected(t *testing.T) {
 }
 
 func TestAlteredFileOfVersion1FromAnOutageIsRejected(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	n.waitForDirectory()
 	lastRound := n.Network.CountRounds(time.Minute) // After an outage, the intake passes its rounds in one step.

@@ -12,6 +12,7 @@ import (
 )
 
 func TestUnstartedShardDoesNotDelayTheAnsweredTime(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	waitForIntake := func() {
 		expectedUnixMs := uint64(time.Now().UnixMilli())
@@ -34,6 +35,7 @@ func TestUnstartedShardDoesNotDelayTheAnsweredTime(t *testing.T) {
 }
 
 func TestStoppedShardWithAddressesDelaysTheAnsweredTime(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true, ShardCount: 2})
 	c.WaitReady()
 	for _, name := range c.Store.Topology(directory.Mailbox).FindShard(2).Replicas {
