@@ -204,7 +204,9 @@ type ConsoleSummary struct {
 	// As in SetContactRequest.
 	Contact string `protobuf:"bytes,9,opt,name=contact,proto3" json:"contact,omitempty"`
 	// No other operator has stored this replica's last checkpoint, so a rollback of the entry could lift a recent sanction.
-	LacksWitness  bool `protobuf:"varint,10,opt,name=lacks_witness,json=lacksWitness,proto3" json:"lacks_witness,omitempty"`
+	LacksWitness bool `protobuf:"varint,10,opt,name=lacks_witness,json=lacksWitness,proto3" json:"lacks_witness,omitempty"`
+	// The caller's.
+	Claim         *Claim `protobuf:"bytes,11,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *ConsoleSummary) GetLacksWitness() bool {
 		return x.LacksWitness
 	}
 	return false
+}
+
+func (x *ConsoleSummary) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 // ReportedMessage is what a valid chain proves.
@@ -951,6 +960,7 @@ type SenderGroup struct {
 	FirstOpenCase *Case `protobuf:"bytes,4,opt,name=first_open_case,json=firstOpenCase,proto3" json:"first_open_case,omitempty"`
 	// The highest reportwire.Category among the unresolved cases. Repeats of a closed case may be omitted.
 	HighestCategory uint32 `protobuf:"varint,5,opt,name=highest_category,json=highestCategory,proto3" json:"highest_category,omitempty"`
+	Claim           *Claim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1020,6 +1030,263 @@ func (x *SenderGroup) GetHighestCategory() uint32 {
 	return 0
 }
 
+func (x *SenderGroup) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// Claim reserves a sender's cases for one moderator. Only they and senior moderators can act on those. It ends at
+// expires_unix_ms, or with an action on case_id.
+type Claim struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CaseId string                 `protobuf:"bytes,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	// As in ReportedMessage.
+	Sender        string `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Moderator     string `protobuf:"bytes,3,opt,name=moderator,proto3" json:"moderator,omitempty"`
+	ExpiresUnixMs uint64 `protobuf:"varint,4,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_hush_v1_console_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Claim) GetCaseId() string {
+	if x != nil {
+		return x.CaseId
+	}
+	return ""
+}
+
+func (x *Claim) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *Claim) GetModerator() string {
+	if x != nil {
+		return x.Moderator
+	}
+	return ""
+}
+
+func (x *Claim) GetExpiresUnixMs() uint64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
+}
+
+// CaseFilter selects the cases that match all fields that are not 0.
+type CaseFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A reportwire.Category.
+	Category uint32 `protobuf:"varint,1,opt,name=category,proto3" json:"category,omitempty"`
+	// A case's age counts from the report that opened or reopened it. Either bound excludes the closed cases.
+	MinAgeSeconds uint32 `protobuf:"varint,2,opt,name=min_age_seconds,json=minAgeSeconds,proto3" json:"min_age_seconds,omitempty"`
+	MaxAgeSeconds uint32 `protobuf:"varint,3,opt,name=max_age_seconds,json=maxAgeSeconds,proto3" json:"max_age_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaseFilter) Reset() {
+	*x = CaseFilter{}
+	mi := &file_hush_v1_console_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaseFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaseFilter) ProtoMessage() {}
+
+func (x *CaseFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaseFilter.ProtoReflect.Descriptor instead.
+func (*CaseFilter) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CaseFilter) GetCategory() uint32 {
+	if x != nil {
+		return x.Category
+	}
+	return 0
+}
+
+func (x *CaseFilter) GetMinAgeSeconds() uint32 {
+	if x != nil {
+		return x.MinAgeSeconds
+	}
+	return 0
+}
+
+func (x *CaseFilter) GetMaxAgeSeconds() uint32 {
+	if x != nil {
+		return x.MaxAgeSeconds
+	}
+	return 0
+}
+
+type ListQueueRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Page.
+	Size  uint32 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Token []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// It applies to first_case. For a moderator who is not senior, it applies to first_open_case if there is one.
+	Filter        *CaseFilter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQueueRequest) Reset() {
+	*x = ListQueueRequest{}
+	mi := &file_hush_v1_console_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQueueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQueueRequest) ProtoMessage() {}
+
+func (x *ListQueueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQueueRequest.ProtoReflect.Descriptor instead.
+func (*ListQueueRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListQueueRequest) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ListQueueRequest) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *ListQueueRequest) GetFilter() *CaseFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+type ClaimCaseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ListQueueRequest.
+	Filter *CaseFilter `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The rows of these cases are passed over. At most 1000.
+	SkippedCaseIds []string `protobuf:"bytes,2,rep,name=skipped_case_ids,json=skippedCaseIds,proto3" json:"skipped_case_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ClaimCaseRequest) Reset() {
+	*x = ClaimCaseRequest{}
+	mi := &file_hush_v1_console_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimCaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimCaseRequest) ProtoMessage() {}
+
+func (x *ClaimCaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimCaseRequest.ProtoReflect.Descriptor instead.
+func (*ClaimCaseRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ClaimCaseRequest) GetFilter() *CaseFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ClaimCaseRequest) GetSkippedCaseIds() []string {
+	if x != nil {
+		return x.SkippedCaseIds
+	}
+	return nil
+}
+
 type ListQueueResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []*SenderGroup         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
@@ -1030,7 +1297,7 @@ type ListQueueResponse struct {
 
 func (x *ListQueueResponse) Reset() {
 	*x = ListQueueResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[10]
+	mi := &file_hush_v1_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1309,7 @@ func (x *ListQueueResponse) String() string {
 func (*ListQueueResponse) ProtoMessage() {}
 
 func (x *ListQueueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[10]
+	mi := &file_hush_v1_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1322,7 @@ func (x *ListQueueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueueResponse.ProtoReflect.Descriptor instead.
 func (*ListQueueResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListQueueResponse) GetGroups() []*SenderGroup {
@@ -1083,14 +1350,15 @@ type ListCasesRequest struct {
 	Overdue bool      `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Part of the text or name, or a prefix of the case ID or fingerprint, ignoring letter case and
 	// accents. A whole case ID, or a member's whole fingerprint, is not looked for in text.
-	Query         string `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
+	Query         string      `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
+	Filter        *CaseFilter `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListCasesRequest) Reset() {
 	*x = ListCasesRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[11]
+	mi := &file_hush_v1_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1370,7 @@ func (x *ListCasesRequest) String() string {
 func (*ListCasesRequest) ProtoMessage() {}
 
 func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[11]
+	mi := &file_hush_v1_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1383,7 @@ func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesRequest.ProtoReflect.Descriptor instead.
 func (*ListCasesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCasesRequest) GetPage() *Page {
@@ -1153,6 +1421,13 @@ func (x *ListCasesRequest) GetQuery() string {
 	return ""
 }
 
+func (x *ListCasesRequest) GetFilter() *CaseFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 type ListCasesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cases         []*Case                `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
@@ -1163,7 +1438,7 @@ type ListCasesResponse struct {
 
 func (x *ListCasesResponse) Reset() {
 	*x = ListCasesResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[12]
+	mi := &file_hush_v1_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1450,7 @@ func (x *ListCasesResponse) String() string {
 func (*ListCasesResponse) ProtoMessage() {}
 
 func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[12]
+	mi := &file_hush_v1_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1463,7 @@ func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesResponse.ProtoReflect.Descriptor instead.
 func (*ListCasesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCasesResponse) GetCases() []*Case {
@@ -1214,7 +1489,7 @@ type GetCaseRequest struct {
 
 func (x *GetCaseRequest) Reset() {
 	*x = GetCaseRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[13]
+	mi := &file_hush_v1_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1501,7 @@ func (x *GetCaseRequest) String() string {
 func (*GetCaseRequest) ProtoMessage() {}
 
 func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[13]
+	mi := &file_hush_v1_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1514,7 @@ func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCaseRequest.ProtoReflect.Descriptor instead.
 func (*GetCaseRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetCaseRequest) GetId() string {
@@ -1262,14 +1537,16 @@ type CaseDetail struct {
 	// The invite that admitted the sender. The record is deleted one report window after the invite expires.
 	Invite *Invite `protobuf:"bytes,6,opt,name=invite,proto3" json:"invite,omitempty"`
 	// Only a senior moderator can act on the sender without an open case.
-	SeniorRuling  bool `protobuf:"varint,7,opt,name=senior_ruling,json=seniorRuling,proto3" json:"senior_ruling,omitempty"`
+	SeniorRuling bool `protobuf:"varint,7,opt,name=senior_ruling,json=seniorRuling,proto3" json:"senior_ruling,omitempty"`
+	// The claim on the sender.
+	Claim         *Claim `protobuf:"bytes,8,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CaseDetail) Reset() {
 	*x = CaseDetail{}
-	mi := &file_hush_v1_console_proto_msgTypes[14]
+	mi := &file_hush_v1_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1558,7 @@ func (x *CaseDetail) String() string {
 func (*CaseDetail) ProtoMessage() {}
 
 func (x *CaseDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[14]
+	mi := &file_hush_v1_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1571,7 @@ func (x *CaseDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseDetail.ProtoReflect.Descriptor instead.
 func (*CaseDetail) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CaseDetail) GetCase() *Case {
@@ -1346,6 +1623,13 @@ func (x *CaseDetail) GetSeniorRuling() bool {
 	return false
 }
 
+func (x *CaseDetail) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 type ListSuspendedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -1357,7 +1641,7 @@ type ListSuspendedRequest struct {
 
 func (x *ListSuspendedRequest) Reset() {
 	*x = ListSuspendedRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[15]
+	mi := &file_hush_v1_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1653,7 @@ func (x *ListSuspendedRequest) String() string {
 func (*ListSuspendedRequest) ProtoMessage() {}
 
 func (x *ListSuspendedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[15]
+	mi := &file_hush_v1_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1666,7 @@ func (x *ListSuspendedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspendedRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspendedRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSuspendedRequest) GetPage() *Page {
@@ -1415,7 +1699,7 @@ type SuspendedMember struct {
 
 func (x *SuspendedMember) Reset() {
 	*x = SuspendedMember{}
-	mi := &file_hush_v1_console_proto_msgTypes[16]
+	mi := &file_hush_v1_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1711,7 @@ func (x *SuspendedMember) String() string {
 func (*SuspendedMember) ProtoMessage() {}
 
 func (x *SuspendedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[16]
+	mi := &file_hush_v1_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1724,7 @@ func (x *SuspendedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendedMember.ProtoReflect.Descriptor instead.
 func (*SuspendedMember) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{16}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SuspendedMember) GetMember() string {
@@ -1488,7 +1772,7 @@ type ListSuspendedResponse struct {
 
 func (x *ListSuspendedResponse) Reset() {
 	*x = ListSuspendedResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[17]
+	mi := &file_hush_v1_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1784,7 @@ func (x *ListSuspendedResponse) String() string {
 func (*ListSuspendedResponse) ProtoMessage() {}
 
 func (x *ListSuspendedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[17]
+	mi := &file_hush_v1_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1797,7 @@ func (x *ListSuspendedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspendedResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspendedResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{17}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSuspendedResponse) GetMembers() []*SuspendedMember {
@@ -1561,7 +1845,7 @@ type TakeActionRequest struct {
 
 func (x *TakeActionRequest) Reset() {
 	*x = TakeActionRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[18]
+	mi := &file_hush_v1_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1857,7 @@ func (x *TakeActionRequest) String() string {
 func (*TakeActionRequest) ProtoMessage() {}
 
 func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[18]
+	mi := &file_hush_v1_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1870,7 @@ func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeActionRequest.ProtoReflect.Descriptor instead.
 func (*TakeActionRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{18}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TakeActionRequest) GetAction() Action {
@@ -1674,7 +1958,7 @@ type ExpectedCase struct {
 
 func (x *ExpectedCase) Reset() {
 	*x = ExpectedCase{}
-	mi := &file_hush_v1_console_proto_msgTypes[19]
+	mi := &file_hush_v1_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1970,7 @@ func (x *ExpectedCase) String() string {
 func (*ExpectedCase) ProtoMessage() {}
 
 func (x *ExpectedCase) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[19]
+	mi := &file_hush_v1_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1983,7 @@ func (x *ExpectedCase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedCase.ProtoReflect.Descriptor instead.
 func (*ExpectedCase) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{19}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpectedCase) GetId() string {
@@ -1762,7 +2046,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_hush_v1_console_proto_msgTypes[20]
+	mi := &file_hush_v1_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2058,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[20]
+	mi := &file_hush_v1_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2071,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{20}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditEntry) GetSequence() uint64 {
@@ -1870,7 +2154,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[21]
+	mi := &file_hush_v1_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2166,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[21]
+	mi := &file_hush_v1_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2179,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{21}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAuditResponse) GetEntries() []*AuditEntry {
@@ -1924,7 +2208,7 @@ type GetIntakeChartRequest struct {
 
 func (x *GetIntakeChartRequest) Reset() {
 	*x = GetIntakeChartRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[22]
+	mi := &file_hush_v1_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2220,7 @@ func (x *GetIntakeChartRequest) String() string {
 func (*GetIntakeChartRequest) ProtoMessage() {}
 
 func (x *GetIntakeChartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[22]
+	mi := &file_hush_v1_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2233,7 @@ func (x *GetIntakeChartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIntakeChartRequest.ProtoReflect.Descriptor instead.
 func (*GetIntakeChartRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{22}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetIntakeChartRequest) GetIntervalMinutes() uint32 {
@@ -1975,7 +2259,7 @@ type IntakeChart struct {
 
 func (x *IntakeChart) Reset() {
 	*x = IntakeChart{}
-	mi := &file_hush_v1_console_proto_msgTypes[23]
+	mi := &file_hush_v1_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2271,7 @@ func (x *IntakeChart) String() string {
 func (*IntakeChart) ProtoMessage() {}
 
 func (x *IntakeChart) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[23]
+	mi := &file_hush_v1_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2284,7 @@ func (x *IntakeChart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeChart.ProtoReflect.Descriptor instead.
 func (*IntakeChart) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{23}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IntakeChart) GetIntervals() []*IntakeInterval {
@@ -2021,7 +2305,7 @@ type IntakeInterval struct {
 
 func (x *IntakeInterval) Reset() {
 	*x = IntakeInterval{}
-	mi := &file_hush_v1_console_proto_msgTypes[24]
+	mi := &file_hush_v1_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2317,7 @@ func (x *IntakeInterval) String() string {
 func (*IntakeInterval) ProtoMessage() {}
 
 func (x *IntakeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[24]
+	mi := &file_hush_v1_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2330,7 @@ func (x *IntakeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeInterval.ProtoReflect.Descriptor instead.
 func (*IntakeInterval) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{24}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IntakeInterval) GetStartUnixMs() uint64 {
@@ -2075,7 +2359,7 @@ type VerifyReportRequest struct {
 
 func (x *VerifyReportRequest) Reset() {
 	*x = VerifyReportRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[25]
+	mi := &file_hush_v1_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2371,7 @@ func (x *VerifyReportRequest) String() string {
 func (*VerifyReportRequest) ProtoMessage() {}
 
 func (x *VerifyReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[25]
+	mi := &file_hush_v1_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2384,7 @@ func (x *VerifyReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReportRequest.ProtoReflect.Descriptor instead.
 func (*VerifyReportRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{25}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VerifyReportRequest) GetReport() []byte {
@@ -2131,7 +2415,7 @@ type VerifyReportResponse struct {
 
 func (x *VerifyReportResponse) Reset() {
 	*x = VerifyReportResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[26]
+	mi := &file_hush_v1_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2427,7 @@ func (x *VerifyReportResponse) String() string {
 func (*VerifyReportResponse) ProtoMessage() {}
 
 func (x *VerifyReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[26]
+	mi := &file_hush_v1_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2440,7 @@ func (x *VerifyReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReportResponse.ProtoReflect.Descriptor instead.
 func (*VerifyReportResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{26}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VerifyReportResponse) GetVerdict() uint32 {
@@ -2203,7 +2487,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_hush_v1_console_proto_msgTypes[27]
+	mi := &file_hush_v1_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2499,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[27]
+	mi := &file_hush_v1_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2512,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{27}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Invite) GetId() string {
@@ -2301,7 +2585,7 @@ type CreateInviteRequest struct {
 
 func (x *CreateInviteRequest) Reset() {
 	*x = CreateInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[28]
+	mi := &file_hush_v1_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2597,7 @@ func (x *CreateInviteRequest) String() string {
 func (*CreateInviteRequest) ProtoMessage() {}
 
 func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[28]
+	mi := &file_hush_v1_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2610,7 @@ func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteRequest.ProtoReflect.Descriptor instead.
 func (*CreateInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{28}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateInviteRequest) GetLabel() string {
@@ -2361,7 +2645,7 @@ type CreateInviteResponse struct {
 
 func (x *CreateInviteResponse) Reset() {
 	*x = CreateInviteResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[29]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2657,7 @@ func (x *CreateInviteResponse) String() string {
 func (*CreateInviteResponse) ProtoMessage() {}
 
 func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[29]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2670,7 @@ func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteResponse.ProtoReflect.Descriptor instead.
 func (*CreateInviteResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{29}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateInviteResponse) GetInvite() *Invite {
@@ -2412,7 +2696,7 @@ type RevokeInviteRequest struct {
 
 func (x *RevokeInviteRequest) Reset() {
 	*x = RevokeInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[30]
+	mi := &file_hush_v1_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2708,7 @@ func (x *RevokeInviteRequest) String() string {
 func (*RevokeInviteRequest) ProtoMessage() {}
 
 func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[30]
+	mi := &file_hush_v1_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2721,7 @@ func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeInviteRequest.ProtoReflect.Descriptor instead.
 func (*RevokeInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{30}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevokeInviteRequest) GetId() string {
@@ -2462,7 +2746,7 @@ type ListInvitesRequest struct {
 
 func (x *ListInvitesRequest) Reset() {
 	*x = ListInvitesRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[31]
+	mi := &file_hush_v1_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2758,7 @@ func (x *ListInvitesRequest) String() string {
 func (*ListInvitesRequest) ProtoMessage() {}
 
 func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[31]
+	mi := &file_hush_v1_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2771,7 @@ func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvitesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{31}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListInvitesRequest) GetSize() uint32 {
@@ -2528,7 +2812,7 @@ type ListInvitesResponse struct {
 
 func (x *ListInvitesResponse) Reset() {
 	*x = ListInvitesResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2824,7 @@ func (x *ListInvitesResponse) String() string {
 func (*ListInvitesResponse) ProtoMessage() {}
 
 func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2837,7 @@ func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvitesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListInvitesResponse) GetInvites() []*Invite {
@@ -2585,7 +2869,7 @@ type Moderator struct {
 
 func (x *Moderator) Reset() {
 	*x = Moderator{}
-	mi := &file_hush_v1_console_proto_msgTypes[33]
+	mi := &file_hush_v1_console_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2881,7 @@ func (x *Moderator) String() string {
 func (*Moderator) ProtoMessage() {}
 
 func (x *Moderator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[33]
+	mi := &file_hush_v1_console_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2894,7 @@ func (x *Moderator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moderator.ProtoReflect.Descriptor instead.
 func (*Moderator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Moderator) GetName() string {
@@ -2651,7 +2935,7 @@ type AddModeratorResponse struct {
 
 func (x *AddModeratorResponse) Reset() {
 	*x = AddModeratorResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[34]
+	mi := &file_hush_v1_console_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2947,7 @@ func (x *AddModeratorResponse) String() string {
 func (*AddModeratorResponse) ProtoMessage() {}
 
 func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[34]
+	mi := &file_hush_v1_console_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2960,7 @@ func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddModeratorResponse.ProtoReflect.Descriptor instead.
 func (*AddModeratorResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{34}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddModeratorResponse) GetCredential() string {
@@ -2695,7 +2979,7 @@ type RevokeModeratorRequest struct {
 
 func (x *RevokeModeratorRequest) Reset() {
 	*x = RevokeModeratorRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[35]
+	mi := &file_hush_v1_console_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2991,7 @@ func (x *RevokeModeratorRequest) String() string {
 func (*RevokeModeratorRequest) ProtoMessage() {}
 
 func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[35]
+	mi := &file_hush_v1_console_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +3004,7 @@ func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeModeratorRequest.ProtoReflect.Descriptor instead.
 func (*RevokeModeratorRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{35}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeModeratorRequest) GetName() string {
@@ -2739,7 +3023,7 @@ type ListModeratorsResponse struct {
 
 func (x *ListModeratorsResponse) Reset() {
 	*x = ListModeratorsResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[36]
+	mi := &file_hush_v1_console_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +3035,7 @@ func (x *ListModeratorsResponse) String() string {
 func (*ListModeratorsResponse) ProtoMessage() {}
 
 func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[36]
+	mi := &file_hush_v1_console_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +3048,7 @@ func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModeratorsResponse.ProtoReflect.Descriptor instead.
 func (*ListModeratorsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{36}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListModeratorsResponse) GetModerators() []*Moderator {
@@ -2784,7 +3068,7 @@ type SetContactRequest struct {
 
 func (x *SetContactRequest) Reset() {
 	*x = SetContactRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[37]
+	mi := &file_hush_v1_console_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +3080,7 @@ func (x *SetContactRequest) String() string {
 func (*SetContactRequest) ProtoMessage() {}
 
 func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[37]
+	mi := &file_hush_v1_console_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +3093,7 @@ func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetContactRequest.ProtoReflect.Descriptor instead.
 func (*SetContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{37}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetContactRequest) GetText() string {
@@ -2834,7 +3118,7 @@ type KeyBackup struct {
 
 func (x *KeyBackup) Reset() {
 	*x = KeyBackup{}
-	mi := &file_hush_v1_console_proto_msgTypes[38]
+	mi := &file_hush_v1_console_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +3130,7 @@ func (x *KeyBackup) String() string {
 func (*KeyBackup) ProtoMessage() {}
 
 func (x *KeyBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[38]
+	mi := &file_hush_v1_console_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +3143,7 @@ func (x *KeyBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBackup.ProtoReflect.Descriptor instead.
 func (*KeyBackup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{38}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyBackup) GetCode() string {
@@ -2902,7 +3186,7 @@ type ImportBatch struct {
 
 func (x *ImportBatch) Reset() {
 	*x = ImportBatch{}
-	mi := &file_hush_v1_console_proto_msgTypes[39]
+	mi := &file_hush_v1_console_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3198,7 @@ func (x *ImportBatch) String() string {
 func (*ImportBatch) ProtoMessage() {}
 
 func (x *ImportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[39]
+	mi := &file_hush_v1_console_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3211,7 @@ func (x *ImportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatch.ProtoReflect.Descriptor instead.
 func (*ImportBatch) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{39}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ImportBatch) GetImportId() uint64 {
@@ -2958,7 +3242,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x15hush/v1/console.proto\x12\ahush.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18hush/v1/moderation.proto\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"\xfa\x02\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\xa0\x03\n" +
 	"\x0eConsoleSummary\x120\n" +
 	"\tmoderator\x18\x01 \x01(\v2\x12.hush.v1.ModeratorR\tmoderator\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x02 \x01(\x04R\tnowUnixMs\x12'\n" +
@@ -2971,7 +3255,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x0eintake_unix_ms\x18\b \x01(\x04R\fintakeUnixMs\x12\x18\n" +
 	"\acontact\x18\t \x01(\tR\acontact\x12#\n" +
 	"\rlacks_witness\x18\n" +
-	" \x01(\bR\flacksWitness\"\xda\x01\n" +
+	" \x01(\bR\flacksWitness\x12$\n" +
+	"\x05claim\x18\v \x01(\v2\x0e.hush.v1.ClaimR\x05claim\"\xda\x01\n" +
 	"\x0fReportedMessage\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
@@ -3030,29 +3315,48 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\rHopCommitment\x12!\n" +
 	"\ffranking_key\x18\x01 \x01(\fR\vfrankingKey\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xfd\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa3\x02\n" +
 	"\vSenderGroup\x12,\n" +
 	"\n" +
 	"first_case\x18\x01 \x01(\v2\r.hush.v1.CaseR\tfirstCase\x12)\n" +
 	"\x10unresolved_count\x18\x02 \x01(\x04R\x0funresolvedCount\x123\n" +
 	"\bstanding\x18\x03 \x01(\v2\x17.hush.v1.MemberStandingR\bstanding\x125\n" +
 	"\x0ffirst_open_case\x18\x04 \x01(\v2\r.hush.v1.CaseR\rfirstOpenCase\x12)\n" +
-	"\x10highest_category\x18\x05 \x01(\rR\x0fhighestCategory\"i\n" +
+	"\x10highest_category\x18\x05 \x01(\rR\x0fhighestCategory\x12$\n" +
+	"\x05claim\x18\x06 \x01(\v2\x0e.hush.v1.ClaimR\x05claim\"~\n" +
+	"\x05Claim\x12\x17\n" +
+	"\acase_id\x18\x01 \x01(\tR\x06caseId\x12\x16\n" +
+	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1c\n" +
+	"\tmoderator\x18\x03 \x01(\tR\tmoderator\x12&\n" +
+	"\x0fexpires_unix_ms\x18\x04 \x01(\x04R\rexpiresUnixMs\"x\n" +
+	"\n" +
+	"CaseFilter\x12\x1a\n" +
+	"\bcategory\x18\x01 \x01(\rR\bcategory\x12&\n" +
+	"\x0fmin_age_seconds\x18\x02 \x01(\rR\rminAgeSeconds\x12&\n" +
+	"\x0fmax_age_seconds\x18\x03 \x01(\rR\rmaxAgeSeconds\"i\n" +
+	"\x10ListQueueRequest\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\x12+\n" +
+	"\x06filter\x18\x03 \x01(\v2\x13.hush.v1.CaseFilterR\x06filter\"i\n" +
+	"\x10ClaimCaseRequest\x12+\n" +
+	"\x06filter\x18\x01 \x01(\v2\x13.hush.v1.CaseFilterR\x06filter\x12(\n" +
+	"\x10skipped_case_ids\x18\x02 \x03(\tR\x0eskippedCaseIds\"i\n" +
 	"\x11ListQueueResponse\x12,\n" +
 	"\x06groups\x18\x01 \x03(\v2\x14.hush.v1.SenderGroupR\x06groups\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xb7\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xe4\x01\n" +
 	"\x10ListCasesRequest\x12!\n" +
 	"\x04page\x18\x01 \x01(\v2\r.hush.v1.PageR\x04page\x12\x1b\n" +
 	"\x06sender\x18\x02 \x01(\tH\x00R\x06sender\x88\x01\x01\x12(\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x12.hush.v1.CaseStateR\x05state\x12\x18\n" +
 	"\aoverdue\x18\x04 \x01(\bR\aoverdue\x12\x14\n" +
-	"\x05query\x18\x05 \x01(\tR\x05queryB\t\n" +
+	"\x05query\x18\x05 \x01(\tR\x05query\x12+\n" +
+	"\x06filter\x18\x06 \x01(\v2\x13.hush.v1.CaseFilterR\x06filterB\t\n" +
 	"\a_sender\"`\n" +
 	"\x11ListCasesResponse\x12#\n" +
 	"\x05cases\x18\x01 \x03(\v2\r.hush.v1.CaseR\x05cases\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\" \n" +
 	"\x0eGetCaseRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xb3\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd9\x02\n" +
 	"\n" +
 	"CaseDetail\x12!\n" +
 	"\x04case\x18\x01 \x01(\v2\r.hush.v1.CaseR\x04case\x128\n" +
@@ -3061,7 +3365,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\bstanding\x18\x04 \x01(\v2\x17.hush.v1.MemberStandingR\bstanding\x12-\n" +
 	"\ahistory\x18\x05 \x03(\v2\x13.hush.v1.AuditEntryR\ahistory\x12'\n" +
 	"\x06invite\x18\x06 \x01(\v2\x0f.hush.v1.InviteR\x06invite\x12#\n" +
-	"\rsenior_ruling\x18\a \x01(\bR\fseniorRuling\"^\n" +
+	"\rsenior_ruling\x18\a \x01(\bR\fseniorRuling\x12$\n" +
+	"\x05claim\x18\b \x01(\v2\x0e.hush.v1.ClaimR\x05claim\"^\n" +
 	"\x14ListSuspendedRequest\x12!\n" +
 	"\x04page\x18\x01 \x01(\v2\r.hush.v1.PageR\x04page\x12#\n" +
 	"\rmember_prefix\x18\x02 \x01(\tR\fmemberPrefix\"\xe1\x01\n" +
@@ -3190,12 +3495,15 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\vACTION_WARN\x10\x02\x12\x12\n" +
 	"\x0eACTION_SUSPEND\x10\x03\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x04\x12\x13\n" +
-	"\x0fACTION_ESCALATE\x10\x052\x92\n" +
-	"\n" +
+	"\x0fACTION_ESCALATE\x10\x052\xcd\v\n" +
 	"\x11ModerationConsole\x12=\n" +
 	"\n" +
-	"GetSummary\x12\x16.google.protobuf.Empty\x1a\x17.hush.v1.ConsoleSummary\x126\n" +
-	"\tListQueue\x12\r.hush.v1.Page\x1a\x1a.hush.v1.ListQueueResponse\x12B\n" +
+	"GetSummary\x12\x16.google.protobuf.Empty\x1a\x17.hush.v1.ConsoleSummary\x12B\n" +
+	"\tListQueue\x12\x19.hush.v1.ListQueueRequest\x1a\x1a.hush.v1.ListQueueResponse\x126\n" +
+	"\tClaimCase\x12\x19.hush.v1.ClaimCaseRequest\x1a\x0e.hush.v1.Claim\x125\n" +
+	"\n" +
+	"RenewClaim\x12\x17.hush.v1.GetCaseRequest\x1a\x0e.hush.v1.Claim\x12>\n" +
+	"\fReleaseClaim\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12B\n" +
 	"\tListCases\x12\x19.hush.v1.ListCasesRequest\x1a\x1a.hush.v1.ListCasesResponse\x127\n" +
 	"\aGetCase\x12\x17.hush.v1.GetCaseRequest\x1a\x13.hush.v1.CaseDetail\x12=\n" +
 	"\vGetCaseFile\x12\x1b.hush.v1.GetCaseFileRequest\x1a\x11.hush.v1.CaseFile\x12@\n" +
@@ -3231,7 +3539,7 @@ func file_hush_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_hush_v1_console_proto_goTypes = []any{
 	(CaseState)(0),                 // 0: hush.v1.CaseState
 	(Action)(0),                    // 1: hush.v1.Action
@@ -3245,118 +3553,134 @@ var file_hush_v1_console_proto_goTypes = []any{
 	(*Case)(nil),                   // 9: hush.v1.Case
 	(*HopCommitment)(nil),          // 10: hush.v1.HopCommitment
 	(*SenderGroup)(nil),            // 11: hush.v1.SenderGroup
-	(*ListQueueResponse)(nil),      // 12: hush.v1.ListQueueResponse
-	(*ListCasesRequest)(nil),       // 13: hush.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),      // 14: hush.v1.ListCasesResponse
-	(*GetCaseRequest)(nil),         // 15: hush.v1.GetCaseRequest
-	(*CaseDetail)(nil),             // 16: hush.v1.CaseDetail
-	(*ListSuspendedRequest)(nil),   // 17: hush.v1.ListSuspendedRequest
-	(*SuspendedMember)(nil),        // 18: hush.v1.SuspendedMember
-	(*ListSuspendedResponse)(nil),  // 19: hush.v1.ListSuspendedResponse
-	(*TakeActionRequest)(nil),      // 20: hush.v1.TakeActionRequest
-	(*ExpectedCase)(nil),           // 21: hush.v1.ExpectedCase
-	(*AuditEntry)(nil),             // 22: hush.v1.AuditEntry
-	(*ListAuditResponse)(nil),      // 23: hush.v1.ListAuditResponse
-	(*GetIntakeChartRequest)(nil),  // 24: hush.v1.GetIntakeChartRequest
-	(*IntakeChart)(nil),            // 25: hush.v1.IntakeChart
-	(*IntakeInterval)(nil),         // 26: hush.v1.IntakeInterval
-	(*VerifyReportRequest)(nil),    // 27: hush.v1.VerifyReportRequest
-	(*VerifyReportResponse)(nil),   // 28: hush.v1.VerifyReportResponse
-	(*Invite)(nil),                 // 29: hush.v1.Invite
-	(*CreateInviteRequest)(nil),    // 30: hush.v1.CreateInviteRequest
-	(*CreateInviteResponse)(nil),   // 31: hush.v1.CreateInviteResponse
-	(*RevokeInviteRequest)(nil),    // 32: hush.v1.RevokeInviteRequest
-	(*ListInvitesRequest)(nil),     // 33: hush.v1.ListInvitesRequest
-	(*ListInvitesResponse)(nil),    // 34: hush.v1.ListInvitesResponse
-	(*Moderator)(nil),              // 35: hush.v1.Moderator
-	(*AddModeratorResponse)(nil),   // 36: hush.v1.AddModeratorResponse
-	(*RevokeModeratorRequest)(nil), // 37: hush.v1.RevokeModeratorRequest
-	(*ListModeratorsResponse)(nil), // 38: hush.v1.ListModeratorsResponse
-	(*SetContactRequest)(nil),      // 39: hush.v1.SetContactRequest
-	(*KeyBackup)(nil),              // 40: hush.v1.KeyBackup
-	(*ImportBatch)(nil),            // 41: hush.v1.ImportBatch
-	(*MemberStanding)(nil),         // 42: hush.v1.MemberStanding
-	(*emptypb.Empty)(nil),          // 43: google.protobuf.Empty
+	(*Claim)(nil),                  // 12: hush.v1.Claim
+	(*CaseFilter)(nil),             // 13: hush.v1.CaseFilter
+	(*ListQueueRequest)(nil),       // 14: hush.v1.ListQueueRequest
+	(*ClaimCaseRequest)(nil),       // 15: hush.v1.ClaimCaseRequest
+	(*ListQueueResponse)(nil),      // 16: hush.v1.ListQueueResponse
+	(*ListCasesRequest)(nil),       // 17: hush.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),      // 18: hush.v1.ListCasesResponse
+	(*GetCaseRequest)(nil),         // 19: hush.v1.GetCaseRequest
+	(*CaseDetail)(nil),             // 20: hush.v1.CaseDetail
+	(*ListSuspendedRequest)(nil),   // 21: hush.v1.ListSuspendedRequest
+	(*SuspendedMember)(nil),        // 22: hush.v1.SuspendedMember
+	(*ListSuspendedResponse)(nil),  // 23: hush.v1.ListSuspendedResponse
+	(*TakeActionRequest)(nil),      // 24: hush.v1.TakeActionRequest
+	(*ExpectedCase)(nil),           // 25: hush.v1.ExpectedCase
+	(*AuditEntry)(nil),             // 26: hush.v1.AuditEntry
+	(*ListAuditResponse)(nil),      // 27: hush.v1.ListAuditResponse
+	(*GetIntakeChartRequest)(nil),  // 28: hush.v1.GetIntakeChartRequest
+	(*IntakeChart)(nil),            // 29: hush.v1.IntakeChart
+	(*IntakeInterval)(nil),         // 30: hush.v1.IntakeInterval
+	(*VerifyReportRequest)(nil),    // 31: hush.v1.VerifyReportRequest
+	(*VerifyReportResponse)(nil),   // 32: hush.v1.VerifyReportResponse
+	(*Invite)(nil),                 // 33: hush.v1.Invite
+	(*CreateInviteRequest)(nil),    // 34: hush.v1.CreateInviteRequest
+	(*CreateInviteResponse)(nil),   // 35: hush.v1.CreateInviteResponse
+	(*RevokeInviteRequest)(nil),    // 36: hush.v1.RevokeInviteRequest
+	(*ListInvitesRequest)(nil),     // 37: hush.v1.ListInvitesRequest
+	(*ListInvitesResponse)(nil),    // 38: hush.v1.ListInvitesResponse
+	(*Moderator)(nil),              // 39: hush.v1.Moderator
+	(*AddModeratorResponse)(nil),   // 40: hush.v1.AddModeratorResponse
+	(*RevokeModeratorRequest)(nil), // 41: hush.v1.RevokeModeratorRequest
+	(*ListModeratorsResponse)(nil), // 42: hush.v1.ListModeratorsResponse
+	(*SetContactRequest)(nil),      // 43: hush.v1.SetContactRequest
+	(*KeyBackup)(nil),              // 44: hush.v1.KeyBackup
+	(*ImportBatch)(nil),            // 45: hush.v1.ImportBatch
+	(*MemberStanding)(nil),         // 46: hush.v1.MemberStanding
+	(*emptypb.Empty)(nil),          // 47: google.protobuf.Empty
 }
 var file_hush_v1_console_proto_depIdxs = []int32{
-	35, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
-	5,  // 1: hush.v1.ReportedMessage.attachment:type_name -> hush.v1.ReportedAttachment
-	6,  // 2: hush.v1.ReportedAttachment.file:type_name -> hush.v1.ReportedRendition
-	6,  // 3: hush.v1.ReportedAttachment.preview:type_name -> hush.v1.ReportedRendition
-	4,  // 4: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
-	0,  // 5: hush.v1.Case.state:type_name -> hush.v1.CaseState
-	9,  // 6: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
-	42, // 7: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
-	9,  // 8: hush.v1.SenderGroup.first_open_case:type_name -> hush.v1.Case
-	11, // 9: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
-	2,  // 10: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
-	0,  // 11: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
-	9,  // 12: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
-	9,  // 13: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
-	10, // 14: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
-	42, // 15: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
-	22, // 16: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
-	29, // 17: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
-	2,  // 18: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
-	42, // 19: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
-	22, // 20: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
-	29, // 21: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
-	18, // 22: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
-	1,  // 23: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
-	21, // 24: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
-	42, // 25: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
-	0,  // 26: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
-	22, // 27: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
-	26, // 28: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
-	4,  // 29: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
-	10, // 30: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
-	29, // 31: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
-	29, // 32: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	35, // 33: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	41, // 34: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
-	43, // 35: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	2,  // 36: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
-	13, // 37: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	15, // 38: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	7,  // 39: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
-	20, // 40: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	17, // 41: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 42: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	24, // 43: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	27, // 44: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	30, // 45: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	32, // 46: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	33, // 47: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	35, // 48: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	37, // 49: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	39, // 50: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	43, // 51: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	43, // 52: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	40, // 53: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 54: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	12, // 55: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	14, // 56: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	16, // 57: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	8,  // 58: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
-	43, // 59: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	19, // 60: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	23, // 61: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	25, // 62: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	28, // 63: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	31, // 64: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	43, // 65: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	34, // 66: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	36, // 67: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	43, // 68: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	43, // 69: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	38, // 70: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	40, // 71: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	43, // 72: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	54, // [54:73] is the sub-list for method output_type
-	35, // [35:54] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	39, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
+	12, // 1: hush.v1.ConsoleSummary.claim:type_name -> hush.v1.Claim
+	5,  // 2: hush.v1.ReportedMessage.attachment:type_name -> hush.v1.ReportedAttachment
+	6,  // 3: hush.v1.ReportedAttachment.file:type_name -> hush.v1.ReportedRendition
+	6,  // 4: hush.v1.ReportedAttachment.preview:type_name -> hush.v1.ReportedRendition
+	4,  // 5: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
+	0,  // 6: hush.v1.Case.state:type_name -> hush.v1.CaseState
+	9,  // 7: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
+	46, // 8: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
+	9,  // 9: hush.v1.SenderGroup.first_open_case:type_name -> hush.v1.Case
+	12, // 10: hush.v1.SenderGroup.claim:type_name -> hush.v1.Claim
+	13, // 11: hush.v1.ListQueueRequest.filter:type_name -> hush.v1.CaseFilter
+	13, // 12: hush.v1.ClaimCaseRequest.filter:type_name -> hush.v1.CaseFilter
+	11, // 13: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
+	2,  // 14: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
+	0,  // 15: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
+	13, // 16: hush.v1.ListCasesRequest.filter:type_name -> hush.v1.CaseFilter
+	9,  // 17: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
+	9,  // 18: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
+	10, // 19: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
+	46, // 20: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
+	26, // 21: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
+	33, // 22: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
+	12, // 23: hush.v1.CaseDetail.claim:type_name -> hush.v1.Claim
+	2,  // 24: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
+	46, // 25: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	26, // 26: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
+	33, // 27: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
+	22, // 28: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
+	1,  // 29: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
+	25, // 30: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
+	46, // 31: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
+	0,  // 32: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
+	26, // 33: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
+	30, // 34: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
+	4,  // 35: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
+	10, // 36: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
+	33, // 37: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
+	33, // 38: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
+	39, // 39: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	45, // 40: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
+	47, // 41: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	14, // 42: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.ListQueueRequest
+	15, // 43: hush.v1.ModerationConsole.ClaimCase:input_type -> hush.v1.ClaimCaseRequest
+	19, // 44: hush.v1.ModerationConsole.RenewClaim:input_type -> hush.v1.GetCaseRequest
+	47, // 45: hush.v1.ModerationConsole.ReleaseClaim:input_type -> google.protobuf.Empty
+	17, // 46: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	19, // 47: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	7,  // 48: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
+	24, // 49: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	21, // 50: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 51: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	28, // 52: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	31, // 53: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	34, // 54: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	36, // 55: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	37, // 56: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	39, // 57: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	41, // 58: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	43, // 59: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	47, // 60: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	47, // 61: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	44, // 62: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 63: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	16, // 64: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	12, // 65: hush.v1.ModerationConsole.ClaimCase:output_type -> hush.v1.Claim
+	12, // 66: hush.v1.ModerationConsole.RenewClaim:output_type -> hush.v1.Claim
+	47, // 67: hush.v1.ModerationConsole.ReleaseClaim:output_type -> google.protobuf.Empty
+	18, // 68: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	20, // 69: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	8,  // 70: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
+	47, // 71: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	23, // 72: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	27, // 73: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	29, // 74: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	32, // 75: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	35, // 76: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	47, // 77: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	38, // 78: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	40, // 79: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	47, // 80: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	47, // 81: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	42, // 82: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	44, // 83: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	47, // 84: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	63, // [63:85] is the sub-list for method output_type
+	41, // [41:63] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }
@@ -3365,14 +3689,14 @@ func file_hush_v1_console_proto_init() {
 		return
 	}
 	file_hush_v1_moderation_proto_init()
-	file_hush_v1_console_proto_msgTypes[11].OneofWrappers = []any{}
+	file_hush_v1_console_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_console_proto_rawDesc), len(file_hush_v1_console_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

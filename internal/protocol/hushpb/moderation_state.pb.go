@@ -56,6 +56,8 @@ type ModerationCommand struct {
 	//	*ModerationCommand_ResolveHeartbeatGap
 	//	*ModerationCommand_MergePages_
 	//	*ModerationCommand_RetainFile_
+	//	*ModerationCommand_ClaimCase_
+	//	*ModerationCommand_RenewClaim
 	Command       isModerationCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -311,6 +313,24 @@ func (x *ModerationCommand) GetRetainFile() *ModerationCommand_RetainFile {
 	return nil
 }
 
+func (x *ModerationCommand) GetClaimCase() *ModerationCommand_ClaimCase {
+	if x != nil {
+		if x, ok := x.Command.(*ModerationCommand_ClaimCase_); ok {
+			return x.ClaimCase
+		}
+	}
+	return nil
+}
+
+func (x *ModerationCommand) GetRenewClaim() string {
+	if x != nil {
+		if x, ok := x.Command.(*ModerationCommand_RenewClaim); ok {
+			return x.RenewClaim
+		}
+	}
+	return ""
+}
+
 type isModerationCommand_Command interface {
 	isModerationCommand_Command()
 }
@@ -394,6 +414,15 @@ type ModerationCommand_RetainFile_ struct {
 	RetainFile *ModerationCommand_RetainFile `protobuf:"bytes,51,opt,name=retain_file,json=retainFile,proto3,oneof"`
 }
 
+type ModerationCommand_ClaimCase_ struct {
+	ClaimCase *ModerationCommand_ClaimCase `protobuf:"bytes,52,opt,name=claim_case,json=claimCase,proto3,oneof"`
+}
+
+type ModerationCommand_RenewClaim struct {
+	// A case ID.
+	RenewClaim string `protobuf:"bytes,53,opt,name=renew_claim,json=renewClaim,proto3,oneof"`
+}
+
 func (*ModerationCommand_AddRatchets_) isModerationCommand_Command() {}
 
 func (*ModerationCommand_PublishKeys_) isModerationCommand_Command() {}
@@ -431,6 +460,10 @@ func (*ModerationCommand_ResolveHeartbeatGap) isModerationCommand_Command() {}
 func (*ModerationCommand_MergePages_) isModerationCommand_Command() {}
 
 func (*ModerationCommand_RetainFile_) isModerationCommand_Command() {}
+
+func (*ModerationCommand_ClaimCase_) isModerationCommand_Command() {}
+
+func (*ModerationCommand_RenewClaim) isModerationCommand_Command() {}
 
 // Ratchet is the state of a hash ratchet at one epoch.
 type Ratchet struct {
@@ -1256,6 +1289,51 @@ func (x *SenderQueueEntry) GetQueueKey() []byte {
 	return nil
 }
 
+type ModerationCommand_ClaimCase struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The candidates, in the queue's order.
+	CaseIds       []string `protobuf:"bytes,1,rep,name=case_ids,json=caseIds,proto3" json:"case_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModerationCommand_ClaimCase) Reset() {
+	*x = ModerationCommand_ClaimCase{}
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModerationCommand_ClaimCase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModerationCommand_ClaimCase) ProtoMessage() {}
+
+func (x *ModerationCommand_ClaimCase) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModerationCommand_ClaimCase.ProtoReflect.Descriptor instead.
+func (*ModerationCommand_ClaimCase) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *ModerationCommand_ClaimCase) GetCaseIds() []string {
+	if x != nil {
+		return x.CaseIds
+	}
+	return nil
+}
+
 // RetainFile holds the file or the preview of a case.
 type ModerationCommand_RetainFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1267,7 +1345,7 @@ type ModerationCommand_RetainFile struct {
 
 func (x *ModerationCommand_RetainFile) Reset() {
 	*x = ModerationCommand_RetainFile{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1357,7 @@ func (x *ModerationCommand_RetainFile) String() string {
 func (*ModerationCommand_RetainFile) ProtoMessage() {}
 
 func (x *ModerationCommand_RetainFile) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1370,7 @@ func (x *ModerationCommand_RetainFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_RetainFile.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_RetainFile) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 0}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *ModerationCommand_RetainFile) GetCaseId() string {
@@ -1319,7 +1397,7 @@ type ModerationCommand_MergePages struct {
 
 func (x *ModerationCommand_MergePages) Reset() {
 	*x = ModerationCommand_MergePages{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1409,7 @@ func (x *ModerationCommand_MergePages) String() string {
 func (*ModerationCommand_MergePages) ProtoMessage() {}
 
 func (x *ModerationCommand_MergePages) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1422,7 @@ func (x *ModerationCommand_MergePages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_MergePages.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_MergePages) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 1}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *ModerationCommand_MergePages) GetPages() []*SuspensionPage {
@@ -1365,7 +1443,7 @@ type ModerationCommand_RunTimers struct {
 
 func (x *ModerationCommand_RunTimers) Reset() {
 	*x = ModerationCommand_RunTimers{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1455,7 @@ func (x *ModerationCommand_RunTimers) String() string {
 func (*ModerationCommand_RunTimers) ProtoMessage() {}
 
 func (x *ModerationCommand_RunTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1468,7 @@ func (x *ModerationCommand_RunTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_RunTimers.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_RunTimers) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 2}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *ModerationCommand_RunTimers) GetIsAfterStart() bool {
@@ -1416,7 +1494,7 @@ type ModerationCommand_AddRatchets struct {
 
 func (x *ModerationCommand_AddRatchets) Reset() {
 	*x = ModerationCommand_AddRatchets{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1506,7 @@ func (x *ModerationCommand_AddRatchets) String() string {
 func (*ModerationCommand_AddRatchets) ProtoMessage() {}
 
 func (x *ModerationCommand_AddRatchets) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1519,7 @@ func (x *ModerationCommand_AddRatchets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AddRatchets.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AddRatchets) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 3}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *ModerationCommand_AddRatchets) GetRatchets() []*Ratchet {
@@ -1501,7 +1579,7 @@ type ModerationCommand_PublishKeys struct {
 
 func (x *ModerationCommand_PublishKeys) Reset() {
 	*x = ModerationCommand_PublishKeys{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1591,7 @@ func (x *ModerationCommand_PublishKeys) String() string {
 func (*ModerationCommand_PublishKeys) ProtoMessage() {}
 
 func (x *ModerationCommand_PublishKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1604,7 @@ func (x *ModerationCommand_PublishKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_PublishKeys.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_PublishKeys) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 4}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *ModerationCommand_PublishKeys) GetHop() Operator {
@@ -1570,7 +1648,7 @@ type ModerationCommand_Expire struct {
 
 func (x *ModerationCommand_Expire) Reset() {
 	*x = ModerationCommand_Expire{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1660,7 @@ func (x *ModerationCommand_Expire) String() string {
 func (*ModerationCommand_Expire) ProtoMessage() {}
 
 func (x *ModerationCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1673,7 @@ func (x *ModerationCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Expire.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 5}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *ModerationCommand_Expire) GetEpoch() uint64 {
@@ -1628,7 +1706,7 @@ type ModerationCommand_Certify struct {
 
 func (x *ModerationCommand_Certify) Reset() {
 	*x = ModerationCommand_Certify{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1718,7 @@ func (x *ModerationCommand_Certify) String() string {
 func (*ModerationCommand_Certify) ProtoMessage() {}
 
 func (x *ModerationCommand_Certify) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1731,7 @@ func (x *ModerationCommand_Certify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Certify.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Certify) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 6}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 7}
 }
 
 func (x *ModerationCommand_Certify) GetJoins() []*ModerationCommand_Join {
@@ -1674,7 +1752,7 @@ type ModerationCommand_Join struct {
 
 func (x *ModerationCommand_Join) Reset() {
 	*x = ModerationCommand_Join{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1764,7 @@ func (x *ModerationCommand_Join) String() string {
 func (*ModerationCommand_Join) ProtoMessage() {}
 
 func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1777,7 @@ func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Join.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Join) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 7}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 8}
 }
 
 func (x *ModerationCommand_Join) GetInviteId() string {
@@ -1732,7 +1810,7 @@ type ModerationCommand_FileReports struct {
 
 func (x *ModerationCommand_FileReports) Reset() {
 	*x = ModerationCommand_FileReports{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1822,7 @@ func (x *ModerationCommand_FileReports) String() string {
 func (*ModerationCommand_FileReports) ProtoMessage() {}
 
 func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[20]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1835,7 @@ func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_FileReports.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_FileReports) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 8}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 9}
 }
 
 func (x *ModerationCommand_FileReports) GetReports() []*FiledReport {
@@ -1782,7 +1860,7 @@ type ModerationCommand_AdvanceCursor struct {
 
 func (x *ModerationCommand_AdvanceCursor) Reset() {
 	*x = ModerationCommand_AdvanceCursor{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1872,7 @@ func (x *ModerationCommand_AdvanceCursor) String() string {
 func (*ModerationCommand_AdvanceCursor) ProtoMessage() {}
 
 func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[21]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1885,7 @@ func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AdvanceCursor.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AdvanceCursor) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 9}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 10}
 }
 
 func (x *ModerationCommand_AdvanceCursor) GetShard() uint32 {
@@ -1854,7 +1932,7 @@ type ModerationCommand_Deliveries struct {
 
 func (x *ModerationCommand_Deliveries) Reset() {
 	*x = ModerationCommand_Deliveries{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[22]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1944,7 @@ func (x *ModerationCommand_Deliveries) String() string {
 func (*ModerationCommand_Deliveries) ProtoMessage() {}
 
 func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[22]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1957,7 @@ func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Deliveries.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Deliveries) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 10}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 11}
 }
 
 func (x *ModerationCommand_Deliveries) GetDeliveries() []*ResolutionDelivery {
@@ -1899,7 +1977,7 @@ type ModerationCommand_AddModerator struct {
 
 func (x *ModerationCommand_AddModerator) Reset() {
 	*x = ModerationCommand_AddModerator{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[23]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1989,7 @@ func (x *ModerationCommand_AddModerator) String() string {
 func (*ModerationCommand_AddModerator) ProtoMessage() {}
 
 func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[23]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2002,7 @@ func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AddModerator.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AddModerator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 11}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 12}
 }
 
 func (x *ModerationCommand_AddModerator) GetModerator() *Moderator {
@@ -1945,7 +2023,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\x82\x16\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\x94\x17\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1978,7 +2056,13 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\vmerge_pages\x182 \x01(\v2%.hush.v1.ModerationCommand.MergePagesH\x00R\n" +
 	"mergePages\x12H\n" +
 	"\vretain_file\x183 \x01(\v2%.hush.v1.ModerationCommand.RetainFileH\x00R\n" +
-	"retainFile\x1a9\n" +
+	"retainFile\x12E\n" +
+	"\n" +
+	"claim_case\x184 \x01(\v2$.hush.v1.ModerationCommand.ClaimCaseH\x00R\tclaimCase\x12!\n" +
+	"\vrenew_claim\x185 \x01(\tH\x00R\n" +
+	"renewClaim\x1a&\n" +
+	"\tClaimCase\x12\x19\n" +
+	"\bcase_ids\x18\x01 \x03(\tR\acaseIds\x1a9\n" +
 	"\n" +
 	"RetainFile\x12\x17\n" +
 	"\acase_id\x18\x01 \x01(\tR\x06caseId\x12\x12\n" +
@@ -2113,7 +2197,7 @@ func file_hush_v1_moderation_state_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_state_proto_rawDescData
 }
 
-var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*ModerationCommand)(nil),               // 0: hush.v1.ModerationCommand
 	(*Ratchet)(nil),                         // 1: hush.v1.Ratchet
@@ -2127,79 +2211,81 @@ var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*CaseReporter)(nil),                    // 9: hush.v1.CaseReporter
 	(*ResolutionDelivery)(nil),              // 10: hush.v1.ResolutionDelivery
 	(*SenderQueueEntry)(nil),                // 11: hush.v1.SenderQueueEntry
-	(*ModerationCommand_RetainFile)(nil),    // 12: hush.v1.ModerationCommand.RetainFile
-	(*ModerationCommand_MergePages)(nil),    // 13: hush.v1.ModerationCommand.MergePages
-	(*ModerationCommand_RunTimers)(nil),     // 14: hush.v1.ModerationCommand.RunTimers
-	(*ModerationCommand_AddRatchets)(nil),   // 15: hush.v1.ModerationCommand.AddRatchets
-	(*ModerationCommand_PublishKeys)(nil),   // 16: hush.v1.ModerationCommand.PublishKeys
-	(*ModerationCommand_Expire)(nil),        // 17: hush.v1.ModerationCommand.Expire
-	(*ModerationCommand_Certify)(nil),       // 18: hush.v1.ModerationCommand.Certify
-	(*ModerationCommand_Join)(nil),          // 19: hush.v1.ModerationCommand.Join
-	(*ModerationCommand_FileReports)(nil),   // 20: hush.v1.ModerationCommand.FileReports
-	(*ModerationCommand_AdvanceCursor)(nil), // 21: hush.v1.ModerationCommand.AdvanceCursor
-	(*ModerationCommand_Deliveries)(nil),    // 22: hush.v1.ModerationCommand.Deliveries
-	(*ModerationCommand_AddModerator)(nil),  // 23: hush.v1.ModerationCommand.AddModerator
-	(*Moderator)(nil),                       // 24: hush.v1.Moderator
-	(*SuspensionList)(nil),                  // 25: hush.v1.SuspensionList
-	(*TakeActionRequest)(nil),               // 26: hush.v1.TakeActionRequest
-	(*Invite)(nil),                          // 27: hush.v1.Invite
-	(*AuditEntry)(nil),                      // 28: hush.v1.AuditEntry
-	(*Signed)(nil),                          // 29: hush.v1.Signed
-	(*Case)(nil),                            // 30: hush.v1.Case
-	(*CaseDetail)(nil),                      // 31: hush.v1.CaseDetail
-	(*ReportAnswer)(nil),                    // 32: hush.v1.ReportAnswer
-	(*SuspensionPage)(nil),                  // 33: hush.v1.SuspensionPage
-	(*ImportBatch)(nil),                     // 34: hush.v1.ImportBatch
-	(Operator)(0),                           // 35: hush.v1.Operator
-	(*Directory)(nil),                       // 36: hush.v1.Directory
-	(*IntakeInterval)(nil),                  // 37: hush.v1.IntakeInterval
+	(*ModerationCommand_ClaimCase)(nil),     // 12: hush.v1.ModerationCommand.ClaimCase
+	(*ModerationCommand_RetainFile)(nil),    // 13: hush.v1.ModerationCommand.RetainFile
+	(*ModerationCommand_MergePages)(nil),    // 14: hush.v1.ModerationCommand.MergePages
+	(*ModerationCommand_RunTimers)(nil),     // 15: hush.v1.ModerationCommand.RunTimers
+	(*ModerationCommand_AddRatchets)(nil),   // 16: hush.v1.ModerationCommand.AddRatchets
+	(*ModerationCommand_PublishKeys)(nil),   // 17: hush.v1.ModerationCommand.PublishKeys
+	(*ModerationCommand_Expire)(nil),        // 18: hush.v1.ModerationCommand.Expire
+	(*ModerationCommand_Certify)(nil),       // 19: hush.v1.ModerationCommand.Certify
+	(*ModerationCommand_Join)(nil),          // 20: hush.v1.ModerationCommand.Join
+	(*ModerationCommand_FileReports)(nil),   // 21: hush.v1.ModerationCommand.FileReports
+	(*ModerationCommand_AdvanceCursor)(nil), // 22: hush.v1.ModerationCommand.AdvanceCursor
+	(*ModerationCommand_Deliveries)(nil),    // 23: hush.v1.ModerationCommand.Deliveries
+	(*ModerationCommand_AddModerator)(nil),  // 24: hush.v1.ModerationCommand.AddModerator
+	(*Moderator)(nil),                       // 25: hush.v1.Moderator
+	(*SuspensionList)(nil),                  // 26: hush.v1.SuspensionList
+	(*TakeActionRequest)(nil),               // 27: hush.v1.TakeActionRequest
+	(*Invite)(nil),                          // 28: hush.v1.Invite
+	(*AuditEntry)(nil),                      // 29: hush.v1.AuditEntry
+	(*Signed)(nil),                          // 30: hush.v1.Signed
+	(*Case)(nil),                            // 31: hush.v1.Case
+	(*CaseDetail)(nil),                      // 32: hush.v1.CaseDetail
+	(*ReportAnswer)(nil),                    // 33: hush.v1.ReportAnswer
+	(*SuspensionPage)(nil),                  // 34: hush.v1.SuspensionPage
+	(*ImportBatch)(nil),                     // 35: hush.v1.ImportBatch
+	(Operator)(0),                           // 36: hush.v1.Operator
+	(*Directory)(nil),                       // 37: hush.v1.Directory
+	(*IntakeInterval)(nil),                  // 38: hush.v1.IntakeInterval
 }
 var file_hush_v1_moderation_state_proto_depIdxs = []int32{
-	24, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
-	15, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
-	16, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
-	17, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
-	18, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
-	25, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
-	20, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
-	21, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
-	22, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
-	26, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
-	27, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
-	23, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
-	28, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
-	14, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
-	13, // 14: hush.v1.ModerationCommand.merge_pages:type_name -> hush.v1.ModerationCommand.MergePages
-	12, // 15: hush.v1.ModerationCommand.retain_file:type_name -> hush.v1.ModerationCommand.RetainFile
-	1,  // 16: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
-	4,  // 17: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
-	4,  // 18: hush.v1.StagedSenders.case_senders:type_name -> hush.v1.CaseSender
-	29, // 19: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
-	29, // 20: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
-	30, // 21: hush.v1.FiledReport.case:type_name -> hush.v1.Case
-	9,  // 22: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
-	31, // 23: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
-	32, // 24: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
-	9,  // 25: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
-	33, // 26: hush.v1.ModerationCommand.MergePages.pages:type_name -> hush.v1.SuspensionPage
-	1,  // 27: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
-	4,  // 28: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
-	34, // 29: hush.v1.ModerationCommand.AddRatchets.batch:type_name -> hush.v1.ImportBatch
-	35, // 30: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
-	29, // 31: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
-	36, // 32: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
-	29, // 33: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
-	19, // 34: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
-	8,  // 35: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
-	7,  // 36: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
-	37, // 37: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
-	10, // 38: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
-	24, // 39: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
+	16, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
+	17, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
+	18, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
+	19, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
+	26, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
+	21, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
+	22, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
+	23, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
+	27, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
+	28, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
+	24, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
+	29, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
+	15, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
+	14, // 14: hush.v1.ModerationCommand.merge_pages:type_name -> hush.v1.ModerationCommand.MergePages
+	13, // 15: hush.v1.ModerationCommand.retain_file:type_name -> hush.v1.ModerationCommand.RetainFile
+	12, // 16: hush.v1.ModerationCommand.claim_case:type_name -> hush.v1.ModerationCommand.ClaimCase
+	1,  // 17: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
+	4,  // 18: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
+	4,  // 19: hush.v1.StagedSenders.case_senders:type_name -> hush.v1.CaseSender
+	30, // 20: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
+	30, // 21: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
+	31, // 22: hush.v1.FiledReport.case:type_name -> hush.v1.Case
+	9,  // 23: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
+	32, // 24: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
+	33, // 25: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
+	9,  // 26: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
+	34, // 27: hush.v1.ModerationCommand.MergePages.pages:type_name -> hush.v1.SuspensionPage
+	1,  // 28: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
+	4,  // 29: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
+	35, // 30: hush.v1.ModerationCommand.AddRatchets.batch:type_name -> hush.v1.ImportBatch
+	36, // 31: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
+	30, // 32: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
+	37, // 33: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
+	30, // 34: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
+	20, // 35: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
+	8,  // 36: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
+	7,  // 37: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
+	38, // 38: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
+	10, // 39: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
+	25, // 40: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_state_proto_init() }
@@ -2231,15 +2317,17 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_ResolveHeartbeatGap)(nil),
 		(*ModerationCommand_MergePages_)(nil),
 		(*ModerationCommand_RetainFile_)(nil),
+		(*ModerationCommand_ClaimCase_)(nil),
+		(*ModerationCommand_RenewClaim)(nil),
 	}
-	file_hush_v1_moderation_state_proto_msgTypes[17].OneofWrappers = []any{}
+	file_hush_v1_moderation_state_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_state_proto_rawDesc), len(file_hush_v1_moderation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,9 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	ModerationConsole_GetSummary_FullMethodName      = "/hush.v1.ModerationConsole/GetSummary"
 	ModerationConsole_ListQueue_FullMethodName       = "/hush.v1.ModerationConsole/ListQueue"
+	ModerationConsole_ClaimCase_FullMethodName       = "/hush.v1.ModerationConsole/ClaimCase"
+	ModerationConsole_RenewClaim_FullMethodName      = "/hush.v1.ModerationConsole/RenewClaim"
+	ModerationConsole_ReleaseClaim_FullMethodName    = "/hush.v1.ModerationConsole/ReleaseClaim"
 	ModerationConsole_ListCases_FullMethodName       = "/hush.v1.ModerationConsole/ListCases"
 	ModerationConsole_GetCase_FullMethodName         = "/hush.v1.ModerationConsole/GetCase"
 	ModerationConsole_GetCaseFile_FullMethodName     = "/hush.v1.ModerationConsole/GetCaseFile"
@@ -52,7 +55,13 @@ const (
 type ModerationConsoleClient interface {
 	GetSummary(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ConsoleSummary, error)
 	// Lists each sender with an unresolved case once, in the order of their most urgent cases.
-	ListQueue(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListQueueResponse, error)
+	ListQueue(ctx context.Context, in *ListQueueRequest, opts ...grpc.CallOption) (*ListQueueResponse, error)
+	// Replaces the caller's claim with one on the first row of the queue that they can close and nobody else has claimed.
+	// The result is empty if there is none.
+	ClaimCase(ctx context.Context, in *ClaimCaseRequest, opts ...grpc.CallOption) (*Claim, error)
+	// Extends the caller's claim on a case. The result is empty if they no longer hold it.
+	RenewClaim(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*Claim, error)
+	ReleaseClaim(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	ListCases(ctx context.Context, in *ListCasesRequest, opts ...grpc.CallOption) (*ListCasesResponse, error)
 	GetCase(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*CaseDetail, error)
 	// Returns the file or the preview of a case, from the first reporter's copy that matches its digest.
@@ -99,10 +108,40 @@ func (c *moderationConsoleClient) GetSummary(ctx context.Context, in *emptypb.Em
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListQueue(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListQueueResponse, error) {
+func (c *moderationConsoleClient) ListQueue(ctx context.Context, in *ListQueueRequest, opts ...grpc.CallOption) (*ListQueueResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListQueueResponse)
 	err := c.cc.Invoke(ctx, ModerationConsole_ListQueue_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *moderationConsoleClient) ClaimCase(ctx context.Context, in *ClaimCaseRequest, opts ...grpc.CallOption) (*Claim, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Claim)
+	err := c.cc.Invoke(ctx, ModerationConsole_ClaimCase_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *moderationConsoleClient) RenewClaim(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*Claim, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Claim)
+	err := c.cc.Invoke(ctx, ModerationConsole_RenewClaim_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *moderationConsoleClient) ReleaseClaim(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, ModerationConsole_ReleaseClaim_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -289,7 +328,13 @@ func (c *moderationConsoleClient) ImportKeys(ctx context.Context, in *KeyBackup,
 type ModerationConsoleServer interface {
 	GetSummary(context.Context, *emptypb.Empty) (*ConsoleSummary, error)
 	// Lists each sender with an unresolved case once, in the order of their most urgent cases.
-	ListQueue(context.Context, *Page) (*ListQueueResponse, error)
+	ListQueue(context.Context, *ListQueueRequest) (*ListQueueResponse, error)
+	// Replaces the caller's claim with one on the first row of the queue that they can close and nobody else has claimed.
+	// The result is empty if there is none.
+	ClaimCase(context.Context, *ClaimCaseRequest) (*Claim, error)
+	// Extends the caller's claim on a case. The result is empty if they no longer hold it.
+	RenewClaim(context.Context, *GetCaseRequest) (*Claim, error)
+	ReleaseClaim(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	ListCases(context.Context, *ListCasesRequest) (*ListCasesResponse, error)
 	GetCase(context.Context, *GetCaseRequest) (*CaseDetail, error)
 	// Returns the file or the preview of a case, from the first reporter's copy that matches its digest.
@@ -329,8 +374,17 @@ type UnimplementedModerationConsoleServer struct{}
 func (UnimplementedModerationConsoleServer) GetSummary(context.Context, *emptypb.Empty) (*ConsoleSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSummary not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListQueue(context.Context, *Page) (*ListQueueResponse, error) {
+func (UnimplementedModerationConsoleServer) ListQueue(context.Context, *ListQueueRequest) (*ListQueueResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListQueue not implemented")
+}
+func (UnimplementedModerationConsoleServer) ClaimCase(context.Context, *ClaimCaseRequest) (*Claim, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimCase not implemented")
+}
+func (UnimplementedModerationConsoleServer) RenewClaim(context.Context, *GetCaseRequest) (*Claim, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewClaim not implemented")
+}
+func (UnimplementedModerationConsoleServer) ReleaseClaim(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseClaim not implemented")
 }
 func (UnimplementedModerationConsoleServer) ListCases(context.Context, *ListCasesRequest) (*ListCasesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCases not implemented")
@@ -423,7 +477,7 @@ func _ModerationConsole_GetSummary_Handler(srv interface{}, ctx context.Context,
 }
 
 func _ModerationConsole_ListQueue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Page)
+	in := new(ListQueueRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -435,7 +489,61 @@ func _ModerationConsole_ListQueue_Handler(srv interface{}, ctx context.Context, 
 		FullMethod: ModerationConsole_ListQueue_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListQueue(ctx, req.(*Page))
+		return srv.(ModerationConsoleServer).ListQueue(ctx, req.(*ListQueueRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ModerationConsole_ClaimCase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimCaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModerationConsoleServer).ClaimCase(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModerationConsole_ClaimCase_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModerationConsoleServer).ClaimCase(ctx, req.(*ClaimCaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ModerationConsole_RenewClaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModerationConsoleServer).RenewClaim(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModerationConsole_RenewClaim_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModerationConsoleServer).RenewClaim(ctx, req.(*GetCaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ModerationConsole_ReleaseClaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModerationConsoleServer).ReleaseClaim(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModerationConsole_ReleaseClaim_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModerationConsoleServer).ReleaseClaim(ctx, req.(*emptypb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -760,6 +868,18 @@ var ModerationConsole_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListQueue",
 			Handler:    _ModerationConsole_ListQueue_Handler,
+		},
+		{
+			MethodName: "ClaimCase",
+			Handler:    _ModerationConsole_ClaimCase_Handler,
+		},
+		{
+			MethodName: "RenewClaim",
+			Handler:    _ModerationConsole_RenewClaim_Handler,
+		},
+		{
+			MethodName: "ReleaseClaim",
+			Handler:    _ModerationConsole_ReleaseClaim_Handler,
 		},
 		{
 			MethodName: "ListCases",

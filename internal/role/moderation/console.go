@@ -32,10 +32,15 @@ type console struct {
 
 // executeCommand commits command in the caller's name, once however often the call is retried.
 func (c *console) executeCommand(ctx context.Context, command *hushpb.ModerationCommand) (*emptypb.Empty, error) {
+	_, err := c.executeForOutput(ctx, command)
+	return new(emptypb.Empty), err
+}
+
+func (c *console) executeForOutput(ctx context.Context, command *hushpb.ModerationCommand) ([]byte, error) {
 	origin := getCaller(ctx)
 	requestID := origin.deriveValue("request-id")
 	command.Moderator, command.RequestId = origin.moderator, requestID[:]
-	return new(emptypb.Empty), c.proposeCommand(ctx, command)
+	return c.proposeForOutput(ctx, command)
 }
 
 func (c *console) appendAudit(ctx context.Context, entry *hushpb.AuditEntry) error {

@@ -31,14 +31,22 @@ func (c *console) GetSummary(ctx context.Context, _ *emptypb.Empty) (summary *hu
 	return summary, err
 }
 
-func (c *console) ListQueue(ctx context.Context, page *hushpb.Page) (*hushpb.ListQueueResponse, error) {
+func checkFilter(filter *hushpb.CaseFilter) error {
+	return checkLimit("category", int(filter.GetCategory()), int(reportwire.CategoryThreat))
+}
+
+func (c *console) ListQueue(ctx context.Context, request *hushpb.ListQueueRequest) (*hushpb.ListQueueResponse, error) {
+	if err := checkFilter(request.Filter); err != nil {
+		return nil, err
+	}
+	page := &hushpb.Page{Size: request.Size, Token: request.Token}
 	return queryPage(c, page, func(view *state.View, page *hushpb.Page) *hushpb.ListQueueResponse {
-		return view.ListQueue(getCaller(ctx).moderator, page)
+		return view.ListQueue(getCaller(ctx).moderator, page, request.Filter, c.getNowUnixMs())
 	})
 }
 
 func (c *console) ListCases(ctx context.Context, request *hushpb.ListCasesRequest) (*hushpb.ListCasesResponse, error) {
-	if err := checkLimit("query size in bytes", len(request.Query), maxTextSize); err != nil {
+	if err := cmp.Or(checkFilter(request.Filter), checkLimit("query size in bytes", len(request.Query), maxTextSize)); err != nil {
 		return nil, err
 	}
 	if request.Sender != nil {
@@ -52,7 +60,9 @@ func (c *console) ListCases(ctx context.Context, request *hushpb.ListCasesReques
 
 func (c *console) GetCase(ctx context.Context, request *hushpb.GetCaseRequest) (detail *hushpb.CaseDetail, refusal error) {
 	err := c.readState(func(view *state.View) {
-		detail, refusal = view.GetCase(getCaller(ctx).moderator, normalizeIdentifier(request.Id))
+		if detail, refusal = view.GetCase(getCaller(ctx).moderator, normalizeIdentifier(request.Id)); refusal == nil {
+			detail.Claim = view.FindClaim(detail.Case.Message.GetSender(), c.getNowUnixMs())
+		}
 	})
 	return detail, cmp.Or(err, refusal)
 }

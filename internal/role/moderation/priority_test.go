@@ -26,7 +26,7 @@ import (
 const consolePageSize = 25
 
 func (c *testCluster) listFirstPage() (texts []string) {
-	response, err := c.admin.ListQueue(c.ctx, &hushpb.Page{Size: consolePageSize})
+	response, err := c.admin.ListQueue(c.ctx, &hushpb.ListQueueRequest{Size: consolePageSize})
 	testutil.RequireNoError(c.t, err)
 	for _, group := range response.Groups {
 		texts = append(texts, string(group.FirstCase.Message.Text))
@@ -35,6 +35,7 @@ func (c *testCluster) listFirstPage() (texts []string) {
 }
 
 func TestFloodDoesNotBuryARealClientsReport(t *testing.T) {
+	t.Parallel()
 	const flooderCount, reportsPerFlooder = 10, reportwire.PriorityRanks + 1
 	c := startConversation(t)
 	var flooders []*client.Client
@@ -62,6 +63,7 @@ func TestFloodDoesNotBuryARealClientsReport(t *testing.T) {
 }
 
 func TestSendersOwnDismissalDoesNotAnswerTheVictim(t *testing.T) {
+	t.Parallel()
 	c := startConversation(t)
 	own := testutil.RequireValue(c.sender.SubmitEncodedReport(c.report, client.CategoryThreat))
 	testutil.RequireValue(c.sender.WaitVerdict(c.ctx, own.ID))
@@ -102,6 +104,7 @@ func (n *fakeNetwork) certifyHolders(holders ...ratelimit.Holder) (credentials [
 }
 
 func TestDishonestMemberGetsOneBudget(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	holder := ratelimit.NewHolder([]byte("first"))
 	credentials := n.certifyHolders(holder, ratelimit.NewHolder([]byte("second")), holder)
@@ -148,6 +151,7 @@ func (n *fakeNetwork) buildDirectory(chain *frankingtest.Chain, recipient *direc
 }
 
 func TestUnknownKeysAreUnavailableUntilSupplied(t *testing.T) {
+	t.Parallel()
 	n := startFakeNetwork(t)
 	recipient, lostChain := n.waitForDirectory(), *n.chain
 	lostChain.PrivateKeys[2][0] ^= 1

@@ -71,10 +71,13 @@ func (m *Moderation) recoverState(ctx context.Context) error {
 	return m.checkHeartbeat(ctx)
 }
 
-// checkHeartbeat records a gap if the state may be from a backup. importSeed has made the local state current.
+// checkHeartbeat records a gap if the state may be from a backup, and migrates outdated tables. importSeed has made the local
+// state current.
 func (m *Moderation) checkHeartbeat(ctx context.Context) error {
-	var hasGap bool
-	if err := m.readState(func(view *state.View) { hasGap = view.HasHeartbeatGap(m.getNowUnixMs()) }); err != nil || !hasGap {
+	var isDue bool
+	if err := m.readState(func(view *state.View) {
+		isDue = view.HasHeartbeatGap(m.getNowUnixMs()) || view.NeedsMigration()
+	}); err != nil || !isDue {
 		return err
 	}
 	command := &hushpb.ModerationCommand_RunTimers{IsAfterStart: true}

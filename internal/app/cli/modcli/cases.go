@@ -17,17 +17,23 @@ import (
 
 func newQueueCommand() *cobra.Command {
 	type groupView struct {
-		FirstCase       caseView `json:"first_case"`
-		UnresolvedCount uint64   `json:"unresolved_count"`
-		Standing        string   `json:"standing"`
-		HighestCategory string   `json:"highest_category"`
+		FirstCase       caseView   `json:"first_case"`
+		UnresolvedCount uint64     `json:"unresolved_count"`
+		Standing        string     `json:"standing"`
+		HighestCategory string     `json:"highest_category"`
+		Claim           *claimView `json:"claim,omitempty"`
 	}
 	presentGroup := func(group *hushpb.SenderGroup) groupView {
-		return groupView{presentCase(group.FirstCase), group.UnresolvedCount, formatStanding(group.Standing), reportwire.Category(max(group.HighestCategory, group.FirstCase.Category)).String()}
+		category := reportwire.Category(max(group.HighestCategory, group.FirstCase.Category)).String()
+		return groupView{presentCase(group.FirstCase), group.UnresolvedCount, formatStanding(group.Standing), category, presentClaim(group.Claim)}
 	}
-	return addLimitFlag(newConsoleCommand("queue", "List each reported sender once, most urgent first", "queue --limit 20", func(i invocation) error {
+	command := newConsoleCommand("queue", "List each reported sender once, most urgent first", "queue --limit 20", func(i invocation) error {
+		filter, err := i.parseFilter()
+		if err != nil {
+			return err
+		}
 		groups, err := collectPages(i, presentGroup, func(page *hushpb.Page) ([]*hushpb.SenderGroup, []byte, error) {
-			response, err := i.ListQueue(i.ctx, page)
+			response, err := i.ListQueue(i.ctx, &hushpb.ListQueueRequest{Size: page.Size, Token: page.Token, Filter: filter})
 			return response.GetGroups(), response.GetNextPageToken(), err
 		})
 		if err != nil {
@@ -37,13 +43,17 @@ func newQueueCommand() *cobra.Command {
 			first := group.FirstCase
 			return []any{first.formatSender(), group.UnresolvedCount, first.ID, first.State, group.HighestCategory, cli.FormatTime(first.DueAt), first.formatExcerpt()}
 		})
-	}))
+	})
+	return addFilterFlags(addLimitFlag(command))
 }
 
 func newCasesCommand() *cobra.Command {
 	var stateName, sender string
 	request := new(hushpb.ListCasesRequest)
-	command := newConsoleCommand("cases", "List or search cases", "cases --overdue\ncases --state closed --search eviction", func(i invocation) error {
+	command := newConsoleCommand("cases", "List or search cases", "cases --overdue\ncases --state closed --search eviction", func(i invocation) (err error) {
+		if request.Filter, err = i.parseFilter(); err != nil {
+			return err
+		}
 		request.State = hushpb.CaseState(hushpb.CaseState_value[caseStatePrefix+strings.ToUpper(strings.TrimSpace(stateName))])
 		if stateName != "" && request.State == hushpb.CaseState_CASE_STATE_UNSPECIFIED {
 			return fmt.Errorf("--state is %q, expected open, escalated or closed", stateName)
@@ -67,7 +77,7 @@ func newCasesCommand() *cobra.Command {
 	command.Flags().StringVar(&sender, "sender", "", "only cases against this `fingerprint`")
 	command.Flags().BoolVar(&request.Overdue, "overdue", false, "only unresolved cases past their due date")
 	command.Flags().StringVar(&request.Query, "search", "", "part of the text, or the start of a case ID or fingerprint")
-	return addLimitFlag(command)
+	return addFilterFlags(addLimitFlag(command))
 }
 
 func newShowCommand() *cobra.Command {
@@ -89,7 +99,11 @@ func newShowCommand() *cobra.Command {
 			History         []auditView      `json:"history"`
 			Invite          *inviteView      `json:"invite,omitempty"`
 			HasSeniorRuling bool             `json:"has_senior_ruling"`
-		}{presentCase(detail.Case), formatStanding(detail.Standing), presentCommitments(detail.Commitments), []auditView{}, presentInvite(detail.Invite), detail.SeniorRuling}
+			Claim           *claimView       `json:"claim,omitempty"`
+		}{
+			presentCase(detail.Case), formatStanding(detail.Standing), presentCommitments(detail.Commitments), []auditView{},
+			presentInvite(detail.Invite), detail.SeniorRuling, presentClaim(detail.Claim),
+		}
 		for _, entry := range detail.History {
 			view.History = append(view.History, presentAuditEntry(entry))
 		}
@@ -97,6 +111,7 @@ func newShowCommand() *cobra.Command {
 			fmt.Fprintf(output, "State\t%s\nCategory\t%s\nReports\t%d\nReported\t%s\nDue\t%s\nStanding\t%s\n", cmp.Or(view.Resolution, view.State),
 				view.Category, view.ReportCount, cli.FormatTime(view.ReportedAt), cli.FormatTime(view.DueAt), view.Standing)
 			fmt.Fprintf(output, "Priority\t%t\nTimes reopened\t%d\nAdmitted by\t%s\n", view.HasPriority, view.ReopenCount, view.Invite.formatSummary())
+			fmt.Fprintf(output, "Claimed by\t%s\n", view.Claim.formatModerator())
 			for _, entry := range view.History {
 				fmt.Fprintf(output, "Action\t%s by %s, %s  %s\n", entry.Action, entry.Moderator, cli.FormatTime(entry.Time), safetext.Escape(entry.Note))
 			}

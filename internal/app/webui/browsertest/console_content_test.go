@@ -48,7 +48,7 @@ func (c *storedConsole) GetSummary(context.Context, *emptypb.Empty, ...grpc.Call
 	return &hushpb.ConsoleSummary{Moderator: &hushpb.Moderator{Name: "reviewer"}, NowUnixMs: storedConsoleUnixMs}, nil
 }
 
-func (c *storedConsole) ListQueue(context.Context, *hushpb.Page, ...grpc.CallOption) (*hushpb.ListQueueResponse, error) {
+func (c *storedConsole) ListQueue(context.Context, *hushpb.ListQueueRequest, ...grpc.CallOption) (*hushpb.ListQueueResponse, error) {
 	return new(hushpb.ListQueueResponse), nil
 }
 

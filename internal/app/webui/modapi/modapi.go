@@ -33,6 +33,9 @@ func New(console hushrpc.ModerationConsoleClient) http.Handler {
 	for name, method := range map[string]webui.Method{
 		"getSummary":     forwardCall(console.GetSummary),
 		"listQueue":      forwardCall(console.ListQueue),
+		"claimCase":      forwardCall(console.ClaimCase),
+		"renewClaim":     forwardCall(console.RenewClaim),
+		"releaseClaim":   forwardCall(console.ReleaseClaim),
 		"listCases":      forwardCall(console.ListCases),
 		"getCase":        forwardCall(console.GetCase),
 		"getCaseFile":    newFileMethod(console),

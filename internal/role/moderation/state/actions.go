@@ -105,6 +105,10 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 		}
 		cases = append(cases, found)
 	}
+	if err := t.checkClaims(cases); err != nil {
+		return err
+	}
+	t.deleteClaims(func(claim *hushpb.Claim) bool { return slices.Contains(request.CaseIds, claim.CaseId) })
 	isSanctioned := map[string]bool{}
 	for _, previous := range cases {
 		updated, sender := proto.CloneOf(previous), previous.Message.GetSender()

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
@@ -53,9 +54,10 @@ func (t *transaction) listAmendedCases(request *hushpb.TakeActionRequest) (amend
 }
 
 func (t *transaction) amendCase(closed *hushpb.Case) {
-	closed.Resolution = resolutionSuspended
-	t.replaceCase(closed, closed)
-	t.putAmendment(closed)
+	amended := proto.CloneOf(closed)
+	amended.Resolution = resolutionSuspended
+	t.replaceCase(closed, amended)
+	t.putAmendment(amended)
 }
 
 func (t *transaction) putAmendment(closed *hushpb.Case) {

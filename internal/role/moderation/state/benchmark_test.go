@@ -40,7 +40,7 @@ func BenchmarkConsole(b *testing.B) {
 		expectedCount int
 		count         func(*View) int
 	}{
-		{"queue", 50, func(view *View) int { return len(view.ListQueue(senior, page).Groups) }},
+		{"queue", 50, func(view *View) int { return len(view.ListQueue(senior, page, nil, m.nowUnixMs).Groups) }},
 		{"cases", 50, listCases(&hushpb.ListCasesRequest{})},
 		{"sender", 50, listCases(&hushpb.ListCasesRequest{Sender: new(buildFingerprint(0))})},
 		{"search", 1, listCases(&hushpb.ListCasesRequest{Query: "message 599999:"})},

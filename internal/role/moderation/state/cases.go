@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -144,9 +143,12 @@ func (t *transaction) joinCase(previous *hushpb.Case, report *hushpb.FiledReport
 }
 
 // replaceCase is the one writer of caseTable and its indexes. previous is nil for a new case, and
-// updated is nil to delete one.
+// updated is nil to delete one. previous must be as it is stored.
 func (t *transaction) replaceCase(previous, updated *hushpb.Case) {
-	if previous != nil && updated != nil && slices.Equal(buildSenderCaseKey(previous), buildSenderCaseKey(updated)) {
+	t.countCase(previous, -1)
+	t.countCase(updated, 1)
+	if previous != nil && updated != nil && previous.Category == updated.Category &&
+		slices.Equal(buildSenderCaseKey(previous), buildSenderCaseKey(updated)) {
 		t.putMessage(buildCaseKey(updated), updated)
 		return
 	}
@@ -165,49 +167,6 @@ func (t *transaction) replaceCase(previous, updated *hushpb.Case) {
 		t.Totals.CaseCounts[updated.State]++
 		t.enqueueCase(updated)
 	}
-}
-
-// enqueueCase makes an unresolved case its sender's row in the queue if it is their most urgent.
-func (t *transaction) enqueueCase(c *hushpb.Case) {
-	if c.State == stateClosed {
-		return
-	}
-	sender := c.Message.GetSender()
-	entry, queueKey := t.getQueueEntry(sender), buildQueueKey(sender, buildSenderCaseKey(c))
-	if entry.UnresolvedCount++; entry.UnresolvedCount == 1 || bytes.Compare(queueKey, entry.QueueKey) < 0 {
-		if entry.QueueKey != nil {
-			t.deleteKey(entry.QueueKey)
-		}
-		entry.QueueKey = queueKey
-		t.putBytes(queueKey, buildCaseKey(c))
-	}
-	t.putMessage(senderTable.buildKey([]byte(sender)), entry)
-}
-
-// dequeueCase reverses enqueueCase for a case that has left senderCaseTable.
-func (t *transaction) dequeueCase(c *hushpb.Case) {
-	if c.State == stateClosed {
-		return
-	}
-	sender := c.Message.GetSender()
-	entry := t.getQueueEntry(sender)
-	t.deleteKey(entry.QueueKey)
-	if entry.UnresolvedCount--; entry.UnresolvedCount == 0 {
-		t.deleteKey(senderTable.buildKey([]byte(sender)))
-	} else if firstKey, caseKey := findFirst(t.scanPrefix(buildSenderPrefix(sender))); firstKey != nil {
-		entry.QueueKey = buildQueueKey(sender, firstKey)
-		t.putBytes(entry.QueueKey, caseKey)
-		t.putMessage(senderTable.buildKey([]byte(sender)), entry)
-	}
-}
-
-// getQueueEntry returns a zero entry for a sender without unresolved cases.
-func (v *View) getQueueEntry(sender string) *hushpb.SenderQueueEntry {
-	return decode[hushpb.SenderQueueEntry](v, v.getBytes(senderTable.buildKey([]byte(sender))))
-}
-
-func buildQueueKey(sender string, senderCaseKey []byte) []byte {
-	return queueTable.buildKey(senderCaseKey[len(buildSenderPrefix(sender)):])
 }
 
 func (v *View) scanClosedBefore(unixMs uint64) iter.Seq2[[]byte, []byte] {

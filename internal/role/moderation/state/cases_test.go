@@ -96,7 +96,7 @@ func (m *testMachine) compareWithModel(model map[int]*hushpb.Case) {
 		}
 	}
 	for page := (&hushpb.Page{Size: 2, Token: []byte{}}); page.Token != nil; {
-		response := queryView(m, func(view *View) *hushpb.ListQueueResponse { return view.ListQueue(senior, page) })
+		response := queryView(m, func(view *View) *hushpb.ListQueueResponse { return view.ListQueue(senior, page, nil, m.nowUnixMs) })
 		for _, group := range response.Groups {
 			if expected := unresolvedCounts[group.FirstCase.Message.Sender]; group.UnresolvedCount != expected {
 				m.t.Fatalf("group is %v, expected %d unresolved cases", group, expected)
@@ -141,7 +141,7 @@ func TestActionRestrictions(t *testing.T) {
 		if actual := queryView(m, func(view *View) [4]int {
 			_, err := view.GetCase(viewer, buildCaseID(1))
 			cases := view.ListCases(viewer, &hushpb.ListCasesRequest{Page: fullPage}, 0).Cases
-			return [4]int{len(view.ListQueue(viewer, fullPage).Groups), len(cases), len(view.ListAudit(viewer, fullPage).Entries), int(status.Code(err))}
+			return [4]int{len(view.ListQueue(viewer, fullPage, nil, m.nowUnixMs).Groups), len(cases), len(view.ListAudit(viewer, fullPage).Entries), int(status.Code(err))}
 		}); actual != expected {
 			t.Errorf("%s sees (groups, cases, audit entries, GetCase code) %v, expected %v", viewer.Name, actual, expected)
 		}

@@ -74,21 +74,15 @@ func (v *View) BuildIntakeChart(viewer *hushpb.Moderator, nowUnixMs uint64, inte
 func (v *View) recountVerifiedReports(viewer *hushpb.Moderator, intervals []*hushpb.IntakeInterval, intervalMs uint64) {
 	for _, interval := range intervals {
 		interval.Counts[franking.VerdictVerified] = 0
+		for _, value := range v.scanRange(buildReportCountKey(interval.StartUnixMs), buildReportCountKey(interval.StartUnixMs+intervalMs)) {
+			interval.Counts[franking.VerdictVerified] += uint64(decodeCounts(value)[0])
+		}
 	}
 	startUnixMs := intervals[0].StartUnixMs
-	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen, stateClosed} {
-		// A case is neither due nor closed before it is reported.
-		prefix := caseTable.buildKey([]byte{byte(state)})
-		start, end := buildTimePrefix(state, startUnixMs), computePrefixEnd(prefix)
-		if state == stateClosed {
-			start, end = prefix, computePrefixEnd(start)
-		}
-		for _, value := range v.scanRange(start, end) {
-			c := decode[hushpb.Case](v, value)
-			index := (c.ReportedUnixMs - startUnixMs) / intervalMs
-			if c.ReportedUnixMs >= startUnixMs && index < uint64(len(intervals)) && !isSelf(viewer, c.Message.GetSender()) {
-				intervals[index].Counts[franking.VerdictVerified] += c.ReportCount
-			}
+	for _, caseKey := range v.scanPrefix(buildSenderPrefix(viewer.Member)) {
+		hidden := decode[hushpb.Case](v, v.getBytes(caseKey))
+		if index := (hidden.ReportedUnixMs - startUnixMs) / intervalMs; hidden.ReportedUnixMs >= startUnixMs && index < uint64(len(intervals)) {
+			intervals[index].Counts[franking.VerdictVerified] -= hidden.ReportCount
 		}
 	}
 }

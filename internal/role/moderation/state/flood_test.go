@@ -31,7 +31,9 @@ func TestThreatStaysOnTheFirstPageOfALongFlood(t *testing.T) {
 		if (day-victimDay)%2 == 0 { // The reporter's client renews at least this often.
 			fileThreat(victimCase, day, 0)
 		}
-		groups := queryView(m, func(view *View) *hushpb.ListQueueResponse { return view.ListQueue(senior, &hushpb.Page{Size: 25}) }).Groups
+		groups := queryView(m, func(view *View) *hushpb.ListQueueResponse {
+			return view.ListQueue(senior, &hushpb.Page{Size: 25}, nil, m.nowUnixMs)
+		}).Groups
 		if !slices.ContainsFunc(groups, func(group *hushpb.SenderGroup) bool { return group.FirstCase.Id == buildCaseID(victimCase) }) {
 			t.Fatalf("the first page of day %d lacks the threat", day)
 		}

@@ -14,11 +14,14 @@ func (v *View) getTableVersion() uint64 {
 	return 1
 }
 
+// NeedsMigration reports whether a command must precede the console's queries, which need the tables of Version.
+func (v *View) NeedsMigration() bool { return v.getTableVersion() < Version }
+
 // migrateTables upgrades the tables at the first command of a later version, so that every replica does
 // it at the same log index.
 func (t *transaction) migrateTables() {
 	tableVersion, commandVersion := t.getTableVersion(), uint64(t.command.Version)
-	if commandVersion <= tableVersion {
+	if t.hasIndexes = max(tableVersion, commandVersion) >= indexedVersion; commandVersion <= tableVersion {
 		return
 	}
 	if tableVersion < 2 {
@@ -37,6 +40,9 @@ func (t *transaction) migrateTables() {
 	}
 	if tableVersion < pagedVersion && commandVersion >= pagedVersion {
 		t.indexPages()
+	}
+	if tableVersion < indexedVersion && commandVersion >= indexedVersion {
+		t.indexCases()
 	}
 	t.putBytes(versionTable.buildKey(), encodeUint64(commandVersion))
 }

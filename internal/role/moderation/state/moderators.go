@@ -70,6 +70,7 @@ func (t *transaction) revokeModerator(name string) error {
 
 func (t *transaction) deleteModerator(key []byte, name string) {
 	t.deleteKey(key)
+	t.deleteKey(buildClaimKey(name))
 	t.appendAudit(&hushpb.AuditEntry{Action: "revoke_moderator", Target: name})
 }
 

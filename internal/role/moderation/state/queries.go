@@ -28,46 +28,10 @@ func (v *View) Summarize(viewer *hushpb.Moderator, nowUnixMs uint64) *hushpb.Con
 		ClosedCount:    counts[stateClosed],
 		MemberCount:    v.Totals.MemberCount,
 		Contact:        v.decodeContact(v.getSignedContact()).Text,
+		OverdueCount:   v.countOverdueCases(nowUnixMs) - hiddenOverdueCount,
+		Claim:          v.mapClaims(nowUnixMs).findOwnClaim(viewer),
 	}
-	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen} {
-		for range v.scanRange(buildTimePrefix(state, 0), buildTimePrefix(state, nowUnixMs)) {
-			summary.OverdueCount++
-		}
-	}
-	summary.OverdueCount -= hiddenOverdueCount
 	return summary
-}
-
-// ListQueue returns a page of the queue as viewer sees it.
-func (v *View) ListQueue(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.ListQueueResponse {
-	groups, token := readPage(v, queueTable.buildKey(), page, func(caseKey []byte) *hushpb.SenderGroup {
-		first := get[hushpb.Case](v, caseKey)
-		sender := first.GetMessage().GetSender()
-		if isSelf(viewer, sender) {
-			return nil
-		}
-		group := &hushpb.SenderGroup{FirstCase: removeAuditSequences(first), UnresolvedCount: v.getQueueEntry(sender).UnresolvedCount, Standing: v.getStanding(sender)}
-		v.summarizeUnresolvedCases(sender, group)
-		return group
-	})
-	return &hushpb.ListQueueResponse{Groups: groups, NextPageToken: token}
-}
-
-// summarizeUnresolvedCases sets FirstOpenCase and HighestCategory. Within a state, the cases
-// without priority descend by category, so the scan ends at the first of them.
-func (v *View) summarizeUnresolvedCases(sender string, group *hushpb.SenderGroup) {
-	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen} {
-		for _, caseKey := range v.scanPrefix(append(buildSenderPrefix(sender), byte(state))) {
-			unresolved := get[hushpb.Case](v, caseKey)
-			group.HighestCategory = max(group.HighestCategory, unresolved.Category)
-			if state == stateOpen && group.FirstOpenCase == nil {
-				group.FirstOpenCase = removeAuditSequences(unresolved)
-			}
-			if unresolved.Priority == 0 {
-				break
-			}
-		}
-	}
 }
 
 // ListCases returns a page of matching cases as viewer sees them.
@@ -79,25 +43,41 @@ func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequ
 	} else if found := v.findCase(query.identifier); sender == nil && found != nil && !isSelf(viewer, found.Message.GetSender()) {
 		sender = new(found.Message.GetSender()) // It spares a scan of all cases.
 	}
-	prefix := caseTable.buildKey()
-	if sender != nil {
-		prefix = buildSenderPrefix(*sender)
+	filter := newCaseFilter(request.Filter, request.Overdue, nowUnixMs)
+	isMatch := func(candidate *hushpb.Case) bool {
+		return !isSelf(viewer, candidate.Message.GetSender()) && filter.matchCase(candidate) && query.matchCase(candidate, isCaseID)
 	}
+	response := new(hushpb.ListCasesResponse)
+	if sender != nil {
+		response.Cases, response.NextPageToken = v.listSenderCases(*sender, request, isMatch)
+	} else if size := int(request.Page.Size); !isCaseID || FingerprintPattern.MatchString(query.identifier) {
+		ranges := filter.listRanges(request.State, caseTable.buildKey(request.Page.Token))
+		if response.Cases = v.findCases(ranges, filter.category, size+1, isMatch); len(response.Cases) > size {
+			response.Cases, response.NextPageToken = response.Cases[:size], buildCaseKey(response.Cases[size])[1:]
+		}
+	}
+	for _, listed := range response.Cases {
+		removeAuditSequences(listed)
+	}
+	return response
+}
+
+func (v *View) listSenderCases(sender string, request *hushpb.ListCasesRequest, isMatch func(*hushpb.Case) bool) ([]*hushpb.Case, []byte) {
+	prefix := buildSenderPrefix(sender)
 	if request.State != hushpb.CaseState_CASE_STATE_UNSPECIFIED {
 		prefix = append(prefix, byte(request.State))
 	}
-	cases, token := readPage(v, prefix, request.Page, func(value []byte) *hushpb.Case {
-		if sender != nil {
-			value = v.getBytes(value)
+	return readPage(v, prefix, request.Page, func(caseKey []byte) *hushpb.Case {
+		if candidate := decode[hushpb.Case](v, v.getBytes(caseKey)); isMatch(candidate) {
+			return candidate
 		}
-		candidate := decode[hushpb.Case](v, value)
-		isOverdue := candidate.State != stateClosed && candidate.DueUnixMs < nowUnixMs
-		if isSelf(viewer, candidate.Message.GetSender()) || request.Overdue && !isOverdue || !query.matchCase(candidate, isCaseID) {
-			return nil
-		}
-		return removeAuditSequences(candidate)
+		return nil
 	})
-	return &hushpb.ListCasesResponse{Cases: cases, NextPageToken: token}
+}
+
+// FindClaim returns the current claim on sender, or nil.
+func (v *View) FindClaim(sender string, nowUnixMs uint64) *hushpb.Claim {
+	return v.mapClaims(nowUnixMs)[sender]
 }
 
 // GetCase returns a case with its evidence and history.

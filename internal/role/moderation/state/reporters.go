@@ -1,6 +1,8 @@
 package state
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 )
@@ -32,8 +34,9 @@ func (v *View) isReporterResolved(c *hushpb.Case, reporter *hushpb.CaseReporter,
 func (t *transaction) addLateReporter(closed *hushpb.Case, report *hushpb.FiledReport) {
 	// A report with a stored answer is filed again after a change of leader, and was counted before.
 	if t.command.Version >= 3 && t.findStoredAnswer(report.Reporter) == nil {
-		closed.ReportCount++
-		t.replaceCase(closed, closed)
+		updated := proto.CloneOf(closed)
+		updated.ReportCount++
+		t.replaceCase(closed, updated)
 	}
 	if t.addReporter(formatReviewID(closed), report.Reporter) {
 		t.putDelivery(&hushpb.ResolutionDelivery{

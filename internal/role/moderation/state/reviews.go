@@ -59,10 +59,11 @@ func (t *transaction) scheduleRepeatReview(closed *hushpb.Case, report *hushpb.F
 	if !t.addReporter(formatReviewID(next), report.Reporter) {
 		return
 	}
-	closed.ReportCount++
-	t.recordWrittenTime(closed, report)
-	t.replaceCase(closed, closed)
-	if key := buildRepeatKey(closed); t.getBytes(key) == nil {
+	updated := proto.CloneOf(closed)
+	updated.ReportCount++
+	t.recordWrittenTime(updated, report)
+	t.replaceCase(closed, updated)
+	if key := buildRepeatKey(updated); t.getBytes(key) == nil {
 		t.putMessage(key, next)
 	}
 }

@@ -36,7 +36,7 @@ func (m *testMachine) runDueTimers() {
 
 func (m *testMachine) expectQueue(caseNumbers ...int) {
 	m.t.Helper()
-	groups := queryView(m, func(view *View) *hushpb.ListQueueResponse { return view.ListQueue(senior, fullPage) }).Groups
+	groups := queryView(m, func(view *View) *hushpb.ListQueueResponse { return view.ListQueue(senior, fullPage, nil, m.nowUnixMs) }).Groups
 	if !slices.EqualFunc(groups, caseNumbers, func(group *hushpb.SenderGroup, number int) bool { return group.FirstCase.Id == buildCaseID(number) }) {
 		m.t.Fatalf("queue is %v, expected the cases %v", groups, caseNumbers)
 	}

@@ -37,6 +37,10 @@ type transaction struct {
 	command *hushpb.ModerationCommand
 	// output is what an accepted command returns to its proposer.
 	output []byte
+	// hasIndexes is true once the tables have indexedVersion.
+	hasIndexes bool
+	// countDeltas holds the unwritten changes of countCase, by key.
+	countDeltas map[string]counts
 }
 
 // Apply implements pebblestate.Config.Apply. ParseResult decodes the result.
@@ -49,7 +53,8 @@ func (m Machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []
 		return nil, fmt.Errorf("moderation command of version %d is unknown to this program, which has version %d", command.Version, Version)
 	}
 	err = kv.Write(batch, func(writer kv.Writer) {
-		t := &transaction{View: newView(writer.Reader), Machine: m, writer: writer, command: command}
+		t := &transaction{View: newView(writer.Reader), Machine: m, writer: writer, command: command, countDeltas: map[string]counts{}}
+		defer t.flushCounts()
 		t.migrateTables()
 		requestKey := requestTable.buildKey(command.RequestId)
 		if result = t.getBytes(requestKey); result != nil {
@@ -100,6 +105,10 @@ func (t *transaction) executeCommand() error {
 		}
 	case *hushpb.ModerationCommand_TakeAction:
 		return t.takeAction(command.TakeAction)
+	case *hushpb.ModerationCommand_ClaimCase_:
+		t.claimCase(command.ClaimCase.CaseIds)
+	case *hushpb.ModerationCommand_RenewClaim:
+		t.renewClaim(command.RenewClaim)
 	case *hushpb.ModerationCommand_CreateInvite:
 		t.createInvite(command.CreateInvite)
 	case *hushpb.ModerationCommand_RevokeInvite:

@@ -46,7 +46,7 @@ const (
 	evidenceTable   table = 'v' // message round, case ID -> CaseDetail with commitments and report
 	senderCaseTable table = 's' // sender, 0, urgency -> key in caseTable
 	senderTable     table = 'g' // sender -> SenderQueueEntry
-	queueTable      table = 'q' // urgency of a sender's first unresolved case -> key in caseTable
+	queueTable      table = 'q' // urgency of a sender's first unresolved case -> key in caseTable, category
 	repeatTable     table = 'w' // earliest start, case ID -> Case with the ID and due time of a repeat review
 	tokenTable      table = 't' // expiry, tag of a spent priority token -> ()
 	reporterTable   table = 'r' // review ID, answer secret -> CaseReporter
@@ -80,13 +80,19 @@ type View struct {
 	Totals *hushpb.ModerationTotals
 
 	reader *kv.Reader
+	// source lets a query read in parallel. It is nil in a transaction.
+	source pebble.Reader
 	// prefetched holds current values, and nil for an absent key. Each write removes the keys that it affects.
 	prefetched map[string][]byte
 }
 
 // Read calls read with a view of source. If it returns an error, whatever read obtained is invalid.
 func Read(source pebble.Reader, read func(*View)) error {
-	return kv.Read(source, func(reader *kv.Reader) { read(newView(reader)) })
+	return kv.Read(source, func(reader *kv.Reader) {
+		view := newView(reader)
+		view.source = source
+		read(view)
+	})
 }
 
 func newView(reader *kv.Reader) *View {

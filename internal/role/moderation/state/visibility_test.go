@@ -43,7 +43,7 @@ func TestResponsesAreIndependentOfCasesAboutTheViewer(t *testing.T) {
 				t.Errorf("the interval of case 1 has %d verified reports, expected 2", count)
 			}
 			responses := []proto.Message{
-				detail, chart, view.Summarize(viewer, m.nowUnixMs+reviewMs-caseCount*minuteMs), view.ListQueue(viewer, fullPage),
+				detail, chart, view.Summarize(viewer, m.nowUnixMs+reviewMs-caseCount*minuteMs), view.ListQueue(viewer, fullPage, nil, m.nowUnixMs),
 				view.ListCases(viewer, &hushpb.ListCasesRequest{Page: fullPage}, 0), view.ListAudit(viewer, fullPage),
 			}
 			for _, sequence := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, math.MaxUint64 - 1} { // A caller can construct any token.

@@ -52,7 +52,7 @@ export function canActOnCase(action, listed) {
  */
 export function renderActionButton(action, findTarget) {
   const target = findTarget();
-  const attributes = { key: action, class: action === 'suspend' ? 'button danger' : 'button' };
+  const attributes = { key: action, 'data-action': action, class: action === 'suspend' ? 'button danger' : 'button' };
   return target && renderButton(formatAction(action), () => openActionDialog(action, target, findTarget), attributes);
 }
 

@@ -9,7 +9,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /** @typedef {{name: string, member: string, senior: boolean}} Moderator */
 /**
  * @typedef {{
- *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64, contact: string, lacks_witness: boolean,
+ *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64, contact: string, lacks_witness: boolean, claim: Claim | null,
  *   escalated_count: Uint64, open_count: Uint64, closed_count: Uint64, overdue_count: Uint64, member_count: Uint64,
  * }} Summary
  */
@@ -38,11 +38,23 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /** @typedef {Pick<Case, 'id' | 'state' | 'category' | 'priority' | 'reopen_count'>} ExpectedCase */
 /** @typedef {{suspended: boolean, changed_unix_ms: Uint64, warned_unix_ms: Uint64} | null} Standing */
 /** @typedef {{franking_key: Bytes, root: Bytes, signature: Bytes}} Commitment */
-/** @typedef {{first_case: Case, first_open_case: Case | null, highest_category: number, unresolved_count: Uint64, standing: Standing}} SenderGroup */
+/**
+ * @typedef {{
+ *   first_case: Case, first_open_case: Case | null, highest_category: number, unresolved_count: Uint64, standing: Standing,
+ *   claim: Claim | null,
+ * }} SenderGroup
+ */
 /** @typedef {{sequence: Uint64, unix_ms: Uint64, moderator: string, action: string, target: string, member: string, note: string, reason: number}} AuditEntry */
-/** @typedef {{case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[], invite: Invite | null, senior_ruling: boolean}} CaseDetail */
+/**
+ * @typedef {{
+ *   case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[], invite: Invite | null, senior_ruling: boolean,
+ *   claim: Claim | null,
+ * }} CaseDetail
+ */
 /** @typedef {{member: string, standing: Standing, suspension: AuditEntry | null, invite: Invite | null, senior_ruling: boolean}} SuspendedMember */
-/** @typedef {{sender?: string, state?: string, overdue?: boolean, query?: string}} CaseFilter */
+/** @typedef {{category?: number, min_age_seconds?: number, max_age_seconds?: number}} CaseFilter */
+/** @typedef {{sender?: string, state?: string, overdue?: boolean, query?: string, filter?: CaseFilter}} CaseQuery */
+/** @typedef {{case_id: string, sender: string, moderator: string, expires_unix_ms: Uint64}} Claim */
 /** @typedef {{start_unix_ms: Uint64, counts: Uint64[]}} IntakeInterval */
 /** @typedef {{verdict: number, message: ReportedMessage | null, commitments: Commitment[]}} Verification */
 /**
@@ -56,8 +68,11 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  * The parameters and the result of each method.
  * @typedef {{
  *   getSummary: [{}, Summary],
- *   listQueue: [Page, Paged & {groups: SenderGroup[]}],
- *   listCases: [CaseFilter & {page: Page}, Paged & {cases: Case[]}],
+ *   listQueue: [Page & {filter: CaseFilter}, Paged & {groups: SenderGroup[]}],
+ *   claimCase: [{filter: CaseFilter, skipped_case_ids: string[]}, Claim],
+ *   renewClaim: [{id: string}, Claim],
+ *   releaseClaim: [{}, {}],
+ *   listCases: [CaseQuery & {page: Page}, Paged & {cases: Case[]}],
  *   getCase: [{id: string}, CaseDetail],
  *   getCaseFile: [{id: string, is_preview: boolean}, CaseFile],
  *   takeAction: [{action: string, case_ids?: string[], expected_cases?: ExpectedCase[], member?: string,

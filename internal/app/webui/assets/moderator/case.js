@@ -10,6 +10,7 @@ import { h } from '../shared/vendor/preact.js';
 import { canActOnCase, isSenior, renderActionButton } from './actions.js';
 import { callMethod } from './api.js';
 import { renderAttachmentFiles, selectAttachment } from './attachment.js';
+import { isOthersClaim, renderClaim } from './claims.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
 import { renderAdmittingInvite } from './invites.js';
 import {
@@ -72,7 +73,7 @@ export function renderSelectedCase(rows) {
   const pagerControls = senderCases.renderControls();
   return h('article', { key: selected.id, class: 'card stack case' },
     h('div', { class: 'row wrap' }, h('h2', { class: 'grow', tabIndex: -1 }, `Reported ${getKindLabel(message).toLowerCase()}`),
-      renderCaseBadges(selected)),
+      renderCaseBadges(selected), renderClaim(detail.claim)),
     h('div', { class: 'stack compact case-actions' },
       renderDefinitions([['Sender', [renderSender(message), ' ', renderStanding(standing)]]]),
       renderActions(detail)),
@@ -125,6 +126,7 @@ function findTarget(action, caseId, isOnMember) {
   const { case: selected, standing, invite } = detail;
   const target = { member: selected.message.sender, standing, invite };
   if (isOnMember) return action === getMemberAction(detail) ? { ...target, closedCaseId: caseId } : undefined;
+  if (isOthersClaim(detail.claim) && !isSenior()) return undefined;
   // Closing a batch of open cases must not include an escalated one.
   const otherCases = senderCases.items?.filter(({ id, state }) => id !== caseId &&
     (state === 'CASE_STATE_OPEN' || state === selected.state));

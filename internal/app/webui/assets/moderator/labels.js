@@ -10,7 +10,7 @@ import { getCurrentTime, openView } from './store.js';
 /** @import { Case, ReportedAttachment, ReportedMessage, Standing } from './api.js' */
 
 /** @type {Record<number, [string, Tone]>} By reportwire.Category. */
-const categories = { 1: ['Other', 'neutral'], 2: ['Spam', 'neutral'], 3: ['Harassment', 'warning'], 4: ['Threat', 'danger'] };
+export const categories = { 1: ['Other', 'neutral'], 2: ['Spam', 'neutral'], 3: ['Harassment', 'warning'], 4: ['Threat', 'danger'] };
 /** @type {Record<number, string>} By TakeActionRequest.reason. */
 export const reasonLabels = { 0: 'Breaking this network’s rules', 2: 'Spam', 3: 'Harassment', 4: 'Threats' };
 /** By reportwire.Resolution. */

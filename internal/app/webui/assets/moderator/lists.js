@@ -7,16 +7,18 @@ import { h } from '../shared/vendor/preact.js';
 import { isSenior } from './actions.js';
 import { callMethod } from './api.js';
 import { getSelectedCase, loadSelectedCase, renderSelectedCase, selectCase } from './case.js';
+import { renderClaim, renderClaimControls } from './claims.js';
+import { getCaseFilter, hasCaseFilter, renderCaseFilters } from './filters.js';
 import {
   formatCount, formatTimeDistance, isClosed, renderCaseBadges, renderExcerpt, renderHigherCategory, renderSender, renderStanding,
 } from './labels.js';
 import { describeLoading, Pager, renderFilters } from './pager.js';
 import { openView, state } from './store.js';
 /** @import { Content } from '../shared/vendor/preact.js' */
-/** @import { Case, CaseFilter, SenderGroup } from './api.js' */
+/** @import { Case, CaseQuery, SenderGroup } from './api.js' */
 /** @import { View } from './store.js' */
 
-/** @type {Record<string, CaseFilter>} */
+/** @type {Record<string, CaseQuery>} */
 const filters = {
   All: {},
   Open: { state: 'CASE_STATE_OPEN' },
@@ -25,8 +27,10 @@ const filters = {
   Closed: { state: 'CASE_STATE_CLOSED' },
 };
 
-const queue = new Pager('queue', () => ({}), (_, page) => callMethod('listQueue', page), (response) => response.groups);
-const cases = new Pager('cases', () => ({ query: state.route.query, ...filters[state.route.filterName ?? 'All'] }),
+const queue = new Pager('queue', getCaseFilter, (filter, page) => callMethod('listQueue', { ...page, filter }),
+  (response) => response.groups);
+const cases = new Pager('cases',
+  () => ({ query: state.route.query, filter: getCaseFilter(), ...filters[state.route.filterName ?? 'All'] }),
   (filter, page) => callMethod('listCases', { ...filter, page }), (response) => response.cases);
 
 /** The counts of cases at the last poll of casesView. */
@@ -37,9 +41,13 @@ export const queueView = {
   title: 'Queue',
   icon: 'inbox',
   pollData: () => queue.loadPage().then(() => loadSelectedCase(listQueueRows)),
-  renderControls: () => h('small', {}, 'One row for each sender, most urgent first.'),
-  renderContent: () => [renderTotals(),
-    renderColumns(listQueueRows(), 'No case is waiting.', queue.renderControls({ caseId: undefined }), queue.items)],
+  renderControls: renderClaimControls,
+  renderContent: () => [
+    renderTotals(),
+    h('div', { class: 'filters' }, h('small', {}, 'One row for each sender, most urgent first.'), renderCaseFilters()),
+    renderColumns(listQueueRows(), hasCaseFilter() ? 'No case matches.' : 'No case is waiting.',
+      queue.renderControls({ caseId: undefined }), queue.items),
+  ],
 };
 
 /** @type {View} A search can scan every case, so it is repeated only on request. */
@@ -54,7 +62,7 @@ export const casesView = {
     await loadSelectedCase(listCaseRows);
   },
   renderContent: () => [
-    renderFilters('Text, sender or case ID', Object.keys(filters)),
+    renderFilters('Text, sender or case ID', Object.keys(filters), renderCaseFilters),
     renderColumns(listCaseRows(), 'No case matches.', cases.renderControls({ caseId: undefined })),
   ],
 };
@@ -111,7 +119,7 @@ function renderRow(listed, group) {
   return h('li', { key: listed.id }, renderButton([
     h('span', { class: 'row wrap' },
       renderCaseBadges(listed), group && renderHigherCategory(listed, group.highest_category), renderStanding(group?.standing),
-      h('span', { class: 'grow' }), group && h('small', {}, formatCount(group.unresolved_count, 'case'))),
+      renderClaim(group?.claim), h('span', { class: 'grow' }), group && h('small', {}, formatCount(group.unresolved_count, 'case'))),
     h('strong', { class: 'truncate' }, renderExcerpt(listed.message)),
     h('small', { class: 'truncate' }, renderSender(listed.message)),
     h('small', {}, `${formatTimeDistance(listed.reported_unix_ms)} ago`,

@@ -6,10 +6,12 @@ import { renderPage, startPage } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { moderatorsView } from './access.js';
 import { auditView } from './audit.js';
+import { renewClaim } from './claims.js';
 import { intakeView } from './intake.js';
 import { invitesView } from './invites.js';
 import { formatCount, formatTimeDistance } from './labels.js';
 import { casesView, openFilteredCases, queueView } from './lists.js';
+import { handleShortcut, renderShortcutsButton } from './shortcuts.js';
 import { getCurrentTime, getView, openView, pollState, state } from './store.js';
 import { suspendedView } from './suspended.js';
 import { verifyView } from './verify.js';
@@ -30,6 +32,7 @@ function renderContent() {
       h('nav', { 'aria-label': 'Console' },
         views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView({ viewTitle: item.title }),
           { class: 'row', 'aria-current': item === view || undefined }))),
+      renderShortcutsButton(),
       summary && h('small', {}, 'Signed in as ', h('strong', {}, summary.moderator.name))),
     view && h('main', { key: state.visitCount, class: 'stack' },
       h('div', { class: 'row wrap title-row' }, h('h1', { class: 'grow', tabIndex: -1 }, view.title), summary && view.renderControls?.()),
@@ -60,4 +63,5 @@ state.views = [queueView, casesView, suspendedView, intakeView, auditView, invit
 startPage({ renderContent, describeError });
 renderPage();
 void pollState();
-setInterval(pollState, pollIntervalMs);
+setInterval(() => pollState().then(renewClaim), pollIntervalMs);
+addEventListener('keydown', handleShortcut);

@@ -91,8 +91,9 @@ export class Pager {
  * Edits the route's query and filterName.
  * @param {string} queryLabel
  * @param {string[]} [filterNames] The first must be 'All'.
+ * @param {(applyFilter: (changes: Partial<Route>) => unknown) => Content} [renderOtherFilters]
  */
-export function renderFilters(queryLabel, filterNames) {
+export function renderFilters(queryLabel, filterNames, renderOtherFilters) {
   /** @param {Partial<Route>} changes The query is always the one in the field. */
   const applyFilter = (changes) => {
     const query = /** @type {HTMLInputElement} */ (document.querySelector('.filters [name="query"]')).value.trim();
@@ -102,7 +103,8 @@ export function renderFilters(queryLabel, filterNames) {
     renderForm({ submitLabel: 'Search', isInline: true, onSubmit: () => applyFilter({}) },
       renderField(queryLabel, { name: 'query', type: 'search', defaultValue: state.route.query ?? '' })),
     filterNames && renderSelect('State', state.route.filterName ?? 'All', filterNames.map((name) => [name, name]),
-      (filterName) => applyFilter({ filterName })));
+      (filterName) => applyFilter({ filterName })),
+    renderOtherFilters?.(applyFilter));
 }
 
 /** Returns the text of a list that has no response. */

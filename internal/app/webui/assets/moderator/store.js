@@ -24,6 +24,8 @@ import { callMethod } from './api.js';
  * @property {string} viewTitle
  * @property {string} [query]
  * @property {string} [filterName]
+ * @property {string} [category] A reportwire.Category in decimal, or '0'.
+ * @property {string} [age] The name of a filter by age.
  * @property {string} [caseId] undefined selects the list's first case, and '' selects none.
  * @property {Record<string, number>} [pageIndexes] The current page of each list.
  */

@@ -1,0 +1,73 @@
+package browsertest
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/modapi"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func (p *reportingPair) addModerator(moderator *hushpb.Moderator) *modclient.Client {
+	credential := testutil.RequireValue(p.console.AddModerator(p.t.Context(), moderator)).Credential
+	console := testutil.RequireValue(modclient.New(testutil.RequireValue(modclient.ParseCredential(credential))))
+	p.t.Cleanup(func() { console.Close() })
+	return console
+}
+
+func (b *tab) pressKeys(keys string) {
+	b.t.Helper()
+	b.runActions(chromedp.KeyEvent(keys))
+}
+
+// TestModeratorsTools runs its steps on one network, each on the state that the last one left.
+func TestModeratorsTools(t *testing.T) {
+	pair := startReportingPair(t)
+	pair.reportTexts(client.CategorySpam, "First offer", "Second offer", "Third offer")
+	page := openTab(t, webui.ModeratorPage, modapi.New(pair.addModerator(&hushpb.Moderator{Name: "reviewer", Senior: true})))
+	checkClaimsAndShortcuts(pair, page)
+}
+
+func checkClaimsAndShortcuts(pair *reportingPair, page *tab) {
+	ctx, colleague := pair.t.Context(), pair.addModerator(&hushpb.Moderator{Name: "colleague"})
+	testutil.RequireValue(colleague.ClaimCase(ctx, new(hushpb.ClaimCaseRequest)))
+	page.waitForText(".case-row", "Claimed by colleague")
+	page.pressKeys("n")
+	page.waitForText(".toast", "No case is free")
+	testutil.RequireValue(colleague.ReleaseClaim(ctx, nil))
+
+	page.selectOption("Category", "4")
+	page.waitForText(".case-list", "No case matches")
+	page.selectOption("Category", "2")
+	page.selectOption("Waiting for", "Over 1 day")
+	page.waitForText(".case-list", "No case matches")
+	page.selectOption("Waiting for", "Under 1 hour")
+	page.clickControls("Claim next case")
+	page.waitForText(".case", "Claimed by you")
+	page.checkScreen("console-claim")
+	if claim := testutil.RequireValue(colleague.ClaimCase(ctx, new(hushpb.ClaimCaseRequest))); claim.CaseId != "" {
+		pair.t.Errorf("the colleague also got %v", claim)
+	}
+
+	page.pressKeys("d")
+	page.waitForText("dialog h2", "Dismiss")
+	page.pressKeys("no sense")
+	page.waitUntil("findField('Note').value.endsWith('no sense') && " +
+		"document.activeElement.dispatchEvent(new KeyboardEvent('keydown', {key: 'Enter', ctrlKey: true, bubbles: true}))")
+	page.waitUntil("!document.querySelector('dialog') && hasText('.case-row', '2 cases') && !hasText('.case-row', 'Claimed')")
+	page.pressKeys("n")
+	page.waitForText(".case-row", "Claimed by you")
+	page.waitUntil("document.activeElement.matches('.case h2')")
+	page.pressKeys("x")
+	page.waitUntil("!hasText('.case-row', 'Claimed')")
+
+	page.clickControls("Cases")
+	page.waitUntil("Boolean(document.querySelector('.case-list li:first-child [aria-current]')) && document.querySelectorAll('.case-row').length === 3")
+	page.pressKeys("j")
+	page.waitUntil("Boolean(document.querySelector('.case-list li:nth-child(2) [aria-current]'))")
+}
