@@ -1,0 +1,128 @@
+package photo_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"image"
+	"image/color"
+	"image/draw"
+	"image/jpeg"
+	"image/png"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/client/photo"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/media"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func encodeJPEG(pixels image.Image) []byte {
+	var encoded bytes.Buffer
+	testutil.PanicOnError(jpeg.Encode(&encoded, pixels, nil))
+	return encoded.Bytes()
+}
+
+func encodePNG(pixels image.Image) []byte {
+	var encoded bytes.Buffer
+	testutil.PanicOnError(png.Encode(&encoded, pixels))
+	return encoded.Bytes()
+}
+
+func generateNoise(width, height int) image.Image {
+	pixels := image.NewGray(image.Rect(0, 0, width, height))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(pixels.Pix) // It never fails.
+	return pixels
+}
+
+// addExif inserts an orientation, followed by a text that stands for a location.
+func addExif(encoded []byte, orientation byte) []byte {
+	exif := slices.Concat([]byte("Exif\x00\x00MM\x00\x2a\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00"),
+		[]byte{orientation}, make([]byte, 6), []byte("4 Elm Street"))
+	return slices.Concat(encoded[:2], []byte{0xff, 0xe1, 0, byte(len(exif) + 2)}, exif, encoded[2:])
+}
+
+func TestPrepareAppliesTheOrientationAndRemovesTheMetadata(t *testing.T) {
+	stored := image.NewGray(image.Rect(0, 0, 64, 32))
+	draw.Draw(stored, image.Rect(0, 0, 16, 8), image.White, image.Point{}, draw.Src)
+	// Exif names the sides at which a viewer shows the first row and the first column. This is their corner, as a placeholder's pixel.
+	for orientation, expectedIndex := range map[byte]int{0: 0, 1: 0, 2: 3, 3: 15, 4: 12, 5: 0, 6: 3, 7: 15, 8: 12, 9: 0} {
+		file := testutil.RequireValue(photo.Prepare(addExif(encodeJPEG(stored), orientation)))
+		expectedSize := image.Pt(64, 32)
+		if orientation >= 5 && orientation <= 8 {
+			expectedSize = image.Pt(32, 64)
+		}
+		if index := slices.Index(file.Placeholder, slices.Max(file.Placeholder)) / 3; index != expectedIndex {
+			t.Errorf("orientation %d: the white pixel has the index %d, expected %d", orientation, index, expectedIndex)
+		}
+		for _, encoded := range [][]byte{file.Data, file.Preview} {
+			decoded := testutil.RequireValue(jpeg.Decode(bytes.NewReader(encoded)))
+			corner, _, _, _ := decoded.At(expectedIndex%4/3*(expectedSize.X-1), expectedIndex/12*(expectedSize.Y-1)).RGBA()
+			if err := media.CheckRendition(franking.MediaJPEG, encoded); err != nil || bytes.Contains(encoded, []byte("Elm")) ||
+				decoded.Bounds().Max != expectedSize || corner < 0xf000 {
+				t.Errorf("orientation %d: a rendition has the size %v, the corner %#x and the error %v", orientation, decoded.Bounds().Max, corner, err)
+			}
+		}
+	}
+}
+
+func TestPrepareFitsAnyImageInTheTargets(t *testing.T) {
+	webp := testutil.RequireValue(base64.StdEncoding.DecodeString("UklGRhoAAABXRUJQVlA4TA0AAAAvAAAAEAcQERGIiP4HAA=="))
+	for name, encoded := range map[string][]byte{
+		"noise": encodeJPEG(generateNoise(900, 700)), "one row": encodePNG(generateNoise(5000, 1)), "one pixel": webp,
+	} {
+		file := testutil.RequireValue(photo.Prepare(encoded))
+		err := errors.Join(media.CheckRendition(franking.MediaJPEG, file.Data), media.CheckRendition(franking.MediaJPEG, file.Preview))
+		if err != nil || len(file.Data) > client.TargetPhotoSize || len(file.Preview) > client.TargetPreviewSize ||
+			len(file.Placeholder) != client.PlaceholderSize || name == "noise" && len(file.Data) < client.TargetPhotoSize*9/10 {
+			t.Errorf("%s: the sizes are %d, %d and %d, and the error is %v", name, len(file.Data), len(file.Preview), len(file.Placeholder), err)
+		}
+	}
+}
+
+// A transparent pixel keeps its color in a PNG, which may be what its author has erased.
+func TestPrepareShowsTransparentPixelsAsWhite(t *testing.T) {
+	erased := image.NewNRGBA(image.Rect(0, 0, 8, 8))
+	erased.SetNRGBA(0, 0, color.NRGBA{R: 255})
+	if file := testutil.RequireValue(photo.Prepare(encodePNG(erased))); slices.Min(file.Placeholder) != 255 {
+		t.Errorf("the placeholder is %v, expected white", file.Placeholder)
+	}
+}
+
+func TestPrepareJudgesTheTypeByContent(t *testing.T) {
+	bomb, valid := encodePNG(generateNoise(1, 1)), encodeJPEG(generateNoise(64, 64))
+	copy(bomb[16:], "\x00\x01\x00\x00\x00\x01\x00\x00")
+	binary.BigEndian.PutUint32(bomb[29:], crc32.ChecksumIEEE(bomb[12:29]))
+	for encoded, expected := range map[string]error{
+		"":                             photo.ErrNotPhoto,
+		"%PDF-1.7":                     photo.ErrNotPhoto,
+		"GIF89a\x01\x00\x01\x00":       photo.ErrNotPhoto,
+		"\x00\x00\x00\x18ftypmp42":     photo.ErrNotPhoto,
+		"\x00\x00\x00\x18ftypheic\x00": photo.ErrUnsupportedFormat,
+		"\x00\x00\x00\x1cftypavif":     photo.ErrUnsupportedFormat,
+		"II*\x00\x08":                  photo.ErrUnsupportedFormat,
+		string(bomb):                   client.ErrFileTooLarge,
+		string(valid[:10]):             client.ErrInvalidArgument,
+		string(valid[:len(valid)/2]):   client.ErrInvalidArgument,
+	} {
+		if _, err := photo.Prepare([]byte(encoded)); !errors.Is(err, expected) {
+			t.Errorf("the error for %.16q is %v, expected %v", encoded, err, expected)
+		}
+	}
+}
+
+func TestWebAppLinksNoImageDecoder(t *testing.T) {
+	list := exec.Command("go", "list", "-deps", "hushmarket.example/hush/cmd/hush-worker")
+	list.Env = append(list.Environ(), "GOOS=js", "GOARCH=wasm")
+	packages := strings.Fields(string(testutil.RequireValue(list.Output())))
+	if !slices.Contains(packages, "hushmarket.example/hush/client") || slices.Contains(packages, "image/jpeg") {
+		t.Fatalf("the dependencies are %q, expected the client and no image/jpeg", packages)
+	}
+}
