@@ -30,6 +30,9 @@ func (c *Client) ForwardFile(messageID, conversationID, caption string) (Message
 		if err != nil {
 			return nil, err
 		}
+		if message.IsDeleted() {
+			return nil, fmt.Errorf("%w: the message is deleted for everyone", ErrNotAllowed)
+		}
 		plaintexts := c.files.LoadPlaintexts(message.FileID)
 		for index, described := range schema.ListRenditions(message.Content.Attachment) {
 			if described.Size != 0 && plaintexts[index] == nil {
@@ -57,7 +60,7 @@ func (c *Client) getAttachment(messageID string) (*schema.Message, *schema.File,
 	if err != nil {
 		return nil, nil, err
 	}
-	if file := c.files.FindFile(message.FileID); file != nil {
+	if file := c.files.FindFile(message.FileID); file != nil && !(message.IsDeleted() && message.Author == c.env.Profile.MemberKey) {
 		return message, file, nil
 	}
 	return nil, nil, fmt.Errorf("the file of message %.40q %w", messageID, ErrNotFound)
@@ -104,6 +107,7 @@ func (c *Client) WaitFile(ctx context.Context, messageID string) ([]byte, error)
 }
 
 // ReadFile returns the file of a message, or ErrNotFound until it is downloaded. It matches the digest in the franked message.
+// After a deletion for everyone, it returns an incoming file until that can no longer be reported. Show it only for a report.
 func (c *Client) ReadFile(messageID string) ([]byte, error) {
 	return c.readRendition(messageID, schema.RenditionFile)
 }

@@ -131,6 +131,38 @@ func TestFileIsErasedWithItsMessage(t *testing.T) {
 	}
 }
 
+func TestDeletionForEveryoneHidesAFileAndKeepsItForAReport(t *testing.T) {
+	s, alice, bob, _ := newFilePair(t)
+	carol := s.addMember("Carol")
+	id, photo := s.createGroup(alice, bob, carol), generatePhoto(1)
+	carol.isOffline = true
+	sent := bob.sendFile(id, photo, "")
+	s.expectFile(alice, sent, photo)
+	testutil.RequireValue(bob.DeleteForEveryone(sent.ID))
+	s.runUntilIdle()
+	carol.isOffline = false
+	s.runUntilIdle()
+	readCount := s.chunkStore.readCounts[carol]
+	s.runRounds(10)
+	expectEqual(t, "the number of reads after the deletion", s.chunkStore.readCounts[carol], readCount)
+	for _, m := range s.members {
+		expectEqual(t, "the attachment", testutil.RequireValue(m.GetMessage(sent.ID)).Attachment, nil)
+		if getError(m.ForwardFile(sent.ID, id, "")) == nil || getError(m.WaitFile(t.Context(), sent.ID)) == nil {
+			t.Errorf("%s can forward or save the file", m.env.Profile.Name)
+		}
+	}
+
+	s.skipTime(29 * 24 * time.Hour)
+	testutil.RequireValue(alice.SubmitReport(sent.ID, CategoryThreat))
+	s.verifyReport(alice, sent)
+	s.sendCoverUpload(alice)
+	s.expectCopy(photo.Preview, photo.Data)
+	s.skipTime(5 * 24 * time.Hour)
+	s.runRounds(5)
+	expectEqual(t, "the number of stored keys", bob.countFileKeys()+carol.countFileKeys(), 0)
+	expectError(t, getError(alice.ReadFile(sent.ID)), ErrNotFound)
+}
+
 func TestBackupHoldsFilesAndUnfinishedTransfers(t *testing.T) {
 	s, alice, bob, id := newFilePair(t)
 	first, second, unsent := generatePhoto(1), generatePhoto(2), generatePhoto(3)

@@ -19,6 +19,8 @@ const (
 	// With DataLow, a photo within TargetPhotoSize is downloaded in 75 s, and a preview within TargetPreviewSize in 7 s.
 	TargetPhotoSize   = media.TargetPhotoSize
 	TargetPreviewSize = media.TargetPreviewSize
+	// DetailedPhotoSize keeps a full page of 8-point print legible, and takes about 2 minutes.
+	DetailedPhotoSize = media.DetailedPhotoSize
 )
 
 // The causes for which [Client.SendFile] refuses a file. Each wraps [ErrLimitExceeded].

@@ -45,6 +45,15 @@ var unsupportedPattern = regexp.MustCompile(fmt.Sprintf("^(.{8}%x(%x|%x|%x|%x|%x
 // Prepare decodes a JPEG, PNG or WebP image, applies its orientation, and encodes it within [client.TargetPhotoSize], with
 // a preview and a placeholder. The result has only the pixels: no metadata, and no Name. The type is judged by content.
 func Prepare(encoded []byte) (client.PreparedFile, error) {
+	return prepareWithin(encoded, client.TargetPhotoSize)
+}
+
+// PrepareDetailed is [Prepare] within [client.DetailedPhotoSize].
+func PrepareDetailed(encoded []byte) (client.PreparedFile, error) {
+	return prepareWithin(encoded, client.DetailedPhotoSize)
+}
+
+func prepareWithin(encoded []byte, maxSize int) (client.PreparedFile, error) {
 	config, format, err := image.DecodeConfig(bytes.NewReader(encoded))
 	switch _, isKnown := metadataFormats[format]; {
 	case !isKnown && unsupportedPattern.MatchString(fmt.Sprintf("%.12x", encoded)):
@@ -63,7 +72,7 @@ func Prepare(encoded []byte) (client.PreparedFile, error) {
 	}
 	upright := applyOrientation(scaleImage(decoded, fitSize(decoded, maxPhotoPixelCount)), readOrientation(encoded, format))
 	small := scaleImage(upright, fitSize(upright, maxPreviewPixelCount))
-	file := client.PreparedFile{Data: encodeWithin(upright, client.TargetPhotoSize), Preview: encodeWithin(small, client.TargetPreviewSize)}
+	file := client.PreparedFile{Data: encodeWithin(upright, maxSize), Preview: encodeWithin(small, client.TargetPreviewSize)}
 	for index, value := range scaleImage(small, image.Pt(placeholderSide, placeholderSide)).Pix {
 		if index%4 != 3 { // That is the alpha channel.
 			file.Placeholder = append(file.Placeholder, value)

@@ -87,6 +87,13 @@ func TestPrepareFitsAnyImageInTheTargets(t *testing.T) {
 	}
 }
 
+func TestPrepareDetailedUsesMoreBytes(t *testing.T) {
+	size := len(testutil.RequireValue(photo.PrepareDetailed(encodeJPEG(generateNoise(700, 600)))).Data)
+	if size <= client.TargetPhotoSize || size > client.DetailedPhotoSize {
+		t.Errorf("the size is %d, expected %d to %d", size, client.TargetPhotoSize+1, client.DetailedPhotoSize)
+	}
+}
+
 // A transparent pixel keeps its color in a PNG, which may be what its author has erased.
 func TestPrepareShowsTransparentPixelsAsWhite(t *testing.T) {
 	erased := image.NewNRGBA(image.Rect(0, 0, 8, 8))

@@ -32,6 +32,7 @@ func TestScripts(t *testing.T) {
 			"acquire-cluster-slot": acquireClusterSlot, "start-unreplicated-cluster": startUnreplicatedCluster,
 			"capture": captureOutput, "wait-output": waitForOutput, "cmp-report": compareReports,
 			"extract-release": extractRelease, "save-utf16": saveAsUTF16, "save-windows-1252": saveAsWindows1252,
+			"save-photo": savePhoto, "save-zeros": saveZeros,
 		},
 	})
 }

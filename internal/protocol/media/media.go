@@ -17,6 +17,8 @@ const (
 	// TargetPhotoSize and TargetPreviewSize are the byte counts that an encoder should not exceed: 34 and 3 pages.
 	TargetPhotoSize   = 34 * 3072
 	TargetPreviewSize = 3 * 3072
+	// DetailedPhotoSize replaces TargetPhotoSize for small print. It is the most that has the same upload size class: 11 chunks.
+	DetailedPhotoSize = 55 * 3072
 )
 
 // ErrInvalid is wrapped by every error of this package.

@@ -23,8 +23,8 @@ func (t *Table) CheckCanDownload(conversation *schema.Conversation, message *sch
 		return fmt.Errorf("%w: the file's sender is not an accepted contact", schema.ErrNotAllowed)
 	case t.Profile.IsBlocked(message.Author):
 		return fmt.Errorf("%w: the file's sender is blocked", schema.ErrNotAllowed)
-	case !message.IsInHistory():
-		return fmt.Errorf("%w: the file's message is hidden", schema.ErrNotAllowed)
+	case !message.IsInHistory() || message.IsDeleted():
+		return fmt.Errorf("%w: the file's message is collapsed or deleted", schema.ErrNotAllowed)
 	}
 	return nil
 }
@@ -48,7 +48,7 @@ func (t *Table) RequestAutomatically(conversation *schema.Conversation, message 
 // RequestFile requests each rendition of message that is neither held nor invalid.
 func (t *Table) RequestFile(conversation *schema.Conversation, message *schema.Message) error {
 	file := t.FindFile(message.FileID)
-	if file.Renditions[schema.RenditionFile].State == schema.RenditionHeld {
+	if file.Renditions[schema.RenditionFile].State == schema.RenditionHeld && !message.IsDeleted() {
 		return nil
 	}
 	if err := t.CheckCanDownload(conversation, message); err != nil {

@@ -74,7 +74,8 @@ func (t *Table) AwaitsUpload(message *schema.Message) bool {
 
 // HasExpiredChunks reports whether the servers have erased an acknowledged chunk of upload, or replace it if it is sent again.
 func (t *Table) HasExpiredChunks(upload *schema.Upload) bool {
-	return upload.Progress.FirstRound != 0 && upload.Progress.FirstRound+t.Network.CountRounds(directory.ChunkLifetime) < t.Clock.GetCurrentRound()
+	firstRound := upload.Progress.FirstRound
+	return firstRound != 0 && firstRound+t.Network.CountRounds(directory.ChunkLifetime) < t.Clock.GetCurrentRound()
 }
 
 // ListLostUploads returns the files with an unexpired chunk that was stored in rounds.

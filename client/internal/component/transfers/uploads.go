@@ -201,7 +201,7 @@ func (u *Uploads) RepeatLostUploads(rounds schema.RoundRange) {
 	for _, file := range u.files.ListLostUploads(rounds) {
 		file.Upload.Restart()
 		if message := u.messages.FindMessage(file.MessageID); message != nil && !file.IsReportCopy {
-			file.Upload.IsImmediate = message.State != schema.MessageFailed && message.State != schema.MessageCancelled
+			file.Upload.IsImmediate = message.State != schema.MessageFailed && message.State != schema.MessageCancelled && !message.IsDeleted()
 		}
 		u.files.SaveFile(file)
 		u.progress.emitChange(file)

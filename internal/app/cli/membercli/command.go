@@ -49,7 +49,9 @@ type action struct {
 	// readInput gets what the command needs from the terminal or standard input. Unlike run, it is
 	// always called in the user's own process.
 	readInput func(*cobra.Command, []string) (string, error)
-	run       func(*invocation) error
+	// readFile is readInput for a file to send.
+	readFile func(*cobra.Command) (*client.PreparedFile, error)
+	run      func(*invocation) error
 }
 
 func (a action) buildCommand() *cobra.Command {
@@ -103,6 +105,11 @@ func (a action) executeCommand(command *cobra.Command, arguments []string) (err 
 	}
 	if a.readInput != nil {
 		if call.caller.Input, err = a.readInput(command, arguments); err != nil {
+			return err
+		}
+	}
+	if a.readFile != nil {
+		if call.caller.File, err = a.readFile(command); err != nil {
 			return err
 		}
 	}

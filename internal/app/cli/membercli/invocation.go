@@ -44,6 +44,7 @@ type invocation struct {
 // caller is what an action needs from the user's own process.
 type caller struct {
 	Input            string
+	File             *client.PreparedFile
 	WorkingDirectory string
 	// Zone is nil unless the command is forwarded.
 	Zone cli.Zone
@@ -74,6 +75,7 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 	}
 	if i.hasSynced {
 		i.waitIfOneShot(i.FlushContactRepairs)
+		i.waitIfOneShot(i.FlushUploads)
 	}
 	if i.isConnected && errors.Is(i.FlushGroupRepairs(i.ctx), context.DeadlineExceeded) {
 		i.command.PrintErrln("The servers have lost a change of a group, such as a removal. It is repeated the next time this profile is online ('hush run').")

@@ -23,15 +23,17 @@ import (
 const textIndent = "    "
 
 func newSendCommand() *cobra.Command {
-	return action{
-		use:     "send NAME TEXT",
-		short:   "Send a message to a contact or a group; TEXT - reads standard input",
-		example: "send steward \"Meeting at 7\" --wait\nsend steward - < minutes.txt",
+	command := action{
+		use:     "send NAME [TEXT]",
+		short:   "Send a message or a file to a contact or a group; TEXT - reads standard input",
+		example: "send steward \"Meeting at 7\" --wait\nsend steward - < minutes.txt\nsend steward \"The notice\" --file notice.jpg",
 		addFlags: func(flags *pflag.FlagSet) {
 			addWaitFlag(flags)
+			addFileFlags(flags)
 			flags.String("reply-to", "", "`ID` of the message that this one answers")
 		},
-		readInput: readTextArgument,
+		readInput: readCaptionOrText,
+		readFile:  readAttachedFile,
 		run: withConversation(func(i *invocation, conversation client.Conversation) error {
 			if conversation.IsGroup && !conversation.CanSend { // An acceptance or a new role may be waiting.
 				if err := i.Sync(i.connectClient()); err != nil {
@@ -40,9 +42,11 @@ func newSendCommand() *cobra.Command {
 			} else if err := i.checkReinstatement(); err != nil {
 				return err
 			}
-			return i.deliverMessage(i.SendReply(conversation.ID, i.caller.Input, i.getString("reply-to")))
+			return i.deliverMessage(i.sendInput(conversation))
 		}),
 	}.buildCommand()
+	command.Args = cobra.MatchAll(command.Args, validateSendArguments)
+	return command
 }
 
 // readTextArgument returns the second argument, or standard input if that is "-".
@@ -82,6 +86,9 @@ func (i *invocation) waitForMessage(ctx context.Context, messageID string) error
 			if event.Kind == client.EventMessageState && event.Message.ID == messageID && event.Message.State == client.MessageRetrying {
 				i.command.PrintErrln("The message is late, and its state is retrying.")
 				return
+			}
+			if event.Kind == client.EventAttachment && event.Message.ID == messageID && i.explainProblem(event.Message.Attachment) != "" {
+				i.command.PrintErrln(i.explainProblem(event.Message.Attachment))
 			}
 		}
 	})
@@ -223,6 +230,7 @@ func newMessageCommand() *cobra.Command {
 				return i.deliverMessage(i.RetryMessage(i.arguments[0]))
 			},
 		},
+		newSaveAction(),
 		action{use: "cancel ID", short: "Stop sending a message that is not yet delivered", example: "message cancel \"$MESSAGE_ID\"", run: cancelMessage},
 		action{
 			use: "expand ID", short: "Show a message that may have been written during a block", example: "message expand \"$MESSAGE_ID\"",

@@ -79,8 +79,11 @@ func (i *invocation) formatMessageBody(message client.Message) string {
 		addNote("removed by the admin %s", message.RemovedBy.Member)
 	case message.IsDeleted:
 		addNote("deleted for everyone")
-	default:
+	case message.Attachment == nil || message.Text != "":
 		fmt.Fprintf(&body, "%s%s\n", textIndent, safetext.RenderLines(message.Text, textIndent))
+	}
+	if file := message.Attachment; file != nil {
+		addNote("%s of %d bytes, %s: %s", file.Kind, file.Size, file.State, safetext.Escape(file.Name))
 	}
 	if message.EditID != "" {
 		addNote("edited %s", i.caller.Zone.FormatTime(message.EditedAt))

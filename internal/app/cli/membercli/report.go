@@ -51,6 +51,7 @@ func newReportCommand() *cobra.Command {
 			flags.String("category", string(client.CategoryOther), "threat, harassment, spam or other")
 			flags.Int("version", 0, "of an edited message, report version `N`, where 1 is the first")
 			flags.Bool("block", false, "also block the sender")
+			flags.Bool("upload-now", false, "upload your copy of a reported file at once, by which two operators together can identify you")
 			flags.Bool("preview", false, "show what a moderator would see, and send nothing")
 			flags.String("export", "", "write the report to `FILE`, and send nothing")
 			flags.String("proof", "", "write the signed proof of an earlier report's submission and answer to `FILE`")
@@ -59,6 +60,7 @@ func newReportCommand() *cobra.Command {
 	}.buildCommand()
 	command.MarkFlagsMutuallyExclusive("preview", "export", "proof", "wait")
 	command.MarkFlagsMutuallyExclusive("preview", "export", "proof", "block")
+	command.MarkFlagsMutuallyExclusive("preview", "export", "proof", "upload-now")
 	return command
 }
 
@@ -89,13 +91,16 @@ func reportMessage(i *invocation) error {
 		return err
 	}
 	if i.getBool("preview") {
-		return i.printLine(newPreviewView(preview), "A moderator would see only this, and not who reported it:\nSender\t%s\nSent\t%s\nKind\t%s\n%s%s\nYou can report it until %s.",
-			preview.Sender, i.caller.Zone.FormatTime(preview.Time), preview.Kind, textIndent,
+		return i.printLine(newPreviewView(preview), "A moderator would see only this, and not who reported it:\nSender\t%s\nSent\t%s\nKind\t%s\n%s%s%s\nYou can report it until %s.",
+			preview.Sender, i.caller.Zone.FormatTime(preview.Time), preview.Kind, formatReportedFile(preview), textIndent,
 			safetext.RenderLines(strings.TrimPrefix(preview.Name+"\n"+preview.Text, "\n"), textIndent), i.caller.Zone.FormatTime(preview.ReportableUntil))
 	}
 	report, err := i.SubmitReport(messageID, client.Category(strings.ToLower(strings.TrimSpace(i.getString("category")))))
 	if err == nil && i.getBool("block") {
 		err = i.SetBlocked(preview.Sender, true)
+	}
+	if err == nil && i.getBool("upload-now") {
+		err = i.uploadReportCopy(report)
 	}
 	if err == nil {
 		err = i.sendQueued(func(ctx context.Context) error {
@@ -112,7 +117,8 @@ func reportMessage(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	return i.printLine(reportView{report, newPreviewView(report.Preview)}, "Report %s. Follow it with 'hush reports'.", report.State)
+	return i.printLine(reportView{report, newPreviewView(report.Preview)}, "Report %s. Follow it with 'hush reports'.%s",
+		report.State, copyExplanations[report.CopyState])
 }
 
 func (i *invocation) writeEvidence(path string, encoded []byte, err error) error {

@@ -1,0 +1,206 @@
+package membercli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/client/photo"
+	"hushmarket.example/hush/internal/app/safetext"
+)
+
+const (
+	// maxInputSize is that of the largest image that is read.
+	maxInputSize = 64 << 20
+	// saveTimeout covers the largest file on the data setting "low".
+	saveTimeout = time.Hour
+)
+
+func addFileFlags(flags *pflag.FlagSet) {
+	flags.String("file", "", "attach the file at `PATH`, with TEXT as its caption; a photo is scaled and loses its metadata")
+	flags.Bool("detailed", false, "scale a photo less, for small print; it takes longer to download")
+	flags.Bool("original", false, "send an image unchanged, with its metadata")
+}
+
+// readCaptionOrText returns the TEXT of "hush send", which only a file makes optional.
+func readCaptionOrText(command *cobra.Command, arguments []string) (string, error) {
+	if len(arguments) > 1 {
+		return readTextArgument(command, arguments)
+	}
+	return "", nil
+}
+
+// validateSendArguments takes the arguments of "hush send".
+func validateSendArguments(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 1 && !command.Flags().Changed("file") {
+		return errors.New("the argument TEXT is missing")
+	}
+	return nil
+}
+
+// readAttachedFile returns nil without --file.
+func readAttachedFile(command *cobra.Command) (*client.PreparedFile, error) {
+	path, _ := command.Flags().GetString("file")
+	isOriginal, _ := command.Flags().GetBool("original")
+	isDetailed, _ := command.Flags().GetBool("detailed")
+	preparePhoto := photo.Prepare
+	switch {
+	case !command.Flags().Changed("file") && (isOriginal || isDetailed):
+		return nil, errors.New("--original and --detailed need --file")
+	case !command.Flags().Changed("file"):
+		return nil, nil
+	case isOriginal && isDetailed:
+		return nil, errors.New("choose either --original or --detailed")
+	case isDetailed:
+		preparePhoto = photo.PrepareDetailed
+	}
+	input, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	data, err := io.ReadAll(io.LimitReader(input, maxInputSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if !isOriginal && len(data) <= maxInputSize {
+		switch prepared, err := preparePhoto(data); {
+		case err == nil:
+			return &prepared, nil
+		case !errors.Is(err, photo.ErrNotPhoto):
+			return nil, fmt.Errorf("%w\nsave it as a JPEG, or add --original to send it with its metadata, which may include a location", err)
+		}
+	}
+	if len(data) > client.MaxFileSize {
+		return nil, fmt.Errorf("%w: the limit is %d bytes, or %d for a photo", client.ErrFileTooLarge, client.MaxFileSize, maxInputSize)
+	}
+	return &client.PreparedFile{Name: filepath.Base(path), Data: data}, nil
+}
+
+// sendInput queues the text and the file of "hush send".
+func (i *invocation) sendInput(conversation client.Conversation) (client.Message, error) {
+	if i.caller.File == nil {
+		return i.SendReply(conversation.ID, i.caller.Input, i.getString("reply-to"))
+	}
+	if conversation.State == client.ConversationPending { // The acceptance may be waiting.
+		if err := i.Sync(i.connectClient()); err != nil {
+			return client.Message{}, err
+		}
+	}
+	message, err := i.SendFile(conversation.ID, *i.caller.File, i.caller.Input, i.getString("reply-to"))
+	if err == nil && message.Attachment.Kind == client.AttachmentFile {
+		i.command.PrintErrln("The file is sent unchanged. Its name and its metadata may show who made it, and where.")
+	}
+	return message, err
+}
+
+// explainProblem returns "" unless the transfer of attachment, which may be nil, waits.
+func (i *invocation) explainProblem(attachment *client.Attachment) string {
+	switch {
+	case attachment == nil || attachment.Problem == "":
+		return ""
+	case attachment.Problem == client.ProblemBackground:
+		return "Data saver downloads files only in its first minutes online. Choose another data setting to continue."
+	case attachment.Problem == client.ProblemQuota:
+		return "Your upload quota is spent. The upload continues at " + i.caller.Zone.FormatTime(attachment.RetryAt) + "."
+	}
+	return "The servers have no room for files. The next attempt is at " + i.caller.Zone.FormatTime(attachment.RetryAt) + "."
+}
+
+func newSaveAction() action {
+	return action{
+		use: "save ID PATH", short: "Download a message's file, and write it to PATH, which may be a directory",
+		example: "message save \"$MESSAGE_ID\" notice.jpg",
+		addFlags: func(flags *pflag.FlagSet) {
+			timeout := flags.Lookup("timeout")
+			timeout.DefValue = saveTimeout.String()
+			_ = timeout.Value.Set(timeout.DefValue) // It is a duration.
+		},
+		run: saveAttachment,
+	}
+}
+
+func saveAttachment(i *invocation) error {
+	message, err := i.GetMessage(i.arguments[0])
+	if err != nil {
+		return err
+	} else if message.Attachment == nil {
+		return errors.New("the message has no file")
+	}
+	path := i.resolvePath(i.arguments[1])
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		if client.HasProfile(path) { // Some names have a meaning there.
+			return fmt.Errorf("%s holds a profile: choose another directory", path)
+		}
+		path = filepath.Join(path, message.Attachment.Name)
+	}
+	data, err := i.ReadFile(message.ID)
+	if errors.Is(err, client.ErrNotFound) {
+		data, err = i.downloadFile(message.ID)
+	}
+	if err != nil {
+		return err
+	}
+	if err := writeOutputFile(path, data, "this message's file", func(existing io.Reader) bool {
+		content, err := io.ReadAll(io.LimitReader(existing, int64(len(data))+1))
+		return err == nil && bytes.Equal(content, data)
+	}); err != nil {
+		return err
+	}
+	return i.printLine(map[string]any{"path": path, "size": len(data)}, "Saved %s, unencrypted.", safetext.Escape(path))
+}
+
+func (i *invocation) downloadFile(messageID string) ([]byte, error) {
+	if err := i.RequestFile(messageID); err != nil {
+		return nil, err
+	}
+	if message, _ := i.GetMessage(messageID); message.Attachment != nil && message.Attachment.Problem != "" {
+		i.command.PrintErrln(i.explainProblem(message.Attachment))
+	} else if message.Attachment != nil && message.Attachment.SecondsLeft > 0 {
+		i.command.PrintErrf("Downloading. It takes up to about %v, and resumes if you interrupt it.\n",
+			time.Duration(message.Attachment.SecondsLeft)*time.Second)
+	}
+	data, err := i.WaitFile(i.connectClient(), messageID)
+	if message, _ := i.GetMessage(messageID); errors.Is(err, context.DeadlineExceeded) && message.Attachment != nil {
+		i.command.PrintErrf("%d of %d bytes have arrived. Run the command again to continue.\n",
+			message.Attachment.TransferredSize, message.Attachment.Size)
+	}
+	return data, err
+}
+
+// uploadReportCopy implements --upload-now.
+func (i *invocation) uploadReportCopy(report client.Report) error {
+	if report.CopyState == client.CopyMissing {
+		return errors.New("the report is queued, but you have not downloaded its file: run 'hush message save', and then this command again")
+	}
+	if _, err := i.UploadReportCopy(report.ID); err != nil {
+		return fmt.Errorf("the report is queued, but nothing is uploaded: %w", err)
+	}
+	return i.FlushUploads(i.connectClient())
+}
+
+// copyExplanations follow the state of a report.
+var copyExplanations = map[client.CopyState]string{
+	client.CopyMissing: "\nYou have not downloaded the file, so the moderator cannot see it. 'hush message save' changes that.",
+	client.CopyWaiting: "\nYour copy of the file is uploaded in place of a cover upload, which can take days of normal use." +
+		" --upload-now is faster, but lets the entry and moderation together identify you.",
+	client.CopyUploading: "\nThe servers have refused your copy of the file for now. It is sent again while this profile is online.",
+	client.CopyUploaded:  "\nYour copy of the file is uploaded.",
+}
+
+// formatReportedFile returns a line of a report's preview, or "".
+func formatReportedFile(preview client.ReportPreview) string {
+	if preview.AttachmentKind == "" {
+		return ""
+	}
+	return fmt.Sprintf("File\t%s \"%s\" of %d bytes, and your copy of it\n", preview.AttachmentKind, safetext.Escape(preview.FileName), preview.FileSize)
+}
