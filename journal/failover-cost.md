@@ -62,7 +62,7 @@ although its Raft group had already elected a successor. A replica now probes th
 ## Detecting one failure once
 
 `internal/bench/failover` failed about once in 45 runs, with 1.2 s for a link that drops large packets and 1.4 s for a silent worker. It runs in virtual time, so load was not the cause:
-leaders, routes and members' choices are random. Neither failure recurred in the runs below. Traces of the worst runs, with the end of every task and the start of every hedge, showed four causes.
+leaders, routes and members' choices are random. Neither failure recurred in the runs below, but one with 0.84 s and one with 0.90 s for the entry's control leader did, against a limit of 0.8 s. Traces of the worst runs, with the end of every task and the start of every hedge, showed five causes.
 
 | Cause | Change |
 | --- | --- |
@@ -70,6 +70,7 @@ leaders, routes and members' choices are random. Neither failure recurred in the
 | Each pair of nodes found a link that drops large packets by itself, 2 s into the first call that needed it. Rounds rotate over the workers, so some pair was still new 10 s later. If the faulty node kept the roster, that named a healthy worker | Each node sends its two peers a padded probe every 2 s. One that reaches neither asks to be avoided, which moves every caller at once |
 | The spare of a silent worker needs that worker's Peel output, and detected the silence again | A fetch names the candidates that its caller suspects. The spare probes those at once, and 100 ms of silence confirm the report |
 | A link's only measured round trip included its handshake, for up to 10 s. That added 150 ms to the suspicion timeout | A second probe follows the first |
+| A member that returned to its preferred front dropped its pending query, and asked for that row again two rounds later. That added 1 s to whatever the fault cost. Members return 6 to 60 s after they connect, so during these tests | The return waits for the answer, and a new connection asks again at once |
 
 | Fault | Added latency before, s | After |
 | --- | --- | --- |
@@ -80,4 +81,4 @@ leaders, routes and members' choices are random. Neither failure recurred in the
 Rejected on paper: letting a spare compute the Peel task itself, which doubles a hop's heaviest work after a false suspicion.
 
 **What remains.** In one of those 73 runs a front got its first members during the fault. Its route of share workers was new, so that route detected the silent worker after the round had, and added 0.43 s for those members.
-Together with a gap of 0.9 s, that fits the 1.4 s. It is an inference, and such a route still costs its own detection.
+Such a route still costs its own detection. That the two reported failures were a slow failover and a return to a front together is an inference.

@@ -27,9 +27,10 @@ func (t *Tracker) matchTable(table *Table) {
 			}
 		}
 		if w.queue != nil {
-			t.dropRows(w, window, table.round)
+			t.dropRows(w, window, table)
 		}
 	}
+	table.isMatched = true
 }
 
 // matchSegment searches one block of ordinals after another, until a block has no row. A segment at its
@@ -67,11 +68,11 @@ func (t *Tracker) addRow(w *watch, added *row) {
 	}
 }
 
-// dropRows also queues the rows again whose answer is overdue.
-func (t *Tracker) dropRows(w *watch, window *window, round uint64) {
-	segments := window.segments
+// dropRows also queues the rows again whose answer is overdue, or was due on an earlier connection.
+func (t *Tracker) dropRows(w *watch, window *window, table *Table) {
+	segments, round := window.segments, table.round
 	w.queue.rows = slices.DeleteFunc(w.queue.rows, func(r *row) bool {
-		if r.state == rowQueried && r.lastQueryRound+answerTimeoutRounds <= round {
+		if r.state == rowQueried && (!table.isMatched || r.lastQueryRound+answerTimeoutRounds <= round) {
 			r.state = rowQueued
 		}
 		if decided := t.findOutcome(r.round); decided != nil && !decided.isCommitted || r.round+MaxRowAge <= round {

@@ -41,6 +41,22 @@ func TestNewChannelMatchesTheWholeWindow(t *testing.T) {
 	}
 }
 
+func TestUnansweredRowIsSelectedAgainOnANewConnection(t *testing.T) {
+	tracker, channel := NewTracker(nil), new(modelChannel)
+	tracker.AddChannel(channel, false)
+	previous, next := new(Table), new(Table)
+	offerOrdinals(previous, channel, 1, 1, 0)
+	tracker.MatchOffer(previous, true)
+	offerOrdinals(next, channel, 1, 1, 0)
+	tracker.MatchOffer(next, false)
+	for index, expectedCount := range []int{1, 0} {
+		offerOrdinals(next, channel, uint64(index+2), 1)
+		if positions := listSelected(tracker.MatchOffer(next, true)); len(positions) != expectedCount {
+			t.Fatalf("round %d: the selected rows are %v, expected %d", index+2, positions, expectedCount)
+		}
+	}
+}
+
 func TestFullSegmentIsSearchedPastGaps(t *testing.T) {
 	tracker, table, channel := NewTracker(nil), new(Table), new(modelChannel)
 	tracker.AddChannel(channel, false)

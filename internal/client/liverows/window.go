@@ -19,6 +19,8 @@ type Table struct {
 	// round and offerTime are those of the newest offer.
 	round     uint64
 	offerTime time.Time
+	// isMatched is false until the Tracker has had the connection's first offer.
+	isMatched bool
 }
 
 type window struct {

@@ -135,6 +135,7 @@ func (l *Live) returnToPreferredFront(ctx context.Context, current *frontConnect
 	if addresses := l.chooseFronts().addresses; len(addresses) > 0 && addresses[0] != current.address {
 		go func() {
 			if opened, err := l.dialFront(ctx, addresses[:1], ""); err == nil {
+				current.waitForAnswers(l.member.network.RoundInterval)
 				current.closeForSuccessor(opened)
 			}
 		}()

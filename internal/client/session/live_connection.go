@@ -285,6 +285,23 @@ func (f *frontConnection) checkFront() {
 	f.scheduleCheck(round, deadline)
 }
 
+// waitForAnswers returns once no query awaits its answer, or after two round intervals. Every offer has a query, so that time is
+// independent of the member's conversations. It polls, so that the next Hello does not follow the handling of an answer closely.
+func (f *frontConnection) waitForAnswers(roundInterval time.Duration) {
+	hasQuery := func() bool {
+		f.stateMutex.Lock()
+		defer f.stateMutex.Unlock()
+		return len(f.queries) > 0
+	}
+	for deadline := time.Now().Add(2 * roundInterval); time.Now().Before(deadline); time.Sleep(roundInterval / 8) {
+		if !hasQuery() {
+			if time.Sleep(recordHandlingDelay); !hasQuery() {
+				return
+			}
+		}
+	}
+}
+
 func (f *frontConnection) closeForSuccessor(successor *connection) {
 	f.stateMutex.Lock()
 	defer f.stateMutex.Unlock()
