@@ -176,6 +176,11 @@ func TestStaleUploadIsRepeatedUnderANewKey(t *testing.T) {
 }
 
 func TestLostChunksAreUploadedAgain(t *testing.T) {
+	t.Run("with records", func(t *testing.T) { testLostChunks(t, false) })
+	t.Run("alone", func(t *testing.T) { testLostChunks(t, true) })
+}
+
+func testLostChunks(t *testing.T, isChunksOnly bool) {
 	s, alice, bob, id := newFilePair(t)
 	bob.isOffline = true
 	kept, photo := alice.sendFile(id, generatePhoto(1), ""), generatePhoto(2)
@@ -184,7 +189,8 @@ func TestLostChunksAreUploadedAgain(t *testing.T) {
 	lost := alice.sendFile(id, photo, "")
 	s.runUntilIdle()
 	s.chunkStore.loseChunks(lastKeptRound)
-	s.losses = []*hushpb.AcceptedLoss{{FirstRound: lastKeptRound + 1, LastRound: s.round, AnnouncedRound: s.round + 1}}
+	s.losses = []*hushpb.AcceptedLoss{{FirstRound: lastKeptRound + 1, LastRound: s.round, AnnouncedRound: s.round + 1, IsChunksOnly: isChunksOnly}}
+	writeCount := alice.operationCount[onion.OperationWrite]
 	alice.isOffline, bob.isOffline = true, false
 	s.runUntilState(bob, lost, AttachmentUnavailable)
 	expectError(t, getError(bob.ReadFile(lost.ID)), ErrNotFound)
@@ -193,6 +199,25 @@ func TestLostChunksAreUploadedAgain(t *testing.T) {
 	s.expectFile(bob, lost, photo)
 	s.expectFile(bob, kept, generatePhoto(1))
 	expectEqual(t, "the number of upload slots", s.chunkStore.slotCounts[alice], 3*12)
+	expectEqual(t, "the absence of a repeated write", alice.operationCount[onion.OperationWrite] == writeCount, isChunksOnly)
+	expectEqual(t, "the absence of a notice", alice.formatNotices()+bob.formatNotices() == "", isChunksOnly)
+}
+
+// The sender has no reply from the lost rounds, and a restore of every server announces no loss.
+func TestUploadInAnErasedRoundIsRepeatedButNotAfterAShortOutage(t *testing.T) {
+	for outage, expectedSlotCount := range map[time.Duration]int{time.Minute: 4, 20 * time.Second: 2} {
+		s, alice, bob, id := newFilePair(t)
+		voiceNote, backupRound := PreparedFile{Data: []byte("OggS\x00"), Duration: time.Second}, s.round
+		sent := alice.sendFile(id, voiceNote, "")
+		s.round++
+		s.serveUpload(alice)
+		if outage == time.Minute {
+			s.rollBackServers(backupRound)
+		}
+		s.skipTime(outage)
+		s.expectFile(bob, sent, voiceNote)
+		expectEqual(t, "the number of upload slots", s.chunkStore.slotCounts[alice], expectedSlotCount)
+	}
 }
 
 func TestAbsentFileIsRequestedAFewTimesOnly(t *testing.T) {

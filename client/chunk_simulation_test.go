@@ -99,9 +99,11 @@ func (s *simulation) readChunk(m *member, operation onion.Operation) onion.Resul
 	return onion.Result{Kind: onion.ResultAbsent}
 }
 
-// loseChunks erases the chunks that were stored after round.
+// loseChunks erases the chunks that were stored after round. c may be nil.
 func (c *simulatedChunkStore) loseChunks(round uint64) {
-	maps.DeleteFunc(c.chunks, func(_ [onion.AddressSize]byte, chunk storedChunk) bool { return chunk.round > round })
+	if c != nil {
+		maps.DeleteFunc(c.chunks, func(_ [onion.AddressSize]byte, chunk storedChunk) bool { return chunk.round > round })
+	}
 }
 
 func generateBytes(seed byte, size int) []byte {

@@ -81,6 +81,7 @@ func (w *modelWorld) recordCall(err error, format string, arguments ...any) bool
 // modelNetworkActions have no actor, and so wake no device.
 var modelNetworkActions = []string{
 	"run", "settle", "settleAll", "skip", "absence", "outage", "toggleLoss", "copyServers", "rollBackServers", "acceptLoss",
+	"loseChunks",
 }
 
 func (w *modelWorld) applyAction(action modelAction) {
@@ -136,6 +137,10 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.sendMessage(actor, chatID, action.parameter)
 	case "post":
 		w.sendMessage(actor, o.groupID, action.parameter)
+	case "sendFile":
+		w.sendFile(actor, []string{chatID, o.groupID}[action.parameter%2], action.parameter/2)
+	case "loseChunks":
+		w.loseChunks()
 	case "leaveBehind":
 		w.leaveBehind(actor, target, action.parameter)
 	case "backlog": // It exceeds messages.MaxReorderDistance, and the backlog that a change waits for.

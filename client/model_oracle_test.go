@@ -373,6 +373,7 @@ func (o *modelOracle) observeMessage(m *member, event Event) {
 	switch {
 	case event.Message.Sender != message.author.GetProfile().Member || event.Message.ConversationID != message.conversationID:
 		reportModelViolation("wrong_author", "%s sees %s with another author or conversation", getModelName(m), message.label)
+	case event.Kind == EventAttachment:
 	case delivery == nil:
 		message.state, message.round, message.tag, message.isMissingAtAuthor = event.Message.State, event.Message.Round, event.Message.Tag, false
 		message.id, message.isAtAuthor = event.Message.ID, true // A resealed text has another ID.

@@ -17,6 +17,7 @@ import (
 //	model_action_test.go  applies each kind of action
 //	model_device_test.go  suspends a device within a round, and steps its clock
 //	model_backlog_test.go leaves a member behind, so that it reads newest first
+//	model_file_test.go    sends files, and checks that each shown one can be downloaded
 //	model_record_test.go  tracks which records the mailboxes hold, and so which losses a client can detect
 //	model_oracle_test.go  decides what each member must and must not see, from the exported API alone
 
@@ -51,6 +52,7 @@ var modelMixes = func() map[string]map[string]int {
 	losses := map[string]int{"copyServers": 3, "acceptLoss": 3}
 	suspensions, clocks := map[string]int{"suspend": 12}, map[string]int{"stepClock": 6}
 	backlogs := map[string]int{"leaveBehind": 8}
+	files := map[string]int{"sendFile": 25}
 	send, post := map[string]int{"send": 20}, map[string]int{"post": 20}
 	mergeWeights := func(parts ...map[string]int) map[string]int {
 		weights := map[string]int{}
@@ -83,6 +85,8 @@ var modelMixes = func() map[string]map[string]int {
 		"renames":              mergeWeights(send, post, faults, contacts, groups, map[string]int{"rename": 15}),
 		"newestFirst":          mergeWeights(send, post, faults, contacts, groups, suspensions, backlogs, map[string]int{"rename": 4}),
 		"newestFirstLosses":    mergeWeights(send, post, restores, rollbacks, backlogs),
+		"files":                mergeWeights(send, post, files, faults, contacts, groups, map[string]int{"rename": 4, "skip": 3}),
+		"fileLosses":           mergeWeights(files, restores, rollbacks, losses, suspensions, map[string]int{"loseChunks": 3, "skip": 3}),
 		"restoresAndRollbacks": mergeWeights(send, post, restores, rollbacks),
 	}
 }()
@@ -159,6 +163,7 @@ func runModelSchedule(t *testing.T, setup modelSetup, schedule []modelAction) (w
 		w.applyAction(action)
 	}
 	w.finishRun()
+	w.checkFiles()
 	return w, nil
 }
 

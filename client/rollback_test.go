@@ -14,6 +14,7 @@ import (
 
 // rollBackServers discards the records and hints of the rounds after backupRound.
 func (s *simulation) rollBackServers(backupRound uint64) {
+	s.chunkStore.loseChunks(backupRound)
 	for address, records := range s.mailboxes {
 		s.mailboxes[address] = slices.DeleteFunc(slices.Clone(records), func(record onion.Record) bool { return record.Round > backupRound })
 	}

@@ -145,8 +145,10 @@ type AcceptedLoss struct {
 	LastRound  uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	// The first round that the shard staged afterwards.
 	AnnouncedRound uint64 `protobuf:"varint,3,opt,name=announced_round,json=announcedRound,proto3" json:"announced_round,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shard has lost only the chunks of those upload rounds, and no record. Without this, it may have lost both.
+	IsChunksOnly  bool `protobuf:"varint,4,opt,name=is_chunks_only,json=isChunksOnly,proto3" json:"is_chunks_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcceptedLoss) Reset() {
@@ -198,6 +200,13 @@ func (x *AcceptedLoss) GetAnnouncedRound() uint64 {
 		return x.AnnouncedRound
 	}
 	return 0
+}
+
+func (x *AcceptedLoss) GetIsChunksOnly() bool {
+	if x != nil {
+		return x.IsChunksOnly
+	}
+	return false
 }
 
 type WatchDecisionsRequest struct {
@@ -1115,13 +1124,14 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\x10directory_digest\x18\x06 \x01(\fR\x0fdirectoryDigest\x12\x14\n" +
 	"\x05hints\x18\a \x01(\fR\x05hints\x12(\n" +
 	"\x10idle_round_count\x18\b \x01(\x04R\x0eidleRoundCount\x12-\n" +
-	"\x06losses\x18\x14 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\"w\n" +
+	"\x06losses\x18\x14 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\"\x9d\x01\n" +
 	"\fAcceptedLoss\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12'\n" +
-	"\x0fannounced_round\x18\x03 \x01(\x04R\x0eannouncedRound\"\x89\x01\n" +
+	"\x0fannounced_round\x18\x03 \x01(\x04R\x0eannouncedRound\x12$\n" +
+	"\x0eis_chunks_only\x18\x04 \x01(\bR\fisChunksOnly\"\x89\x01\n" +
 	"\x15WatchDecisionsRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\x12!\n" +

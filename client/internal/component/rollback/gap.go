@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/groupchanges"
@@ -16,6 +17,10 @@ import (
 // maxGapCount bounds schema.ReplyLog.Gaps.
 const maxGapCount = 16
 
+// minRestoreGap is less than any restore of the servers takes. An upload leaves no reply in the schema.ReplyLog, so one within a longer
+// gap counts as lost. With a shorter gap, the entry could abort a few rounds to see whether an upload was cover, which is never repeated.
+const minRestoreGap = 30 * time.Second
+
 // TrackGaps takes an index of the member's bucket that follows previousRound.
 func (d *Detector) TrackGaps(index session.Index, previousRound uint64) {
 	firstIdleRound := index.FirstRound - index.IdleRoundCount
@@ -24,6 +29,9 @@ func (d *Detector) TrackGaps(index session.Index, previousRound uint64) {
 	for _, committed := range index.Rounds {
 		if committed.Round > firstIdleRound+groupchanges.MinLostRoundCount {
 			d.recordGap(schema.RoundRange{FirstRound: firstIdleRound, LastRound: committed.Round - 1})
+		}
+		if committed.Round > firstIdleRound+d.Network.CountRounds(minRestoreGap) {
+			d.uploads.RepeatLostUploads(schema.RoundRange{FirstRound: firstIdleRound, LastRound: committed.Round - 1})
 		}
 		firstIdleRound = committed.Round + 1
 	}

@@ -97,7 +97,11 @@ func (d *Detector) recoverFromRollback(firstRound, lastRound uint64) {
 // index afterwards, so cursors stay. The index names no shard, so each envelope of those rounds is written again.
 func (d *Detector) ApplyAcceptedLosses(index session.Index, previousRound uint64) {
 	for _, loss := range index.Losses {
-		if loss.AnnouncedRound > previousRound && loss.FirstRound <= loss.LastRound && loss.LastRound <= index.LastRound {
+		switch {
+		case loss.AnnouncedRound <= previousRound || loss.FirstRound > loss.LastRound:
+		case loss.IsChunksOnly:
+			d.uploads.RepeatLostUploads(schema.RoundRange{FirstRound: loss.FirstRound, LastRound: loss.LastRound})
+		case loss.LastRound <= index.LastRound:
 			d.rereadGap(loss.FirstRound, previousRound)
 			d.recordGap(schema.RoundRange{FirstRound: loss.FirstRound, LastRound: loss.LastRound})
 			d.recoverLostRecords(max(loss.FirstRound, d.Clock.GetFirstLiveRound(loss.LastRound)), loss.LastRound)

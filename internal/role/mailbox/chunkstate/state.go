@@ -216,6 +216,6 @@ func (t transaction) addLoss(loss *Loss) {
 	if !slices.ContainsFunc(t.head.Losses, func(listed *hushpb.AcceptedLoss) bool {
 		return listed.FirstRound <= loss.FirstRound && loss.EvidenceRound <= listed.LastRound
 	}) {
-		t.head.Losses = append(t.head.Losses, &hushpb.AcceptedLoss{FirstRound: loss.FirstRound, LastRound: loss.LastRound})
+		t.head.Losses = append(t.head.Losses, &hushpb.AcceptedLoss{FirstRound: loss.FirstRound, LastRound: loss.LastRound, IsChunksOnly: true})
 	}
 }

@@ -240,7 +240,7 @@ func TestLossOfOnlyTheChunkStoreIsAnnounced(t *testing.T) {
 			isAnnounced := func(file *testFile) bool {
 				member.mutex.Lock()
 				defer member.mutex.Unlock()
-				return slices.ContainsFunc(member.losses, file.progress.MayBeLost)
+				return slices.ContainsFunc(member.losses, func(loss *hushpb.AcceptedLoss) bool { return loss.IsChunksOnly && file.progress.MayBeLost(loss) })
 			}
 			nodetest.WaitUntil(t, "an index announces the loss", func() bool { return isAnnounced(file) && (isRollback || isAnnounced(earlier)) })
 			if _, err := member.tryDownload(file); !errors.Is(err, session.ErrFileUnavailable) {

@@ -189,7 +189,7 @@ func (c Config) ListGroupSpans(reader *kv.Reader, head *Head, lastRound uint64) 
 		// A shard can still have the records whose tokens this group has lost.
 		isIncomplete := head.Digests == nil || span.FirstRound < head.Digests.FirstRound ||
 			slices.ContainsFunc(head.Losses, func(loss *hushpb.AcceptedLoss) bool {
-				return loss.FirstRound <= span.LastRound && span.FirstRound <= loss.LastRound
+				return !loss.IsChunksOnly && loss.FirstRound <= span.LastRound && span.FirstRound <= loss.LastRound
 			})
 		contents = append(contents, SpanContent{Span: span, Bucket: onion.BucketBroadcast, Digest: draft.BuildGroupDigest(isIncomplete)})
 	}

@@ -38,9 +38,15 @@ func (t transaction) announceLoss(loss *hushpb.AcceptedLoss, announcedRound uint
 	isErased := func(loss *hushpb.AcceptedLoss) bool { return loss.LastRound < t.head.FirstRetainedRound }
 	t.head.Losses = slices.DeleteFunc(t.head.Losses, isErased)
 	if loss != nil && !isErased(loss) && !slices.ContainsFunc(t.head.Losses, func(listed *hushpb.AcceptedLoss) bool {
-		return listed.FirstRound <= loss.FirstRound && loss.LastRound <= listed.LastRound
+		return listed.FirstRound <= loss.FirstRound && loss.LastRound <= listed.LastRound && (loss.IsChunksOnly || !listed.IsChunksOnly)
 	}) {
-		t.head.Losses = append(t.head.Losses, &hushpb.AcceptedLoss{FirstRound: loss.FirstRound, LastRound: loss.LastRound, AnnouncedRound: announcedRound})
+		t.head.Losses = append(t.head.Losses, copyLoss(loss, announcedRound))
+	}
+}
+
+func copyLoss(loss *hushpb.AcceptedLoss, announcedRound uint64) *hushpb.AcceptedLoss {
+	return &hushpb.AcceptedLoss{
+		FirstRound: loss.FirstRound, LastRound: loss.LastRound, AnnouncedRound: announcedRound, IsChunksOnly: loss.IsChunksOnly,
 	}
 }
 
@@ -52,7 +58,7 @@ func listLosses(reader *kv.Reader, head *Head, firstRound, lastRound uint64) (lo
 			continue
 		}
 		if next := ListDecisions(reader, loss.AnnouncedRound-1, 1); len(next) > 0 && firstRound <= next[0].Round && next[0].Round <= lastRound {
-			losses = append(losses, &hushpb.AcceptedLoss{FirstRound: loss.FirstRound, LastRound: loss.LastRound, AnnouncedRound: next[0].Round})
+			losses = append(losses, copyLoss(loss, next[0].Round))
 		}
 	}
 	return losses
