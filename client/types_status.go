@@ -150,6 +150,8 @@ type Sanction struct {
 	Reason Category `json:"reason,omitempty"`
 	// Contact says whom to ask. It is empty if the network's administrator has set none.
 	Contact string `json:"contact,omitempty"`
+	// EndsAt is when a timed suspension ends.
+	EndsAt time.Time `json:"ends_at,omitzero"`
 }
 
 // DataUsage is a lasting choice between speed and traffic. The entry sees which one a member uses.

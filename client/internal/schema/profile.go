@@ -71,8 +71,9 @@ type Profile struct {
 
 // Sanction is a Sanction.
 type Sanction struct {
-	Reason  Category `cbor:"reason,omitempty"`
-	Contact string   `cbor:"contact,omitempty"`
+	Reason  Category  `cbor:"reason,omitempty"`
+	Contact string    `cbor:"contact,omitempty"`
+	EndsAt  time.Time `cbor:"ends_at,omitzero"`
 }
 
 func (*Profile) GetKey() []byte { return TableProfile.BuildKey() }

@@ -85,6 +85,8 @@ const (
 	Action_ACTION_REINSTATE   Action = 4
 	// Moves cases to the head of the queue. Only a senior moderator can then close them.
 	Action_ACTION_ESCALATE Action = 5
+	// Answers a member's appeal, and keeps the suspension.
+	Action_ACTION_UPHOLD Action = 6
 )
 
 // Enum value maps for Action.
@@ -96,6 +98,7 @@ var (
 		3: "ACTION_SUSPEND",
 		4: "ACTION_REINSTATE",
 		5: "ACTION_ESCALATE",
+		6: "ACTION_UPHOLD",
 	}
 	Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -104,6 +107,7 @@ var (
 		"ACTION_SUSPEND":     3,
 		"ACTION_REINSTATE":   4,
 		"ACTION_ESCALATE":    5,
+		"ACTION_UPHOLD":      6,
 	}
 )
 
@@ -206,7 +210,9 @@ type ConsoleSummary struct {
 	// No other operator has stored this replica's last checkpoint, so a rollback of the entry could lift a recent sanction.
 	LacksWitness bool `protobuf:"varint,10,opt,name=lacks_witness,json=lacksWitness,proto3" json:"lacks_witness,omitempty"`
 	// The caller's.
-	Claim         *Claim `protobuf:"bytes,11,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *Claim `protobuf:"bytes,11,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The pending appeals, for a senior moderator.
+	AppealCount   uint64 `protobuf:"varint,12,opt,name=appeal_count,json=appealCount,proto3" json:"appeal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +322,13 @@ func (x *ConsoleSummary) GetClaim() *Claim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *ConsoleSummary) GetAppealCount() uint64 {
+	if x != nil {
+		return x.AppealCount
+	}
+	return 0
 }
 
 // ReportedMessage is what a valid chain proves.
@@ -1691,8 +1704,10 @@ type SuspendedMember struct {
 	// The newest suspension. Absent if a rollback has lost it.
 	Suspension *AuditEntry `protobuf:"bytes,3,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// As in CaseDetail.
-	Invite        *Invite `protobuf:"bytes,4,opt,name=invite,proto3" json:"invite,omitempty"`
-	SeniorRuling  bool    `protobuf:"varint,5,opt,name=senior_ruling,json=seniorRuling,proto3" json:"senior_ruling,omitempty"`
+	Invite       *Invite `protobuf:"bytes,4,opt,name=invite,proto3" json:"invite,omitempty"`
+	SeniorRuling bool    `protobuf:"varint,5,opt,name=senior_ruling,json=seniorRuling,proto3" json:"senior_ruling,omitempty"`
+	// The pending one, for a senior moderator.
+	Appeal        *Appeal `protobuf:"bytes,6,opt,name=appeal,proto3" json:"appeal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1762,6 +1777,13 @@ func (x *SuspendedMember) GetSeniorRuling() bool {
 	return false
 }
 
+func (x *SuspendedMember) GetAppeal() *Appeal {
+	if x != nil {
+		return x.Appeal
+	}
+	return nil
+}
+
 type ListSuspendedResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Members       []*SuspendedMember     `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
@@ -1814,7 +1836,7 @@ func (x *ListSuspendedResponse) GetNextPageToken() []byte {
 	return nil
 }
 
-// TakeActionRequest sets case_ids (dismiss, warn, suspend, escalate) or member (warn, suspend, reinstate).
+// TakeActionRequest sets case_ids (dismiss, warn, suspend, escalate) or member (warn, suspend, reinstate, uphold).
 type TakeActionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Action Action                 `protobuf:"varint,1,opt,name=action,proto3,enum=hush.v1.Action" json:"action,omitempty"`
@@ -1839,6 +1861,10 @@ type TakeActionRequest struct {
 	// For suspend with member: a closed case of that member, whose resolution becomes "suspended". The member's
 	// cases that ended with a warning get that resolution in any event.
 	AmendedCaseId string `protobuf:"bytes,10,opt,name=amended_case_id,json=amendedCaseId,proto3" json:"amended_case_id,omitempty"`
+	// For suspend: its length, or 0 until a reinstatement. With case_ids, a current suspension that ends later stays.
+	DurationSeconds uint32 `protobuf:"varint,11,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	// For uphold, and optionally for reinstate, by a senior moderator: the answer that the member reads.
+	AppealAnswer  string `protobuf:"bytes,12,opt,name=appeal_answer,json=appealAnswer,proto3" json:"appeal_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1943,6 +1969,20 @@ func (x *TakeActionRequest) GetAmendedCaseId() string {
 	return ""
 }
 
+func (x *TakeActionRequest) GetDurationSeconds() uint32 {
+	if x != nil {
+		return x.DurationSeconds
+	}
+	return 0
+}
+
+func (x *TakeActionRequest) GetAppealAnswer() string {
+	if x != nil {
+		return x.AppealAnswer
+	}
+	return ""
+}
+
 // ExpectedCase holds the fields of a Case on which a ruling depends. report_count is not among them,
 // because replays of a report could then prevent every action.
 type ExpectedCase struct {
@@ -2026,7 +2066,7 @@ type AuditEntry struct {
 	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	UnixMs    uint64                 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Moderator string                 `protobuf:"bytes,3,opt,name=moderator,proto3" json:"moderator,omitempty"`
-	// dismiss, warn, suspend, reinstate, escalate, verify_report, create_invite, revoke_invite,
+	// dismiss, warn, suspend, reinstate, escalate, uphold, end_suspension, verify_report, create_invite, revoke_invite,
 	// add_moderator, revoke_moderator, set_contact, export_keys or import_keys.
 	Action string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
 	// A case ID, an invite ID or a moderator's name.
@@ -2039,9 +2079,12 @@ type AuditEntry struct {
 	// As in TakeActionRequest.
 	Reason uint32 `protobuf:"varint,9,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set from version 3: if senior is false, the moderator was not senior.
-	HasRole       bool `protobuf:"varint,10,opt,name=has_role,json=hasRole,proto3" json:"has_role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasRole bool `protobuf:"varint,10,opt,name=has_role,json=hasRole,proto3" json:"has_role,omitempty"`
+	// As in TakeActionRequest.
+	DurationSeconds uint32 `protobuf:"varint,11,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	AppealAnswer    string `protobuf:"bytes,12,opt,name=appeal_answer,json=appealAnswer,proto3" json:"appeal_answer,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
@@ -2142,6 +2185,20 @@ func (x *AuditEntry) GetHasRole() bool {
 		return x.HasRole
 	}
 	return false
+}
+
+func (x *AuditEntry) GetDurationSeconds() uint32 {
+	if x != nil {
+		return x.DurationSeconds
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetAppealAnswer() string {
+	if x != nil {
+		return x.AppealAnswer
+	}
+	return ""
 }
 
 type ListAuditResponse struct {
@@ -3239,10 +3296,10 @@ var File_hush_v1_console_proto protoreflect.FileDescriptor
 
 const file_hush_v1_console_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/console.proto\x12\ahush.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18hush/v1/moderation.proto\"0\n" +
+	"\x15hush/v1/console.proto\x12\ahush.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hush/v1/appeal.proto\x1a\x18hush/v1/moderation.proto\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"\xa0\x03\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\xc3\x03\n" +
 	"\x0eConsoleSummary\x120\n" +
 	"\tmoderator\x18\x01 \x01(\v2\x12.hush.v1.ModeratorR\tmoderator\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x02 \x01(\x04R\tnowUnixMs\x12'\n" +
@@ -3256,7 +3313,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\acontact\x18\t \x01(\tR\acontact\x12#\n" +
 	"\rlacks_witness\x18\n" +
 	" \x01(\bR\flacksWitness\x12$\n" +
-	"\x05claim\x18\v \x01(\v2\x0e.hush.v1.ClaimR\x05claim\"\xda\x01\n" +
+	"\x05claim\x18\v \x01(\v2\x0e.hush.v1.ClaimR\x05claim\x12!\n" +
+	"\fappeal_count\x18\f \x01(\x04R\vappealCount\"\xda\x01\n" +
 	"\x0fReportedMessage\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
@@ -3369,7 +3427,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x05claim\x18\b \x01(\v2\x0e.hush.v1.ClaimR\x05claim\"^\n" +
 	"\x14ListSuspendedRequest\x12!\n" +
 	"\x04page\x18\x01 \x01(\v2\r.hush.v1.PageR\x04page\x12#\n" +
-	"\rmember_prefix\x18\x02 \x01(\tR\fmemberPrefix\"\xe1\x01\n" +
+	"\rmember_prefix\x18\x02 \x01(\tR\fmemberPrefix\"\x8a\x02\n" +
 	"\x0fSuspendedMember\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x123\n" +
 	"\bstanding\x18\x02 \x01(\v2\x17.hush.v1.MemberStandingR\bstanding\x123\n" +
@@ -3377,10 +3435,11 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"suspension\x18\x03 \x01(\v2\x13.hush.v1.AuditEntryR\n" +
 	"suspension\x12'\n" +
 	"\x06invite\x18\x04 \x01(\v2\x0f.hush.v1.InviteR\x06invite\x12#\n" +
-	"\rsenior_ruling\x18\x05 \x01(\bR\fseniorRuling\"s\n" +
+	"\rsenior_ruling\x18\x05 \x01(\bR\fseniorRuling\x12'\n" +
+	"\x06appeal\x18\x06 \x01(\v2\x0f.hush.v1.AppealR\x06appeal\"s\n" +
 	"\x15ListSuspendedResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.hush.v1.SuspendedMemberR\amembers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xa5\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xf5\x03\n" +
 	"\x11TakeActionRequest\x12'\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x0f.hush.v1.ActionR\x06action\x12\x19\n" +
 	"\bcase_ids\x18\x02 \x03(\tR\acaseIds\x12\x16\n" +
@@ -3392,13 +3451,15 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x11expected_standing\x18\b \x01(\v2\x17.hush.v1.MemberStandingR\x10expectedStanding\x12*\n" +
 	"\x11revoked_invite_id\x18\t \x01(\tR\x0frevokedInviteId\x12&\n" +
 	"\x0famended_case_id\x18\n" +
-	" \x01(\tR\ramendedCaseId\"\xa3\x01\n" +
+	" \x01(\tR\ramendedCaseId\x12)\n" +
+	"\x10duration_seconds\x18\v \x01(\rR\x0fdurationSeconds\x12#\n" +
+	"\rappeal_answer\x18\f \x01(\tR\fappealAnswer\"\xa3\x01\n" +
 	"\fExpectedCase\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.hush.v1.CaseStateR\x05state\x12\x1a\n" +
 	"\bcategory\x18\x03 \x01(\rR\bcategory\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\rR\bpriority\x12!\n" +
-	"\freopen_count\x18\x05 \x01(\rR\vreopenCount\"\x86\x02\n" +
+	"\freopen_count\x18\x05 \x01(\rR\vreopenCount\"\xd6\x02\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -3411,7 +3472,9 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x06senior\x18\b \x01(\bR\x06senior\x12\x16\n" +
 	"\x06reason\x18\t \x01(\rR\x06reason\x12\x19\n" +
 	"\bhas_role\x18\n" +
-	" \x01(\bR\ahasRole\"j\n" +
+	" \x01(\bR\ahasRole\x12)\n" +
+	"\x10duration_seconds\x18\v \x01(\rR\x0fdurationSeconds\x12#\n" +
+	"\rappeal_answer\x18\f \x01(\tR\fappealAnswer\"j\n" +
 	"\x11ListAuditResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.hush.v1.AuditEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"i\n" +
@@ -3488,14 +3551,15 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x16CASE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14CASE_STATE_ESCALATED\x10\x01\x12\x13\n" +
 	"\x0fCASE_STATE_OPEN\x10\x02\x12\x15\n" +
-	"\x11CASE_STATE_CLOSED\x10\x03*\x84\x01\n" +
+	"\x11CASE_STATE_CLOSED\x10\x03*\x97\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eACTION_DISMISS\x10\x01\x12\x0f\n" +
 	"\vACTION_WARN\x10\x02\x12\x12\n" +
 	"\x0eACTION_SUSPEND\x10\x03\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x04\x12\x13\n" +
-	"\x0fACTION_ESCALATE\x10\x052\xcd\v\n" +
+	"\x0fACTION_ESCALATE\x10\x05\x12\x11\n" +
+	"\rACTION_UPHOLD\x10\x062\x8b\f\n" +
 	"\x11ModerationConsole\x12=\n" +
 	"\n" +
 	"GetSummary\x12\x16.google.protobuf.Empty\x1a\x17.hush.v1.ConsoleSummary\x12B\n" +
@@ -3509,7 +3573,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\vGetCaseFile\x12\x1b.hush.v1.GetCaseFileRequest\x1a\x11.hush.v1.CaseFile\x12@\n" +
 	"\n" +
 	"TakeAction\x12\x1a.hush.v1.TakeActionRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
-	"\rListSuspended\x12\x1d.hush.v1.ListSuspendedRequest\x1a\x1e.hush.v1.ListSuspendedResponse\x126\n" +
+	"\rListSuspended\x12\x1d.hush.v1.ListSuspendedRequest\x1a\x1e.hush.v1.ListSuspendedResponse\x12<\n" +
+	"\vListAppeals\x12\r.hush.v1.Page\x1a\x1e.hush.v1.ListSuspendedResponse\x126\n" +
 	"\tListAudit\x12\r.hush.v1.Page\x1a\x1a.hush.v1.ListAuditResponse\x12F\n" +
 	"\x0eGetIntakeChart\x12\x1e.hush.v1.GetIntakeChartRequest\x1a\x14.hush.v1.IntakeChart\x12K\n" +
 	"\fVerifyReport\x12\x1c.hush.v1.VerifyReportRequest\x1a\x1d.hush.v1.VerifyReportResponse\x12K\n" +
@@ -3588,7 +3653,8 @@ var file_hush_v1_console_proto_goTypes = []any{
 	(*KeyBackup)(nil),              // 44: hush.v1.KeyBackup
 	(*ImportBatch)(nil),            // 45: hush.v1.ImportBatch
 	(*MemberStanding)(nil),         // 46: hush.v1.MemberStanding
-	(*emptypb.Empty)(nil),          // 47: google.protobuf.Empty
+	(*Appeal)(nil),                 // 47: hush.v1.Appeal
+	(*emptypb.Empty)(nil),          // 48: google.protobuf.Empty
 }
 var file_hush_v1_console_proto_depIdxs = []int32{
 	39, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
@@ -3619,68 +3685,71 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	46, // 25: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
 	26, // 26: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
 	33, // 27: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
-	22, // 28: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
-	1,  // 29: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
-	25, // 30: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
-	46, // 31: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
-	0,  // 32: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
-	26, // 33: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
-	30, // 34: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
-	4,  // 35: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
-	10, // 36: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
-	33, // 37: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
-	33, // 38: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	39, // 39: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	45, // 40: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
-	47, // 41: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	14, // 42: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.ListQueueRequest
-	15, // 43: hush.v1.ModerationConsole.ClaimCase:input_type -> hush.v1.ClaimCaseRequest
-	19, // 44: hush.v1.ModerationConsole.RenewClaim:input_type -> hush.v1.GetCaseRequest
-	47, // 45: hush.v1.ModerationConsole.ReleaseClaim:input_type -> google.protobuf.Empty
-	17, // 46: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	19, // 47: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	7,  // 48: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
-	24, // 49: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	21, // 50: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 51: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	28, // 52: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	31, // 53: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	34, // 54: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	36, // 55: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	37, // 56: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	39, // 57: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	41, // 58: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	43, // 59: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	47, // 60: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	47, // 61: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	44, // 62: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 63: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	16, // 64: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	12, // 65: hush.v1.ModerationConsole.ClaimCase:output_type -> hush.v1.Claim
-	12, // 66: hush.v1.ModerationConsole.RenewClaim:output_type -> hush.v1.Claim
-	47, // 67: hush.v1.ModerationConsole.ReleaseClaim:output_type -> google.protobuf.Empty
-	18, // 68: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	20, // 69: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	8,  // 70: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
-	47, // 71: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	23, // 72: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	27, // 73: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	29, // 74: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	32, // 75: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	35, // 76: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	47, // 77: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	38, // 78: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	40, // 79: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	47, // 80: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	47, // 81: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	42, // 82: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	44, // 83: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	47, // 84: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	63, // [63:85] is the sub-list for method output_type
-	41, // [41:63] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	47, // 28: hush.v1.SuspendedMember.appeal:type_name -> hush.v1.Appeal
+	22, // 29: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
+	1,  // 30: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
+	25, // 31: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
+	46, // 32: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
+	0,  // 33: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
+	26, // 34: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
+	30, // 35: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
+	4,  // 36: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
+	10, // 37: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
+	33, // 38: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
+	33, // 39: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
+	39, // 40: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	45, // 41: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
+	48, // 42: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	14, // 43: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.ListQueueRequest
+	15, // 44: hush.v1.ModerationConsole.ClaimCase:input_type -> hush.v1.ClaimCaseRequest
+	19, // 45: hush.v1.ModerationConsole.RenewClaim:input_type -> hush.v1.GetCaseRequest
+	48, // 46: hush.v1.ModerationConsole.ReleaseClaim:input_type -> google.protobuf.Empty
+	17, // 47: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	19, // 48: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	7,  // 49: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
+	24, // 50: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	21, // 51: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 52: hush.v1.ModerationConsole.ListAppeals:input_type -> hush.v1.Page
+	2,  // 53: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	28, // 54: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	31, // 55: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	34, // 56: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	36, // 57: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	37, // 58: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	39, // 59: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	41, // 60: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	43, // 61: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	48, // 62: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	48, // 63: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	44, // 64: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 65: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	16, // 66: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	12, // 67: hush.v1.ModerationConsole.ClaimCase:output_type -> hush.v1.Claim
+	12, // 68: hush.v1.ModerationConsole.RenewClaim:output_type -> hush.v1.Claim
+	48, // 69: hush.v1.ModerationConsole.ReleaseClaim:output_type -> google.protobuf.Empty
+	18, // 70: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	20, // 71: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	8,  // 72: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
+	48, // 73: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	23, // 74: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	23, // 75: hush.v1.ModerationConsole.ListAppeals:output_type -> hush.v1.ListSuspendedResponse
+	27, // 76: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	29, // 77: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	32, // 78: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	35, // 79: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	48, // 80: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	38, // 81: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	40, // 82: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	48, // 83: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	48, // 84: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	42, // 85: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	44, // 86: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	48, // 87: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	65, // [65:88] is the sub-list for method output_type
+	42, // [42:65] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }
@@ -3688,6 +3757,7 @@ func file_hush_v1_console_proto_init() {
 	if File_hush_v1_console_proto != nil {
 		return
 	}
+	file_hush_v1_appeal_proto_init()
 	file_hush_v1_moderation_proto_init()
 	file_hush_v1_console_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

@@ -92,7 +92,7 @@ func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_hush_v1_member_proto_rawDescGZIP(), []int{10, 0}
 }
 
-// ClientFrame is what a member sends to an entry shard replica. The first frame is join or hello.
+// ClientFrame is what a member sends to an entry shard replica. The first frame is join, appeal or hello.
 type ClientFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Frame:
@@ -103,6 +103,7 @@ type ClientFrame struct {
 	//	*ClientFrame_IndexRequest
 	//	*ClientFrame_Ping
 	//	*ClientFrame_Directory
+	//	*ClientFrame_Appeal
 	Frame isClientFrame_Frame `protobuf_oneof:"frame"`
 	// Slots of the read class, alone or beside a submission. The entry admits or refuses each of the two by itself.
 	Reads *LaneSubmission `protobuf:"bytes,7,opt,name=reads,proto3" json:"reads,omitempty"`
@@ -203,6 +204,15 @@ func (x *ClientFrame) GetDirectory() *Signed {
 	return nil
 }
 
+func (x *ClientFrame) GetAppeal() []byte {
+	if x != nil {
+		if x, ok := x.Frame.(*ClientFrame_Appeal); ok {
+			return x.Appeal
+		}
+	}
+	return nil
+}
+
 func (x *ClientFrame) GetReads() *LaneSubmission {
 	if x != nil {
 		return x.Reads
@@ -246,6 +256,11 @@ type ClientFrame_Directory struct {
 	Directory *Signed `protobuf:"bytes,6,opt,name=directory,proto3,oneof"`
 }
 
+type ClientFrame_Appeal struct {
+	// A sealed request of package appeal, before any Hello. The entry relays it to moderation.
+	Appeal []byte `protobuf:"bytes,60,opt,name=appeal,proto3,oneof"`
+}
+
 func (*ClientFrame_Join) isClientFrame_Frame() {}
 
 func (*ClientFrame_Hello) isClientFrame_Frame() {}
@@ -257,6 +272,8 @@ func (*ClientFrame_IndexRequest) isClientFrame_Frame() {}
 func (*ClientFrame_Ping) isClientFrame_Frame() {}
 
 func (*ClientFrame_Directory) isClientFrame_Frame() {}
+
+func (*ClientFrame_Appeal) isClientFrame_Frame() {}
 
 // ServerFrame is what an entry shard replica sends to a member. One frame may set several fields;
 // the client processes them in field order.
@@ -301,8 +318,10 @@ type ServerFrame struct {
 	Warning *Sanction `protobuf:"bytes,30,opt,name=warning,proto3" json:"warning,omitempty"`
 	// One for each of certificates. It is empty unless the request offered its member's priority key.
 	PriorityCredentials [][]byte `protobuf:"bytes,20,rep,name=priority_credentials,json=priorityCredentials,proto3" json:"priority_credentials,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Moderation's sealed reply to ClientFrame.appeal.
+	AppealReply   []byte `protobuf:"bytes,60,opt,name=appeal_reply,json=appealReply,proto3" json:"appeal_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -478,6 +497,13 @@ func (x *ServerFrame) GetWarning() *Sanction {
 func (x *ServerFrame) GetPriorityCredentials() [][]byte {
 	if x != nil {
 		return x.PriorityCredentials
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetAppealReply() []byte {
+	if x != nil {
+		return x.AppealReply
 	}
 	return nil
 }
@@ -1139,7 +1165,9 @@ type Sanction struct {
 	// A reportwire.Category, or 0.
 	Reason uint32 `protobuf:"varint,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Signed ModerationContact, if any.
-	Contact       *Signed `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
+	Contact *Signed `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
+	// When a timed suspension ends, or 0.
+	EndsUnixMs    uint64 `protobuf:"varint,3,opt,name=ends_unix_ms,json=endsUnixMs,proto3" json:"ends_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1214,13 @@ func (x *Sanction) GetContact() *Signed {
 		return x.Contact
 	}
 	return nil
+}
+
+func (x *Sanction) GetEndsUnixMs() uint64 {
+	if x != nil {
+		return x.EndsUnixMs
+	}
+	return 0
 }
 
 // Replies ends a round for a submission that got a receipt.
@@ -1328,7 +1363,7 @@ var File_hush_v1_member_proto protoreflect.FileDescriptor
 
 const file_hush_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x19hush/v1/round_index.proto\x1a\x15hush/v1/traffic.proto\"\x95\x03\n" +
+	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x19hush/v1/round_index.proto\x1a\x15hush/v1/traffic.proto\"\xaf\x03\n" +
 	"\vClientFrame\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.hush.v1.JoinRequestH\x00R\x04join\x12&\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0e.hush.v1.HelloH\x00R\x05hello\x125\n" +
@@ -1337,10 +1372,11 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04ping\x12/\n" +
-	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectory\x12-\n" +
+	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectory\x12\x18\n" +
+	"\x06appeal\x18< \x01(\fH\x00R\x06appeal\x12-\n" +
 	"\x05reads\x18\a \x01(\v2\x17.hush.v1.LaneSubmissionR\x05reads\x12/\n" +
 	"\x06chunks\x18\x1e \x01(\v2\x17.hush.v1.LaneSubmissionR\x06chunksB\a\n" +
-	"\x05frame\"\xaf\a\n" +
+	"\x05frame\"\xd2\a\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1366,7 +1402,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\vslot_budget\x18( \x01(\x04R\n" +
 	"slotBudget\x12+\n" +
 	"\awarning\x18\x1e \x01(\v2\x11.hush.v1.SanctionR\awarning\x121\n" +
-	"\x14priority_credentials\x18\x14 \x03(\fR\x13priorityCredentials\"6\n" +
+	"\x14priority_credentials\x18\x14 \x03(\fR\x13priorityCredentials\x12!\n" +
+	"\fappeal_reply\x18< \x01(\fR\vappealReply\"6\n" +
 	"\vJoinRequest\x12'\n" +
 	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xf5\x01\n" +
 	"\x05Hello\x121\n" +
@@ -1428,10 +1465,12 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\x05\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x06\x12\x14\n" +
 	"\x10REASON_SUSPENDED\x10\a\x12\x1b\n" +
-	"\x17REASON_UPGRADE_REQUIRED\x10\b\"M\n" +
+	"\x17REASON_UPGRADE_REQUIRED\x10\b\"o\n" +
 	"\bSanction\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12)\n" +
-	"\acontact\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\acontact\"N\n" +
+	"\acontact\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\acontact\x12 \n" +
+	"\fends_unix_ms\x18\x03 \x01(\x04R\n" +
+	"endsUnixMs\"N\n" +
 	"\aReplies\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
@@ -1534,6 +1573,7 @@ func file_hush_v1_member_proto_init() {
 		(*ClientFrame_IndexRequest)(nil),
 		(*ClientFrame_Ping)(nil),
 		(*ClientFrame_Directory)(nil),
+		(*ClientFrame_Appeal)(nil),
 	}
 	file_hush_v1_member_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

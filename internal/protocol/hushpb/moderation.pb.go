@@ -576,7 +576,7 @@ type MemberStanding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MemberKey []byte                 `protobuf:"bytes,1,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
 	Suspended bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	// When suspended last changed, or 0.
+	// When a moderator last changed suspended, or 0. The end of a timed suspension adds 1.
 	ChangedUnixMs uint64 `protobuf:"varint,3,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
 	// When the member was last warned, or 0. A warning names no message.
 	WarnedUnixMs uint64 `protobuf:"varint,4,opt,name=warned_unix_ms,json=warnedUnixMs,proto3" json:"warned_unix_ms,omitempty"`
@@ -584,7 +584,9 @@ type MemberStanding struct {
 	WarningReason    uint32 `protobuf:"varint,5,opt,name=warning_reason,json=warningReason,proto3" json:"warning_reason,omitempty"`
 	SuspensionReason uint32 `protobuf:"varint,6,opt,name=suspension_reason,json=suspensionReason,proto3" json:"suspension_reason,omitempty"`
 	// Set instead of member_key if moderation has lost the member's key.
-	Fingerprint   string `protobuf:"bytes,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint string `protobuf:"bytes,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// When a timed suspension ends, or has ended by itself. The entry enforces it until moderation clears suspended.
+	EndsUnixMs    uint64 `protobuf:"varint,8,opt,name=ends_unix_ms,json=endsUnixMs,proto3" json:"ends_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *MemberStanding) GetFingerprint() string {
 		return x.Fingerprint
 	}
 	return ""
+}
+
+func (x *MemberStanding) GetEndsUnixMs() uint64 {
+	if x != nil {
+		return x.EndsUnixMs
+	}
+	return 0
 }
 
 type PublishKeysRequest struct {
@@ -1265,7 +1274,7 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12%\n" +
 	"\x05pages\x18\x04 \x03(\v2\x0f.hush.v1.SignedR\x05pages\x12\x1b\n" +
-	"\tnext_page\x18\x05 \x01(\rR\bnextPage\"\x91\x02\n" +
+	"\tnext_page\x18\x05 \x01(\rR\bnextPage\"\xb3\x02\n" +
 	"\x0eMemberStanding\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1c\n" +
@@ -1274,7 +1283,9 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x0ewarned_unix_ms\x18\x04 \x01(\x04R\fwarnedUnixMs\x12%\n" +
 	"\x0ewarning_reason\x18\x05 \x01(\rR\rwarningReason\x12+\n" +
 	"\x11suspension_reason\x18\x06 \x01(\rR\x10suspensionReason\x12 \n" +
-	"\vfingerprint\x18\a \x01(\tR\vfingerprint\"9\n" +
+	"\vfingerprint\x18\a \x01(\tR\vfingerprint\x12 \n" +
+	"\fends_unix_ms\x18\b \x01(\x04R\n" +
+	"endsUnixMs\"9\n" +
 	"\x12PublishKeysRequest\x12#\n" +
 	"\x04keys\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04keys\"8\n" +
 	"\x13PublishKeysResponse\x12!\n" +

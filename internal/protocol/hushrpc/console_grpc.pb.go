@@ -31,6 +31,7 @@ const (
 	ModerationConsole_GetCaseFile_FullMethodName     = "/hush.v1.ModerationConsole/GetCaseFile"
 	ModerationConsole_TakeAction_FullMethodName      = "/hush.v1.ModerationConsole/TakeAction"
 	ModerationConsole_ListSuspended_FullMethodName   = "/hush.v1.ModerationConsole/ListSuspended"
+	ModerationConsole_ListAppeals_FullMethodName     = "/hush.v1.ModerationConsole/ListAppeals"
 	ModerationConsole_ListAudit_FullMethodName       = "/hush.v1.ModerationConsole/ListAudit"
 	ModerationConsole_GetIntakeChart_FullMethodName  = "/hush.v1.ModerationConsole/GetIntakeChart"
 	ModerationConsole_VerifyReport_FullMethodName    = "/hush.v1.ModerationConsole/VerifyReport"
@@ -70,6 +71,8 @@ type ModerationConsoleClient interface {
 	TakeAction(ctx context.Context, in *TakeActionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Lists the suspended members, ordered by fingerprint.
 	ListSuspended(ctx context.Context, in *ListSuspendedRequest, opts ...grpc.CallOption) (*ListSuspendedResponse, error)
+	// Lists the members with a pending appeal, oldest first. It needs a senior moderator.
+	ListAppeals(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListSuspendedResponse, error)
 	// Lists the audit log, newest first.
 	ListAudit(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListAuditResponse, error)
 	GetIntakeChart(ctx context.Context, in *GetIntakeChartRequest, opts ...grpc.CallOption) (*IntakeChart, error)
@@ -192,6 +195,16 @@ func (c *moderationConsoleClient) ListSuspended(ctx context.Context, in *ListSus
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSuspendedResponse)
 	err := c.cc.Invoke(ctx, ModerationConsole_ListSuspended_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *moderationConsoleClient) ListAppeals(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListSuspendedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSuspendedResponse)
+	err := c.cc.Invoke(ctx, ModerationConsole_ListAppeals_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -343,6 +356,8 @@ type ModerationConsoleServer interface {
 	TakeAction(context.Context, *TakeActionRequest) (*emptypb.Empty, error)
 	// Lists the suspended members, ordered by fingerprint.
 	ListSuspended(context.Context, *ListSuspendedRequest) (*ListSuspendedResponse, error)
+	// Lists the members with a pending appeal, oldest first. It needs a senior moderator.
+	ListAppeals(context.Context, *Page) (*ListSuspendedResponse, error)
 	// Lists the audit log, newest first.
 	ListAudit(context.Context, *Page) (*ListAuditResponse, error)
 	GetIntakeChart(context.Context, *GetIntakeChartRequest) (*IntakeChart, error)
@@ -400,6 +415,9 @@ func (UnimplementedModerationConsoleServer) TakeAction(context.Context, *TakeAct
 }
 func (UnimplementedModerationConsoleServer) ListSuspended(context.Context, *ListSuspendedRequest) (*ListSuspendedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSuspended not implemented")
+}
+func (UnimplementedModerationConsoleServer) ListAppeals(context.Context, *Page) (*ListSuspendedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAppeals not implemented")
 }
 func (UnimplementedModerationConsoleServer) ListAudit(context.Context, *Page) (*ListAuditResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAudit not implemented")
@@ -634,6 +652,24 @@ func _ModerationConsole_ListSuspended_Handler(srv interface{}, ctx context.Conte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ModerationConsoleServer).ListSuspended(ctx, req.(*ListSuspendedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ModerationConsole_ListAppeals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Page)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModerationConsoleServer).ListAppeals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModerationConsole_ListAppeals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModerationConsoleServer).ListAppeals(ctx, req.(*Page))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -900,6 +936,10 @@ var ModerationConsole_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSuspended",
 			Handler:    _ModerationConsole_ListSuspended_Handler,
+		},
+		{
+			MethodName: "ListAppeals",
+			Handler:    _ModerationConsole_ListAppeals_Handler,
 		},
 		{
 			MethodName: "ListAudit",

@@ -89,7 +89,7 @@ func (l *List) FindRefusal(member [32]byte) *memberlink.Refusal {
 	}
 	return &memberlink.Refusal{
 		Reason: hushpb.Refusal_REASON_SUSPENDED, Detail: "a moderator has suspended the member",
-		Suspension: &hushpb.Sanction{Reason: standing.SuspensionReason, Contact: l.Contact},
+		Suspension: &hushpb.Sanction{Reason: standing.SuspensionReason, Contact: l.Contact, EndsUnixMs: standing.EndsUnixMs},
 	}
 }
 

@@ -70,7 +70,7 @@ func closeConnection(conn *connection, err error) {
 	<-conn.socket.Closed()
 }
 
-// authenticateMember answers join requests until a valid Hello arrives, and then sets conn.member.
+// authenticateMember answers join and appeal requests until a valid Hello arrives, and then sets conn.member.
 func (s *memberServer) authenticateMember(ctx context.Context, link *memberlink.Conn, conn *connection, source net.Addr) (*hushpb.Hello, error) {
 	for allowance := maxAnonymousFrames; allowance > 0; {
 		// Only a caller with valid invites earns a large allowance. The socket's limit also bounds the buffers of TLS.
@@ -86,6 +86,11 @@ func (s *memberServer) authenticateMember(ctx context.Context, link *memberlink.
 				return nil, err
 			}
 			return hello, nil
+		case frame.GetAppeal() != nil:
+			allowance--
+			if err := s.relayAppeal(ctx, conn, source, frame.GetAppeal()); err != nil {
+				return nil, err
+			}
 		case join == nil:
 			return nil, errInvalidFrame
 		default:

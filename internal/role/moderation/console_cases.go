@@ -69,7 +69,7 @@ func (c *console) GetCase(ctx context.Context, request *hushpb.GetCaseRequest) (
 
 func (c *console) TakeAction(ctx context.Context, request *hushpb.TakeActionRequest) (*emptypb.Empty, error) {
 	if err := cmp.Or(checkLimit("case count", max(len(request.CaseIds), len(request.ExpectedCases)), maxPageSize), checkLimit("note size in bytes", len(request.Note), maxTextSize),
-		checkLimit("reason", int(request.Reason), int(reportwire.CategoryThreat))); err != nil {
+		checkLimit("reason", int(request.Reason), int(reportwire.CategoryThreat)), checkSuspensionTerms(request)); err != nil {
 		return nil, err
 	}
 	request.Member, request.AmendedCaseId = normalizeIdentifier(request.Member), normalizeIdentifier(request.AmendedCaseId)

@@ -110,6 +110,7 @@ func New(env *role.Environment) (*Moderation, error) {
 	m.registerMetrics()
 	hushrpc.RegisterModerationDirectoryServer(env.Server.AllowCallers(directory.Hops...), &directoryService{Moderation: m})
 	hushrpc.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &memberService{Moderation: m})
+	hushrpc.RegisterModerationAppealsServer(env.Server.AllowCallers(directory.Entry), appealService{Moderation: m})
 	return m, nil
 }
 

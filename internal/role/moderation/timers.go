@@ -14,7 +14,8 @@ const timerInterval = 250 * time.Millisecond
 func (m *Moderation) runTimers(ctx context.Context) (madeProgress bool, err error) {
 	var isDue bool
 	if err := m.readState(func(view *state.View) {
-		isDue = view.HasDueTimers(m.getNowUnixMs()) || view.HasReachedFallback(m.findNewestCursorUnixMs(view))
+		nowUnixMs, intakeUnixMs := m.getNowUnixMs(), m.findNewestCursorUnixMs(view)
+		isDue = view.HasDueTimers(nowUnixMs) || view.HasReachedFallback(intakeUnixMs) || view.HasEndedSuspension(nowUnixMs, intakeUnixMs)
 	}); err != nil || !isDue {
 		return false, err
 	}

@@ -90,7 +90,7 @@ func (c *SessionControl) applySuspension(state session.State) {
 }
 
 func convertSanction(sanction session.Sanction) schema.Sanction {
-	return schema.Sanction{Reason: schema.Category(sanction.Reason), Contact: sanction.Contact}
+	return schema.Sanction{Reason: schema.Category(sanction.Reason), Contact: sanction.Contact, EndsAt: sanction.EndsAt}
 }
 
 // recordSanctions must follow applySuspension.

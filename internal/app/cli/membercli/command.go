@@ -34,7 +34,7 @@ func AddCommands(root *cobra.Command, groupID string) {
 	for _, command := range []*cobra.Command{
 		newUICommand(), newJoinCommand(), newRunCommand(), newContactCommand(), newGroupCommand(),
 		newSendCommand(), newReadCommand(), newChatCommand(), newMessageCommand(),
-		newReportCommand(), newReportsCommand(), newProfileCommand(),
+		newReportCommand(), newReportsCommand(), newAppealCommand(), newProfileCommand(),
 	} {
 		command.GroupID = groupID
 		root.AddCommand(command)

@@ -124,7 +124,7 @@ func (i *invocation) syncUnlessOffline() error {
 	err := i.syncWithProgress()
 	i.hasSynced = err == nil
 	if errors.Is(err, client.ErrSuspended) {
-		i.command.PrintErrln("A moderator has suspended this account, so nothing new arrives.", formatSanction(i.GetStatus().Suspension))
+		i.command.PrintErrln("A moderator has suspended this account, so nothing new arrives.", i.formatSuspension())
 		return nil
 	}
 	return err

@@ -205,7 +205,7 @@ func showProfile(i *invocation) error {
 			fmt.Fprintf(output, "Catching up\t%s\n", formatProgress(view.Status))
 		}
 		if view.Status.IsSuspended {
-			fmt.Fprintln(output, "A moderator has suspended this account.", formatSanction(view.Status.Suspension))
+			fmt.Fprintln(output, "A moderator has suspended this account.", i.formatSuspension())
 		}
 		i.writeNotices(output, notices)
 	})

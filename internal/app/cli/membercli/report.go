@@ -167,7 +167,7 @@ func listReports(i *invocation) error {
 		fetchErr = i.fetchAnswers()
 	}
 	if errors.Is(fetchErr, client.ErrSuspended) {
-		i.command.PrintErrln("A moderator has suspended this account, so no new answer arrives.", formatSanction(i.GetStatus().Suspension))
+		i.command.PrintErrln("A moderator has suspended this account, so no new answer arrives.", i.formatSuspension())
 		fetchErr = nil
 	}
 	reports, err := i.ListReports()

@@ -130,12 +130,14 @@ func newActionCommands() (commands []*cobra.Command) {
 	}{
 		{hushpb.Action_ACTION_DISMISS, "dismiss CASE...", "Close cases with no sanction", `dismiss "$CASE_ID" --note "Not abuse"`},
 		{hushpb.Action_ACTION_WARN, "warn [CASE...]", "Close cases and warn their senders", `warn "$CASE_ID"`},
-		{hushpb.Action_ACTION_SUSPEND, "suspend [CASE...]", "Close cases and suspend their senders", "suspend \"$CASE_ID\"\nsuspend --member \"$FINGERPRINT\""},
+		{hushpb.Action_ACTION_SUSPEND, "suspend [CASE...]", "Close cases and suspend their senders", "suspend \"$CASE_ID\" --for 72h\nsuspend --member \"$FINGERPRINT\""},
 		{hushpb.Action_ACTION_REINSTATE, "reinstate FINGERPRINT", "End a member's suspension", `reinstate "$FINGERPRINT"`},
+		{hushpb.Action_ACTION_UPHOLD, "uphold FINGERPRINT", "Answer an appeal, and keep the suspension", `uphold "$FINGERPRINT" --answer "It stays"`},
 		{hushpb.Action_ACTION_ESCALATE, "escalate CASE...", "Refer cases to a senior moderator", `escalate "$CASE_ID"`},
 	} {
 		request := &hushpb.TakeActionRequest{Action: definition.action}
 		var reasonName string
+		takesMember := definition.action == hushpb.Action_ACTION_REINSTATE || definition.action == hushpb.Action_ACTION_UPHOLD
 		command := newConsoleCommand(definition.use, definition.short, definition.example, func(i invocation) error {
 			if reasonName != "" {
 				reason, err := reportwire.ParseCategory(reasonName)
@@ -144,7 +146,7 @@ func newActionCommands() (commands []*cobra.Command) {
 				}
 				request.Reason = uint32(reason)
 			}
-			if request.Action == hushpb.Action_ACTION_REINSTATE {
+			if takesMember {
 				request.Member = i.arguments[0]
 			} else {
 				request.CaseIds = i.arguments
@@ -159,6 +161,12 @@ func newActionCommands() (commands []*cobra.Command) {
 			command.Flags().StringVar(&request.Member, "member", "", "act on this `fingerprint`, without a case")
 			command.Flags().BoolVar(&request.AllowUnknownMember, "force", false, forceUsage)
 			command.Flags().StringVar(&reasonName, "reason", "", "tell the member why: threat, harassment or spam. Omit it if that would point to the reporter")
+		}
+		if definition.action == hushpb.Action_ACTION_SUSPEND {
+			command.Flags().Duration("for", 0, "end the suspension after this long (default: when a moderator reinstates the member)")
+		}
+		if takesMember {
+			command.Flags().StringVar(&request.AppealAnswer, "answer", "", "the `text` that answers the member's appeal, as a senior moderator")
 		}
 		commands = append(commands, command)
 	}

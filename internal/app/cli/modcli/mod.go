@@ -43,7 +43,7 @@ func NewCommand() *cobra.Command {
 	command.PersistentFlags().String("credential", "", "`file` with your moderator credential (default: the value of $"+credentialVariable+")")
 	command.MarkFlagsMutuallyExclusive("dir", "credential")
 	command.AddCommand(newUICommand(), newStatusCommand(), newQueueCommand(), newCasesCommand(), newShowCommand(), newSuspendedCommand())
-	command.AddCommand(newClaimCommand())
+	command.AddCommand(newClaimCommand(), newAppealsCommand())
 	command.AddCommand(newActionCommands()...)
 	command.AddCommand(newAuditCommand(), newIntakeCommand(), newVerifyCommand(), newCheckProofCommand(), newInviteCommand(), newModeratorCommand(), newContactCommand())
 	return command

@@ -25,11 +25,14 @@ func newStatusCommand() *cobra.Command {
 		return cli.Print(i.command, map[string]any{
 			"moderator": summary.Moderator.GetName(), "overdue_count": summary.OverdueCount, "escalated_count": summary.EscalatedCount,
 			"open_count": summary.OpenCount, "closed_count": summary.ClosedCount, "member_count": summary.MemberCount, "answered_until": answeredUntil,
-			"contact": summary.Contact, "lacks_witness": summary.LacksWitness,
+			"contact": summary.Contact, "lacks_witness": summary.LacksWitness, "appeal_count": summary.AppealCount,
 		}, func(output io.Writer) {
 			fmt.Fprintf(output, "Moderator\t%s\nOverdue\t%d\nEscalated\t%d\nOpen\t%d\nClosed\t%d\nMembers\t%d\nReports answered until\t%s\n", summary.Moderator.GetName(),
 				summary.OverdueCount, summary.EscalatedCount, summary.OpenCount, summary.ClosedCount, summary.MemberCount, cli.FormatTime(answeredUntil))
 			fmt.Fprintf(output, "Contact for members\t%s\n", cmp.Or(safetext.Escape(summary.Contact), "none"))
+			if summary.Moderator.GetSenior() {
+				fmt.Fprintf(output, "Appeals\t%d\n", summary.AppealCount)
+			}
 			if summary.LacksWitness {
 				fmt.Fprintln(output, "Warning\tRecent sanctions are not confirmed, because moderation reaches no later hop and no mailbox node.")
 			}

@@ -20,12 +20,17 @@ type suspendedView struct {
 	Note            string      `json:"note"`
 	HasSeniorRuling bool        `json:"has_senior_ruling"`
 	Invite          *inviteView `json:"invite,omitempty"`
+	EndsAt          time.Time   `json:"ends_at,omitzero"`
+	// Appeal is the text of the pending appeal, for a senior moderator.
+	Appeal     string    `json:"appeal,omitempty"`
+	AppealedAt time.Time `json:"appealed_at,omitzero"`
 }
 
 func presentSuspended(listed *hushpb.SuspendedMember) suspendedView {
 	return suspendedView{
 		listed.Member, convertTime(listed.Standing.GetChangedUnixMs()), listed.Suspension.GetModerator(), listed.Suspension.GetNote(),
-		listed.SeniorRuling, presentInvite(listed.Invite),
+		listed.SeniorRuling, presentInvite(listed.Invite), convertTime(listed.Standing.GetEndsUnixMs()),
+		listed.Appeal.GetText(), convertTime(listed.Appeal.GetSubmittedUnixMs()),
 	}
 }
 
@@ -40,8 +45,11 @@ func newSuspendedCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cli.PrintTable(i.command, members, "MEMBER\tSINCE\tMODERATOR\tSENIOR RULING\tADMITTED BY\tNOTE", func(view suspendedView) []any {
-			return []any{view.Member, cli.FormatTime(view.SuspendedAt), view.Moderator, view.HasSeniorRuling, view.Invite.formatSummary(), view.Note}
+		return cli.PrintTable(i.command, members, "MEMBER\tSINCE\tENDS\tMODERATOR\tSENIOR RULING\tADMITTED BY\tNOTE", func(view suspendedView) []any {
+			return []any{
+				view.Member, cli.FormatTime(view.SuspendedAt), cli.FormatTime(view.EndsAt), view.Moderator, view.HasSeniorRuling,
+				view.Invite.formatSummary(), view.Note,
+			}
 		})
 	})
 	command.Flags().StringVar(&request.MemberPrefix, "member", "", "only members whose `fingerprint` starts with this")
@@ -49,7 +57,10 @@ func newSuspendedCommand() *cobra.Command {
 }
 
 // suspendMembers takes the action, and names the invites with which its members could join again.
-func (i invocation) suspendMembers(request *hushpb.TakeActionRequest) error {
+func (i invocation) suspendMembers(request *hushpb.TakeActionRequest) (err error) {
+	if request.DurationSeconds, err = i.parseSeconds("for"); err != nil {
+		return err
+	}
 	if _, err := i.TakeAction(i.ctx, request); err != nil {
 		return err
 	}

@@ -161,14 +161,16 @@ func formatStanding(standing *hushpb.MemberStanding) string {
 }
 
 type auditView struct {
-	Sequence  uint64    `json:"sequence"`
-	Time      time.Time `json:"time"`
-	Moderator string    `json:"moderator"`
-	Action    string    `json:"action"`
-	Target    string    `json:"target"`
-	Member    string    `json:"member"`
-	Note      string    `json:"note"`
-	Reason    string    `json:"reason,omitempty"`
+	Sequence        uint64    `json:"sequence"`
+	Time            time.Time `json:"time"`
+	Moderator       string    `json:"moderator"`
+	Action          string    `json:"action"`
+	Target          string    `json:"target"`
+	Member          string    `json:"member"`
+	Note            string    `json:"note"`
+	Reason          string    `json:"reason,omitempty"`
+	DurationSeconds uint32    `json:"duration_seconds,omitempty"`
+	AppealAnswer    string    `json:"appeal_answer,omitempty"`
 }
 
 func presentAuditEntry(entry *hushpb.AuditEntry) auditView {
@@ -176,5 +178,8 @@ func presentAuditEntry(entry *hushpb.AuditEntry) auditView {
 	if entry.Reason != 0 {
 		reason = reportwire.Category(entry.Reason).String()
 	}
-	return auditView{entry.Sequence, convertTime(entry.UnixMs), entry.Moderator, entry.Action, entry.Target, entry.Member, entry.Note, reason}
+	return auditView{
+		entry.Sequence, convertTime(entry.UnixMs), entry.Moderator, entry.Action, entry.Target, entry.Member, entry.Note, reason,
+		entry.DurationSeconds, entry.AppealAnswer,
+	}
 }

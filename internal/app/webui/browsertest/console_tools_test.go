@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -9,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/app/webui"
 	"hushmarket.example/hush/internal/app/webui/modapi"
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -31,6 +33,7 @@ func TestModeratorsTools(t *testing.T) {
 	pair.reportTexts(client.CategorySpam, "First offer", "Second offer", "Third offer")
 	page := openTab(t, webui.ModeratorPage, modapi.New(pair.addModerator(&hushpb.Moderator{Name: "reviewer", Senior: true})))
 	checkClaimsAndShortcuts(pair, page)
+	checkTimedSuspensionAndAppeal(pair, page)
 }
 
 func checkClaimsAndShortcuts(pair *reportingPair, page *tab) {
@@ -70,4 +73,35 @@ func checkClaimsAndShortcuts(pair *reportingPair, page *tab) {
 	page.waitUntil("Boolean(document.querySelector('.case-list li:first-child [aria-current]')) && document.querySelectorAll('.case-row').length === 3")
 	page.pressKeys("j")
 	page.waitUntil("Boolean(document.querySelector('.case-list li:nth-child(2) [aria-current]'))")
+}
+
+func checkTimedSuspensionAndAppeal(pair *reportingPair, page *tab) {
+	const appealText = "<b>Me robaron el teléfono</b>"
+	t, ctx := pair.t, pair.t.Context()
+	page.pressKeys("s")
+	page.selectOption("Length", "259200")
+	page.submitDialog("Suspend")
+	page.waitForText(".case-actions", "Suspended until")
+	nodetest.WaitUntil(t, "the member learns the end", func() bool {
+		return time.Until(pair.sender.GetStatus().Suspension.EndsAt).Round(time.Hour) == 72*time.Hour
+	})
+
+	testutil.RequireValue(pair.sender.SubmitAppeal(ctx, appealText))
+	page.waitForText("nav .badge", "1")
+	page.clickControls("Appeals")
+	page.waitForText(".appeal .evidence", appealText)
+	page.checkScreen("console-appeal")
+	page.clickControls("Keep suspended")
+	page.fillField("Answer", "Three days")
+	page.submitDialog("Keep suspended")
+	page.waitForText("main", "No appeal is waiting")
+	if appeal := testutil.RequireValue(pair.sender.GetAppeal(ctx)); appeal.State != client.AppealUpheld || appeal.Answer != "Three days" {
+		t.Errorf("the appeal is %+v, expected the answer", appeal)
+	}
+
+	shortened := &hushpb.TakeActionRequest{Action: hushpb.Action_ACTION_SUSPEND, Member: pair.fingerprint, DurationSeconds: 1}
+	testutil.RequireValue(pair.console.TakeAction(ctx, shortened))
+	nodetest.WaitUntil(t, "the member is online again", func() bool { return pair.sender.GetStatus().State == "online" })
+	page.clickControls("Audit log")
+	page.waitForText("tbody", "End suspension")
 }

@@ -43,6 +43,7 @@ func New(console hushrpc.ModerationConsoleClient) http.Handler {
 		"listAudit":      forwardCall(console.ListAudit),
 		"getIntakeChart": forwardCall(console.GetIntakeChart),
 		"listSuspended":  forwardCall(console.ListSuspended),
+		"listAppeals":    forwardCall(console.ListAppeals),
 		"verifyFile": newMethod(func(ctx context.Context, request *http.Request) (proto.Message, error) {
 			return reportfile.Verify(ctx, console, request.Body, modclient.FailFast{})
 		}),

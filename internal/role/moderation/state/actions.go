@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -40,10 +41,11 @@ func (t *transaction) takeAction(request *hushpb.TakeActionRequest) error {
 
 func (t *transaction) actOnTarget(request *hushpb.TakeActionRequest) error {
 	_, isClosing := resolutions[request.Action]
+	isUphold := request.Action == hushpb.Action_ACTION_UPHOLD && t.command.Version >= 4
 	switch hasCases, hasMember := len(request.CaseIds) > 0, request.Member != ""; {
 	case hasCases && !hasMember && (isClosing || request.Action == hushpb.Action_ACTION_ESCALATE):
 		return t.actOnCases(request)
-	case hasMember && !hasCases && slices.Contains(memberActions, request.Action):
+	case hasMember && !hasCases && (slices.Contains(memberActions, request.Action) || isUphold):
 		return t.actOnMember(request)
 	}
 	return status.Error(codes.InvalidArgument,
@@ -61,7 +63,7 @@ func (t *transaction) actOnMember(request *hushpb.TakeActionRequest) error {
 	case t.command.Version >= 2 && !t.command.Moderator.GetSenior() && t.mayOverrideSenior(request):
 		return status.Errorf(codes.PermissionDenied, "a senior moderator has ruled on member %s: only a senior moderator can change that ruling", request.Member)
 	}
-	if err := t.checkStanding(request.Member, request.ExpectedStanding); err != nil {
+	if err := cmp.Or(t.checkAppealAnswer(request), t.checkStanding(request.Member, request.ExpectedStanding)); err != nil {
 		return err
 	}
 	amendedCases, err := t.listAmendedCases(request)
@@ -146,7 +148,10 @@ func hasCaseChanged(c *hushpb.Case, expected *hushpb.ExpectedCase) bool {
 }
 
 func (t *transaction) auditAction(request *hushpb.TakeActionRequest, caseID, member string) (sequence uint64) {
-	return t.appendAudit(&hushpb.AuditEntry{Action: formatAction(request.Action), Target: caseID, Member: member, Note: request.Note, Reason: request.Reason})
+	return t.appendAudit(&hushpb.AuditEntry{
+		Action: formatAction(request.Action), Target: caseID, Member: member, Note: request.Note, Reason: request.Reason,
+		DurationSeconds: request.DurationSeconds, AppealAnswer: request.AppealAnswer,
+	})
 }
 
 // formatAction returns the name of action in the audit log.

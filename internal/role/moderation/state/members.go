@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -138,8 +139,10 @@ func (t *transaction) restoreStandings(lost []*hushpb.MemberStanding) {
 			if other.ChangedUnixMs > standing.ChangedUnixMs {
 				standing.Suspended, standing.ChangedUnixMs, standing.SuspensionReason = other.Suspended, other.ChangedUnixMs, other.SuspensionReason
 				action := auditReinstate
-				if other.Suspended {
+				if standing.EndsUnixMs = other.EndsUnixMs; other.Suspended {
 					action = auditSuspend
+				} else if other.EndsUnixMs != 0 {
+					action = auditEndSuspension
 				}
 				t.auditLostRuling(action, member, other.SuspensionReason)
 			}
@@ -155,8 +158,17 @@ func (t *transaction) applySanction(request *hushpb.TakeActionRequest, fingerpri
 		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
 			standing.WarnedUnixMs, standing.WarningReason = max(t.command.UnixMs, t.command.IntakeUnixMs, standing.WarnedUnixMs+1), request.Reason
 		})
+	case hushpb.Action_ACTION_UPHOLD:
+		t.decideAppeal(fingerprint, hushpb.Appeal_OUTCOME_UPHELD, request.AppealAnswer)
 	case hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE:
+		if request.AppealAnswer != "" {
+			t.decideAppeal(fingerprint, hushpb.Appeal_OUTCOME_REINSTATED, request.AppealAnswer)
+		}
 		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
+			if standing.Suspended && standing.EndsUnixMs != 0 {
+				standing.ChangedUnixMs++ // That value is reserved for endSuspensions.
+			}
+			standing.EndsUnixMs = t.computeSuspensionEnd(request, standing)
 			standing.Suspended = request.Action == hushpb.Action_ACTION_SUSPEND
 			if !standing.Suspended {
 				standing.SuspensionReason = 0
@@ -169,15 +181,17 @@ func (t *transaction) applySanction(request *hushpb.TakeActionRequest, fingerpri
 }
 
 func (t *transaction) updateStanding(fingerprint string, update func(*hushpb.MemberStanding)) {
-	standing := t.getStanding(fingerprint)
-	if standing == nil {
-		standing = new(hushpb.MemberStanding)
-	}
+	previous := t.getStanding(fingerprint)
+	standing := cmp.Or(proto.CloneOf(previous), new(hushpb.MemberStanding))
 	if standing.MemberKey, standing.Fingerprint = t.getMemberKey(fingerprint), ""; standing.MemberKey == nil {
 		standing.Fingerprint = fingerprint
 	}
 	update(standing)
 	t.putMessage(standingTable.buildKey([]byte(fingerprint)), standing)
+	t.indexStanding(fingerprint, previous, standing)
+	if previous.GetSuspended() && !standing.Suspended {
+		t.decideAppeal(fingerprint, hushpb.Appeal_OUTCOME_REINSTATED, "")
+	}
 	t.advancePageVersion(suspensionlist.FindMemberPage(fingerprint), 0)
 }
 

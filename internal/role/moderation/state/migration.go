@@ -43,6 +43,7 @@ func (t *transaction) migrateTables() {
 	}
 	if tableVersion < indexedVersion && commandVersion >= indexedVersion {
 		t.indexCases()
+		t.indexStandings()
 	}
 	t.putBytes(versionTable.buildKey(), encodeUint64(commandVersion))
 }

@@ -28,6 +28,7 @@ func (v *View) Summarize(viewer *hushpb.Moderator, nowUnixMs uint64) *hushpb.Con
 		ClosedCount:    counts[stateClosed],
 		MemberCount:    v.Totals.MemberCount,
 		Contact:        v.decodeContact(v.getSignedContact()).Text,
+		AppealCount:    v.countAppeals(viewer),
 		OverdueCount:   v.countOverdueCases(nowUnixMs) - hiddenOverdueCount,
 		Claim:          v.mapClaims(nowUnixMs).findOwnClaim(viewer),
 	}

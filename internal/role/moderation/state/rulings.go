@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/protocol/suspensionlist"
 )
 
 // AdministratorName is the name under which the administrator acts.
@@ -22,9 +21,10 @@ var (
 	auditWarn      = formatAction(hushpb.Action_ACTION_WARN)
 	auditSuspend   = formatAction(hushpb.Action_ACTION_SUSPEND)
 	auditReinstate = formatAction(hushpb.Action_ACTION_REINSTATE)
+	auditUphold    = formatAction(hushpb.Action_ACTION_UPHOLD)
 )
 
-// listRulings returns the dismissals, warnings, suspensions and reinstatements of member, oldest first.
+// listRulings returns the dismissals, sanctions, answers to appeals and ends of suspensions of member, oldest first.
 func (v *View) listRulings(member string) (rulings []*hushpb.AuditEntry) {
 	prefix := buildMemberAuditPrefix(member)
 	for key := range v.scanPrefix(prefix) {
@@ -37,20 +37,20 @@ func (v *View) listRulings(member string) (rulings []*hushpb.AuditEntry) {
 }
 
 func isRuling(entry *hushpb.AuditEntry) bool {
-	return slices.Contains([]string{auditDismiss, auditWarn, auditSuspend, auditReinstate}, entry.Action)
+	return slices.Contains([]string{auditDismiss, auditWarn, auditSuspend, auditReinstate, auditUphold, auditEndSuspension}, entry.Action)
 }
 
 func (v *View) getAuditEntry(sequence uint64) *hushpb.AuditEntry {
 	return decode[hushpb.AuditEntry](v, v.getBytes(buildAuditKey(sequence)))
 }
 
-// selectCurrentSuspensions returns the suspensions that follow the last reinstatement.
+// selectCurrentSuspensions returns the suspensions and upheld appeals that follow the last end of a suspension.
 func selectCurrentSuspensions(rulings []*hushpb.AuditEntry) (suspensions []*hushpb.AuditEntry) {
 	for _, ruling := range rulings {
 		switch ruling.Action {
-		case auditSuspend:
+		case auditSuspend, auditUphold:
 			suspensions = append(suspensions, ruling)
-		case auditReinstate:
+		case auditReinstate, auditEndSuspension:
 			suspensions = nil
 		}
 	}
@@ -106,7 +106,9 @@ func (v *View) hasSeniorCaseRuling(c *hushpb.Case) bool {
 // includesSenior counts a ruling whose role is unknown as a senior's.
 func (v *View) includesSenior(rulings []*hushpb.AuditEntry) bool {
 	if v.getTableVersion() >= 3 {
-		return slices.ContainsFunc(rulings, func(ruling *hushpb.AuditEntry) bool { return ruling.Senior || !ruling.HasRole })
+		return slices.ContainsFunc(rulings, func(ruling *hushpb.AuditEntry) bool {
+			return ruling.Senior || !ruling.HasRole && ruling.Action != auditEndSuspension
+		})
 	}
 	// Entries of version 1 do not record the role.
 	isSenior := v.mapSeniority()
@@ -148,19 +150,26 @@ func (v *View) buildHistory(c *hushpb.Case, rulings []*hushpb.AuditEntry) (histo
 // ListSuspended returns a page of the suspended members as viewer sees them, ordered by fingerprint.
 func (v *View) ListSuspended(viewer *hushpb.Moderator, request *hushpb.ListSuspendedRequest) *hushpb.ListSuspendedResponse {
 	hidden := v.listHiddenSequences(viewer)
-	members, token := readPage(v, standingTable.buildKey([]byte(request.MemberPrefix)), request.Page, func(value []byte) *hushpb.SuspendedMember {
-		standing := decode[hushpb.MemberStanding](v, value)
-		if !standing.Suspended || isSelf(viewer, suspensionlist.FormatMember(standing)) {
-			return nil
-		}
-		listed := &hushpb.SuspendedMember{Member: suspensionlist.FormatMember(standing), Standing: standing}
-		rulings := v.listRulings(listed.Member)
-		listed.Invite, listed.SeniorRuling = v.findAdmittingInvite(listed.Member), v.hasSeniorRuling(standing, rulings)
-		if suspensions := selectCurrentSuspensions(rulings); len(suspensions) > 0 {
-			listed.Suspension = suspensions[len(suspensions)-1]
-			listed.Suspension.Sequence = hidden.convertToVisible(listed.Suspension.Sequence)
-		}
-		return listed
+	members, token := readPage(v, suspendedTable.buildKey([]byte(request.MemberPrefix)), request.Page, func(member []byte) *hushpb.SuspendedMember {
+		return v.describeSuspended(viewer, hidden, string(member))
 	})
 	return &hushpb.ListSuspendedResponse{Members: members, NextPageToken: token}
+}
+
+// describeSuspended returns nil if member is viewer.
+func (v *View) describeSuspended(viewer *hushpb.Moderator, hidden hiddenSequences, member string) *hushpb.SuspendedMember {
+	if isSelf(viewer, member) {
+		return nil
+	}
+	listed, rulings := &hushpb.SuspendedMember{Member: member, Standing: v.getStanding(member)}, v.listRulings(member)
+	listed.Invite, listed.SeniorRuling = v.findAdmittingInvite(member), v.hasSeniorRuling(listed.Standing, rulings)
+	for _, ruling := range selectCurrentSuspensions(rulings) {
+		if ruling.Sequence = hidden.convertToVisible(ruling.Sequence); ruling.Action == auditSuspend {
+			listed.Suspension = ruling
+		}
+	}
+	if viewer.GetSenior() {
+		listed.Appeal = v.getPendingAppeal(member)
+	}
+	return listed
 }

@@ -109,6 +109,8 @@ func (t *transaction) executeCommand() error {
 		t.claimCase(command.ClaimCase.CaseIds)
 	case *hushpb.ModerationCommand_RenewClaim:
 		t.renewClaim(command.RenewClaim)
+	case *hushpb.ModerationCommand_FileAppeal:
+		t.fileAppeal(command.FileAppeal)
 	case *hushpb.ModerationCommand_CreateInvite:
 		t.createInvite(command.CreateInvite)
 	case *hushpb.ModerationCommand_RevokeInvite:

@@ -10,6 +10,7 @@ func (v *View) HasDueTimers(nowUnixMs uint64) bool {
 func (t *transaction) runTimers() {
 	t.recordHeartbeat(t.command.GetRunTimers().IsAfterStart)
 	t.startRepeatReviews()
+	t.endSuspensions()
 	t.applyFallbackExpiries()
 	t.publishAdmissionTime()
 	if t.command.Version >= 3 && t.isListOutdated(t.command.UnixMs) {

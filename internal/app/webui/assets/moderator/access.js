@@ -17,6 +17,7 @@ let moderators;
 export const moderatorsView = {
   title: 'Moderators',
   icon: 'group',
+  isAllowed: () => state.summary?.moderator.name === 'admin',
   loadData: async () => ({ moderators } = await callMethod('listModerators', {})),
   renderControls: () => [renderButton('Contact for members', editContact),
     renderButton('Add moderator', addModerator, { class: 'button primary' })],

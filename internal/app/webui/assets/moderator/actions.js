@@ -7,15 +7,17 @@ import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { renderReportedText } from './evidence.js';
 import { formatUses, isInviteActive, renderInviteName } from './invites.js';
-import { formatAction, reasonLabels, renderCaseBadges, renderSender, renderStanding } from './labels.js';
+import { formatAction, formatCount, reasonLabels, renderCaseBadges, renderSender, renderStanding, secondsPerDay } from './labels.js';
 import { applyChange, refreshState, state } from './store.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Case, Invite, Standing } from './api.js' */
 
+const suspensionDayCounts = [1, 3, 7, 14, 28, 90];
+
 const consequences = {
   dismiss: 'The case closes with no sanction. The reporter is told, and the sender is not.',
   warn: 'The sender sees a warning, which names no message and no reporter.',
-  suspend: 'The sender cannot send or receive until a moderator reinstates them.',
+  suspend: 'The sender cannot send or receive until the suspension ends. They can appeal it once.',
   reinstate: 'The member can send and receive again.',
   escalate: 'The case moves to the top of the queue, and only a senior moderator can close it.',
 };
@@ -59,14 +61,26 @@ export function renderActionButton(action, findTarget) {
 /** Suspends a member who may have no case, such as one whose device was stolen. */
 export function renderSuspendByIdButton() {
   /** @param {FormValues} values */
-  const onSubmit = (values) => applyChange('takeAction',
-    { action: 'ACTION_SUSPEND', member: values.getText('member'), note: values.getText('note'), reason: Number(values.getText('reason')) });
+  const onSubmit = (values) => applyChange('takeAction', { action: 'ACTION_SUSPEND', member: values.getText('member'), ...readTerms(values) });
   const openDialog = () => openFormDialog('Suspend a member', { submitLabel: 'Suspend', isDestructive: true, onSubmit },
-    h('p', {}, 'The member cannot send or receive until a moderator reinstates them.'),
+    h('p', {}, 'The member cannot send or receive until the suspension ends. It replaces a current one.'),
     renderField('Whole member ID', { name: 'member', required: true, autofocus: true }),
+    renderDurationField(),
     renderReasonField(),
     renderNoteField(false));
   return renderButton('Suspend a member', openDialog, { class: 'button danger' });
+}
+
+/** @param {FormValues} values */
+function readTerms(values) {
+  return { note: values.getText('note'), reason: Number(values.getText('reason')), duration_seconds: Number(values.getText('duration')) };
+}
+
+function renderDurationField() {
+  return h('label', { class: 'field' },
+    h('span', {}, 'Length'),
+    h('select', { name: 'duration' }, h('option', { value: 0 }, 'Until reinstated'),
+      suspensionDayCounts.map((dayCount) => h('option', { value: dayCount * secondsPerDay }, formatCount(dayCount, 'day')))));
 }
 
 /** @param {boolean} autofocus */
@@ -114,8 +128,7 @@ function takeAction(action, target, values) {
   const { member, standing, invite, selectedCase, closedCaseId } = target;
   return applyChange('takeAction', {
     action: `ACTION_${action.toUpperCase()}`,
-    note: values.getText('note'),
-    reason: Number(values.getText('reason')),
+    ...readTerms(values),
     revoked_invite_id: values.has('revoke') ? invite?.id : undefined,
     // Only these two actions can undo a decision that followed the standing that was shown.
     expected_standing: action === 'suspend' || action === 'reinstate' ? standing ?? {} : undefined,
@@ -151,6 +164,7 @@ async function openActionDialog(action, target, findTarget) {
   const result = await openFormDialog(label, { submitLabel: label, isDestructive: action === 'suspend', onSubmit },
     h('p', {}, consequences[action]),
     () => [changeText && renderBanner('warning', changeText), renderTarget(target)],
+    action === 'suspend' && renderDurationField(),
     (action === 'warn' || action === 'suspend') && renderReasonField(),
     renderNoteField(true, refused.member === member ? refused.note : ''),
     () => [action === 'suspend' && renderRevocationCheckbox(target.invite),
@@ -162,7 +176,7 @@ async function openActionDialog(action, target, findTarget) {
 
 /** @param {Target} target */
 function renderTarget({ member, standing, selectedCase }) {
-  const changedTime = Number(standing?.changed_unix_ms ?? 0);
+  const changedTime = Number(!standing?.suspended && standing?.ends_unix_ms) || Number(standing?.changed_unix_ms ?? 0);
   return renderDefinitions([
     ['Sender', [renderSender({ sender: member }), ' ', renderStanding(standing)]],
     [standing?.suspended ? 'Suspended' : 'Reinstated', changedTime > 0 && formatTime(changedTime)],

@@ -10,7 +10,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /**
  * @typedef {{
  *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64, contact: string, lacks_witness: boolean, claim: Claim | null,
- *   escalated_count: Uint64, open_count: Uint64, closed_count: Uint64, overdue_count: Uint64, member_count: Uint64,
+ *   escalated_count: Uint64, open_count: Uint64, closed_count: Uint64, overdue_count: Uint64, member_count: Uint64, appeal_count: Uint64,
  * }} Summary
  */
 /** @typedef {{type: number, size: number, digest: Bytes}} ReportedRendition */
@@ -36,7 +36,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  * }} Case
  */
 /** @typedef {Pick<Case, 'id' | 'state' | 'category' | 'priority' | 'reopen_count'>} ExpectedCase */
-/** @typedef {{suspended: boolean, changed_unix_ms: Uint64, warned_unix_ms: Uint64} | null} Standing */
+/** @typedef {{suspended: boolean, changed_unix_ms: Uint64, warned_unix_ms: Uint64, ends_unix_ms: Uint64} | null} Standing */
 /** @typedef {{franking_key: Bytes, root: Bytes, signature: Bytes}} Commitment */
 /**
  * @typedef {{
@@ -44,14 +44,24 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   claim: Claim | null,
  * }} SenderGroup
  */
-/** @typedef {{sequence: Uint64, unix_ms: Uint64, moderator: string, action: string, target: string, member: string, note: string, reason: number}} AuditEntry */
+/**
+ * @typedef {{
+ *   sequence: Uint64, unix_ms: Uint64, moderator: string, action: string, target: string, member: string, note: string, reason: number,
+ *   duration_seconds: number, appeal_answer: string,
+ * }} AuditEntry
+ */
 /**
  * @typedef {{
  *   case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[], invite: Invite | null, senior_ruling: boolean,
  *   claim: Claim | null,
  * }} CaseDetail
  */
-/** @typedef {{member: string, standing: Standing, suspension: AuditEntry | null, invite: Invite | null, senior_ruling: boolean}} SuspendedMember */
+/**
+ * @typedef {{
+ *   member: string, standing: Standing, suspension: AuditEntry | null, invite: Invite | null, senior_ruling: boolean,
+ *   appeal: {text: string, submitted_unix_ms: Uint64} | null,
+ * }} SuspendedMember
+ */
 /** @typedef {{category?: number, min_age_seconds?: number, max_age_seconds?: number}} CaseFilter */
 /** @typedef {{sender?: string, state?: string, overdue?: boolean, query?: string, filter?: CaseFilter}} CaseQuery */
 /** @typedef {{case_id: string, sender: string, moderator: string, expires_unix_ms: Uint64}} Claim */
@@ -76,8 +86,10 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   getCase: [{id: string}, CaseDetail],
  *   getCaseFile: [{id: string, is_preview: boolean}, CaseFile],
  *   takeAction: [{action: string, case_ids?: string[], expected_cases?: ExpectedCase[], member?: string,
- *     amended_case_id?: string, revoked_invite_id?: string, expected_standing?: Partial<Standing>, note: string, reason: number}, {}],
+ *     amended_case_id?: string, revoked_invite_id?: string, expected_standing?: Partial<Standing>, note: string, reason: number,
+ *     duration_seconds?: number, appeal_answer?: string}, {}],
  *   listSuspended: [{page: Page, member_prefix?: string}, Paged & {members: SuspendedMember[]}],
+ *   listAppeals: [Page, Paged & {members: SuspendedMember[]}],
  *   listAudit: [Page, Paged & {entries: AuditEntry[]}],
  *   getIntakeChart: [{interval_minutes: number, interval_count: number}, {intervals: IntakeInterval[]}],
  *   createInvite: [{label: string, use_limit: number, lifetime_seconds: number}, {code: string}],

@@ -4,7 +4,7 @@ import { formatTime } from '../shared/locale.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
-import { formatAction, reasonLabels, renderCaseLink, renderMemberLink } from './labels.js';
+import { formatAction, formatTerms, renderCaseLink, renderMemberLink } from './labels.js';
 import { Pager, renderTable } from './pager.js';
 /** @import { View } from './store.js' */
 
@@ -19,9 +19,9 @@ export const auditView = {
   renderContent: () => [
     renderTable('Audit entries', ['Time', 'Moderator', 'Action', 'Target', 'Member', 'Note'], log.items?.map((entry) => [
       entry.sequence, formatTime(Number(entry.unix_ms)), entry.moderator,
-      [formatAction(entry.action), entry.reason > 0 && h('small', {}, reasonLabels[entry.reason])],
+      [formatAction(entry.action), h('small', {}, formatTerms(entry))],
       entry.target && (caseActions.includes(entry.action) ? renderCaseLink(entry.target) : h('code', {}, entry.target)),
-      entry.member && renderMemberLink(entry.member), renderText(entry.note),
+      entry.member && renderMemberLink(entry.member), renderText(entry.note || entry.appeal_answer),
     ])),
     log.renderControls(),
   ],

@@ -14,7 +14,7 @@ import { isOthersClaim, renderClaim } from './claims.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
 import { renderAdmittingInvite } from './invites.js';
 import {
-  formatAction, formatCount, formatTimeDistance, getKindLabel, isClosed, reasonLabels, renderCaseBadges, renderExcerpt, renderSender,
+  formatAction, formatCount, formatTerms, formatTimeDistance, getKindLabel, isClosed, renderCaseBadges, renderExcerpt, renderSender,
   renderStanding,
 } from './labels.js';
 import { Pager } from './pager.js';
@@ -102,11 +102,11 @@ export function renderSelectedCase(rows) {
  * @param {AuditEntry} entry
  * @param {Case} selected
  */
-function renderHistoryEntry({ action, moderator, unix_ms, note, target, reason }, selected) {
+function renderHistoryEntry(entry, selected) {
+  const { action, moderator, unix_ms, note, target, appeal_answer } = entry;
   const scope = target && target !== selected.id ? ' (in another case)' : '';
-  const reasonText = reason > 1 ? ` · ${reasonLabels[reason]}` : '';
-  return h('li', {}, h('small', {}, `${formatAction(action)}${scope}${reasonText} · ${moderator} · ${formatTime(Number(unix_ms))}`),
-    renderText(note));
+  const parts = [formatAction(action) + scope, formatTerms(entry), moderator, formatTime(Number(unix_ms))];
+  return h('li', {}, h('small', {}, parts.filter(Boolean).join(' · ')), renderText(note || appeal_answer));
 }
 
 /** @param {CaseDetail} detail */

@@ -6,13 +6,11 @@ import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { showSecret } from './access.js';
 import { callMethod } from './api.js';
-import { formatCount } from './labels.js';
+import { formatCount, secondsPerDay } from './labels.js';
 import { Pager, renderFilters, renderTable } from './pager.js';
 import { applyChange, getCurrentTime, state } from './store.js';
 /** @import { Invite } from './api.js' */
 /** @import { View } from './store.js' */
-
-const secondsPerDay = 86400;
 
 const invites = new Pager('invites', () => ({ query: state.route.query, active: state.route.filterName === 'Active' }),
   (filter, page) => callMethod('listInvites', { ...filter, ...page }), (response) => response.invites);

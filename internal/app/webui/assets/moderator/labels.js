@@ -1,14 +1,15 @@
 // Labels for the values that moderation returns.
 
 import { renderBadge, renderButton } from '../shared/controls.js';
-import { formatDuration } from '../shared/locale.js';
+import { formatDuration, formatTime } from '../shared/locale.js';
 import { renderEncodedText, renderFingerprint } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { getCurrentTime, openView } from './store.js';
 /** @import { Tone } from '../shared/controls.js' */
 /** @import { Content } from '../shared/vendor/preact.js' */
-/** @import { Case, ReportedAttachment, ReportedMessage, Standing } from './api.js' */
+/** @import { AuditEntry, Case, ReportedAttachment, ReportedMessage, Standing } from './api.js' */
 
+export const secondsPerDay = 86400;
 /** @type {Record<number, [string, Tone]>} By reportwire.Category. */
 export const categories = { 1: ['Other', 'neutral'], 2: ['Spam', 'neutral'], 3: ['Harassment', 'warning'], 4: ['Threat', 'danger'] };
 /** @type {Record<number, string>} By TakeActionRequest.reason. */
@@ -52,6 +53,16 @@ export function formatAction(action) {
   return action.charAt(0).toUpperCase() + action.slice(1).replaceAll('_', ' ');
 }
 
+/** @param {AuditEntry} entry Returns what it told the member, other than an answer. */
+export function formatTerms({ reason, duration_seconds }) {
+  return [reason > 1 && reasonLabels[reason], duration_seconds > 0 && `For ${formatDuration(duration_seconds, true)}`].filter(Boolean).join(' · ');
+}
+
+/** @param {Standing} standing */
+export function formatSuspensionEnd(standing) {
+  return Number(standing?.ends_unix_ms) > 0 ? formatTime(Number(standing?.ends_unix_ms)) : 'When reinstated';
+}
+
 /** @param {Case} listed */
 export function isClosed(listed) {
   return listed.state === 'CASE_STATE_CLOSED';
@@ -83,7 +94,8 @@ export function renderHigherCategory(listed, highestCategory) {
 
 /** @param {Standing | undefined} standing */
 export function renderStanding(standing) {
-  return standing?.suspended ? renderBadge('Suspended', 'danger')
+  return standing?.suspended
+    ? renderBadge(Number(standing.ends_unix_ms) > 0 ? `Suspended until ${formatSuspensionEnd(standing)}` : 'Suspended', 'danger')
     : Number(standing?.warned_unix_ms) > 0 && renderBadge('Warned', 'warning');
 }
 

@@ -1,10 +1,11 @@
 // The entry point of the moderator console.
 
-import { renderBanner, renderBrand, renderButton } from '../shared/controls.js';
+import { renderBadge, renderBanner, renderBrand, renderButton } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { renderPage, startPage } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { moderatorsView } from './access.js';
+import { appealsView } from './appeals.js';
 import { auditView } from './audit.js';
 import { renewClaim } from './claims.js';
 import { intakeView } from './intake.js';
@@ -24,14 +25,14 @@ const intakeLagAlertMs = 5 * 60_000;
 function renderContent() {
   const { summary, failure } = state;
   const view = getView();
-  const views = state.views.filter((item) => item !== moderatorsView || summary?.moderator.name === 'admin');
+  const views = state.views.filter((item) => item.isAllowed?.() ?? true);
   document.title = Number(summary?.overdue_count) > 0 ? `(${summary?.overdue_count} overdue) Hush moderation` : 'Hush moderation';
   return h('div', { class: 'console' },
     h('header', {},
       renderBrand('Hush moderation'),
       h('nav', { 'aria-label': 'Console' },
-        views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView({ viewTitle: item.title }),
-          { class: 'row', 'aria-current': item === view || undefined }))),
+        views.map((item) => renderButton([renderIcon(item.icon), item.title, renderWaitingCount(item.countWaiting?.())],
+          () => openView({ viewTitle: item.title }), { class: 'row', 'aria-current': item === view || undefined }))),
       renderShortcutsButton(),
       summary && h('small', {}, 'Signed in as ', h('strong', {}, summary.moderator.name))),
     view && h('main', { key: state.visitCount, class: 'stack' },
@@ -39,6 +40,11 @@ function renderContent() {
       h('div', { class: 'alerts stack compact', role: 'alert' }, failure && renderBanner('danger', failure),
         summary && renderAlerts(summary)),
       summary && view.renderContent()));
+}
+
+/** @param {number | undefined} count */
+function renderWaitingCount(count) {
+  return count ? renderBadge(String(count), 'warning') : null;
 }
 
 /** @param {Summary} summary */
@@ -59,7 +65,7 @@ function describeError({ message }) {
   return `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
 }
 
-state.views = [queueView, casesView, suspendedView, intakeView, auditView, invitesView, verifyView, moderatorsView];
+state.views = [queueView, casesView, suspendedView, appealsView, intakeView, auditView, invitesView, verifyView, moderatorsView];
 startPage({ renderContent, describeError });
 renderPage();
 void pollState();

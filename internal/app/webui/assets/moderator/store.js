@@ -11,6 +11,8 @@ import { callMethod } from './api.js';
  * @typedef {object} View
  * @property {string} title
  * @property {IconName} icon
+ * @property {() => boolean} [isAllowed] Without it, every moderator has the view.
+ * @property {() => number} [countWaiting] Appears in the navigation.
  * @property {() => Promise<unknown>} [loadData] Runs after navigation and after a change.
  * @property {() => Promise<unknown>} [pollData] Runs after loadData, and periodically.
  * @property {() => Content} renderContent

@@ -6,7 +6,7 @@ import { h } from '../shared/vendor/preact.js';
 import { isSenior, renderActionButton, renderSuspendByIdButton } from './actions.js';
 import { callMethod } from './api.js';
 import { renderAdmittingInvite } from './invites.js';
-import { renderMemberLink } from './labels.js';
+import { formatSuspensionEnd, renderMemberLink } from './labels.js';
 import { Pager, renderFilters, renderTable } from './pager.js';
 import { state } from './store.js';
 /** @import { View } from './store.js' */
@@ -22,11 +22,12 @@ export const suspendedView = {
   renderControls: renderSuspendByIdButton,
   renderContent: () => [
     renderFilters('Member ID'),
-    renderTable('Suspended members', ['Member', 'Since', 'Note', 'Admitted by', 'Action'],
+    renderTable('Suspended members', ['Member', 'Since', 'Ends', 'Note', 'Admitted by', 'Action'],
       members.items?.map(({ member, standing, suspension, invite, senior_ruling }) => [
       member,
       renderMemberLink(member),
       [formatTime(Number(standing?.changed_unix_ms)), h('small', {}, suspension?.moderator)],
+      formatSuspensionEnd(standing),
       renderText(suspension?.note ?? ''),
       renderAdmittingInvite(invite),
       senior_ruling && !isSenior() ? h('small', {}, 'Senior moderators only')
