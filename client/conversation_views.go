@@ -96,6 +96,7 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 		UpdatedAt: time.UnixMilli(stored.UpdatedMs), IsPinned: stored.IsPinned, CanSend: v.Profile.CheckCanSend(stored) == nil,
 		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.CountHeldTexts(stored.ID), IsBehind: stored.IsBehind,
 	}
+	conversation.LacksResponses = v.presenter.lacksResponses(stored)
 	if stored.IsBehind {
 		conversation.BacklogEndRound = v.readers.FindBacklogEndRound(stored.ID)
 	}

@@ -85,7 +85,7 @@ func TestGroupLifecycle(t *testing.T) {
 	expectEqual(t, "Alice's readers and links", len(alice.readers.Table.ListAll())+len(alice.links.ByID), 0)
 	testutil.PanicOnError(alice.DeleteConversation(id))
 	s.runRounds(int(s.network.CountRoundsCeil(schema.MaxGroupLag)))
-	expectEqual(t, "Carol's reader count", len(carol.readers.Table.ListAll()), 2)
+	expectEqual(t, "Carol's reader count", len(carol.readers.Table.ListAll()), 3)
 }
 
 func TestRemovedMemberReadsNoLaterPost(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -30,7 +31,8 @@ func (s *simulation) runUntil(condition func() bool) (roundCount int) {
 
 func (s *simulation) isIdle() bool {
 	return !slices.ContainsFunc(s.members, func(m *member) bool {
-		return !m.isOffline && (!m.status.isFlushed() || !m.readpolicy.Policy.HasReadThrough(s.round))
+		return !m.isOffline && (!m.status.isFlushed() || !m.readpolicy.Policy.HasReadThrough(s.round) ||
+			slices.ContainsFunc(m.readers.Table.Pending, (*readers.Reader).IsResponses))
 	})
 }
 
@@ -104,18 +106,31 @@ func (s *simulation) expectReportable(m *member, conversationID string) {
 	s.t.Helper()
 	for _, message := range append(testutil.RequireValue(m.ListMessages(conversationID, Page{})),
 		testutil.RequireValue(m.ListNames(conversationID))...) {
+		for _, response := range testutil.RequireValue(m.ListResponses(message.ID)) {
+			if response.Direction == Incoming && response.Emoji != "" {
+				s.expectVerifiedReport(m, response.ID, response.Sender, response.Emoji)
+			}
+		}
 		if message.Direction == Outgoing {
 			continue
 		}
 		if !message.IsDeleted {
-			s.expectVerifiedReport(m, cmp.Or(message.EditID, message.ID), message.Sender, message.Text)
+			s.expectVerifiedReport(m, cmp.Or(message.EditID, message.ID), message.Sender, formatShownText(message))
 		}
 		if message.IsDeleted || message.EditID != "" {
 			for _, version := range testutil.RequireValue(m.ListMessageVersions(message.ID)) {
-				s.expectVerifiedReport(m, version.ID, message.Sender, version.Text)
+				s.expectVerifiedReport(m, version.ID, message.Sender, formatShownText(version))
 			}
 		}
 	}
+}
+
+// formatShownText returns the text of message, and the options of a poll on further lines.
+func formatShownText(message Message) string {
+	for _, option := range cmp.Or(message.Poll, &Poll{}).Options {
+		message.Text += "\n" + option.Text
+	}
+	return message.Text
 }
 
 func (s *simulation) expectVerifiedReport(m *member, messageID, sender, text string) {

@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/files"
 	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/transfers"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/environment"
@@ -25,6 +26,7 @@ type presenter struct {
 	authors       *conversations.Authors
 	messages      *messages.Table
 	links         *links.Table
+	readers       *readers.Table
 	files         *files.Table
 	copies        *transfers.Copies
 	uploads       *transfers.Uploads
@@ -58,6 +60,9 @@ func (p *presenter) presentVersion(stored *schema.Message, cache history.Cache) 
 		message.ReportableUntil, message.IsLate = p.messages.FindReportDeadline(stored), stored.IsLate
 		message.IsAfterRemoval = stored.IsInHistory() && p.conversations.ByID[stored.ConversationID].Group != nil &&
 			log.WasRemoved(stored.Author, stored.Round)
+	}
+	if stored.Content.Kind == franking.KindPoll {
+		presentPoll(&message, stored.Annotations)
 	}
 	message.TargetID = schema.ID(stored.Target.ID).String()
 	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing

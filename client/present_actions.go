@@ -16,7 +16,7 @@ func (p *presenter) applyActions(message *Message, stored *schema.Message) {
 	}
 	switch shown := p.messages.FindShownVersion(stored); {
 	case shown == nil:
-		message.Text, message.ReplyTo, message.Attachment, message.IsDeleted = "", "", nil, true
+		message.Text, message.ReplyTo, message.Attachment, message.Poll, message.IsDeleted = "", "", nil, nil, true
 		if deleterKey := stored.Annotations.DeleterKey; deleterKey != stored.Author {
 			message.RemovedBy = p.presentParticipant(conversation, p.authors.DescribeMember(conversation, deleterKey))
 		}
@@ -25,6 +25,10 @@ func (p *presenter) applyActions(message *Message, stored *schema.Message) {
 		if message.Direction == Incoming {
 			message.ReportableUntil, message.IsLate = p.messages.FindReportDeadline(shown), shown.IsLate
 		}
+	}
+	if !message.IsDeleted {
+		message.Reactions = presentReactions(stored.Annotations)
+		message.LacksResponses = (message.Poll != nil || message.Reactions != nil) && p.lacksResponses(conversation)
 	}
 	if id := stored.UnsentActionID; !id.IsZero() {
 		if action := p.messages.FindMessage(id); action != nil {

@@ -111,6 +111,9 @@ func (t *statusTracker) computeStatus() Status {
 		}
 	}
 	for _, r := range t.readers.Pending {
+		if r.IsResponses() {
+			continue
+		}
 		processedCount := r.SumCursors((*channel.Cursor).CountProcessed)
 		status.CompletedReadCount += processedCount
 		status.PendingReadCount += r.CountPending() - processedCount

@@ -89,6 +89,8 @@ type Conversation struct {
 	HeldCount int `json:"held_count,omitempty"`
 	// IsBehind means that a backlog is being read, newest first, so the history may lack earlier messages for now.
 	IsBehind bool `json:"is_behind,omitempty"`
+	// LacksResponses means that a group may have reactions or votes that this member has not read. Texts are read first.
+	LacksResponses bool `json:"lacks_responses,omitempty"`
 	// BacklogEndRound, if not 0, is a [Message.Round]: the backlog's missing messages belong just before the first message that reaches it.
 	BacklogEndRound uint64 `json:"backlog_end_round,omitempty"`
 
@@ -167,7 +169,7 @@ const (
 type Message struct {
 	ID             string `json:"id"`
 	ConversationID string `json:"conversation_id"`
-	// Kind is "text" in a history. [Client.ListNames] returns the kinds "display_name",
+	// Kind is "text" or "poll" in a history. [Client.ListNames] returns the kinds "display_name",
 	// "group_name" and "contact_request".
 	Kind      string       `json:"kind"`
 	Direction Direction    `json:"direction"`
@@ -204,6 +206,12 @@ type Message struct {
 	// IsDeleted marks a message that is deleted for everyone, whose Text is empty. RemovedBy is set if an admin did that to another's post.
 	IsDeleted bool        `json:"is_deleted,omitempty"`
 	RemovedBy Participant `json:"removed_by,omitzero"`
+	// Poll is set if Kind is "poll". Text is then the question.
+	Poll *Poll `json:"poll,omitempty"`
+	// Reactions is in descending order of count.
+	Reactions []ReactionCount `json:"reactions,omitempty"`
+	// LacksResponses means that the totals of Poll and Reactions are incomplete. See [Conversation.LacksResponses].
+	LacksResponses bool `json:"lacks_responses,omitempty"`
 	// UnsentAction is this member's newest action on the message, unless that is delivered.
 	UnsentAction *UnsentAction `json:"unsent_action,omitempty"`
 	// TargetID is set on an action, and is the message that it modifies.

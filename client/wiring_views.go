@@ -13,7 +13,7 @@ type viewLayer struct {
 func (c *Client) wireViews(env *environment.Environment) {
 	c.presenter = presenter{
 		Environment: env, conversations: &c.conversations.Table, authors: &c.conversations.Authors, messages: &c.messages, links: &c.links,
-		files: &c.files, copies: &c.transfers.Copies, uploads: &c.transfers.Uploads, downloads: &c.transfers.Downloads,
+		readers: &c.readers.Table, files: &c.files, copies: &c.transfers.Copies, uploads: &c.transfers.Uploads, downloads: &c.transfers.Downloads,
 	}
 	c.status = statusTracker{
 		Environment: env, conversations: &c.conversations.Table, resends: &c.resends, reports: &c.reports.Table, live: &c.readers.Live,

@@ -46,7 +46,7 @@ func ParsePoll(text string) (Poll, error) {
 
 func (p Poll) validate() error {
 	if count := len(p.Options); count < MinPollOptionCount || count > MaxPollOptionCount {
-		return fmt.Errorf("%w: the poll has %d options, expected %d to %d", ErrInvalidContent, count, MinPollOptionCount, MaxPollOptionCount)
+		return fmt.Errorf("%w: a poll needs %d to %d options, and has %d", ErrInvalidContent, MinPollOptionCount, MaxPollOptionCount, count)
 	}
 	if size := len(p.Question); size == 0 || size > MaxPollQuestionSize {
 		return fmt.Errorf("%w: the question has %d bytes, expected 1 to %d", ErrInvalidContent, size, MaxPollQuestionSize)

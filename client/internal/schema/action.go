@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"hushmarket.example/hush/client/internal/emoji"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/update"
 	"hushmarket.example/hush/franking"
@@ -48,12 +49,18 @@ func (m *Message) ParseAction(payload *hushpb.Payload) bool {
 		return false
 	}
 	m.Target, m.Option = update.Reference{Author: [32]byte(payload.TargetAuthor), ID: ID(payload.TargetId)}, uint8(payload.Option)
+	if m.Content.Kind == franking.KindReaction {
+		return m.Content.Text == "" || emoji.IsValid(m.Content.Text)
+	}
 	return m.Content.Kind != franking.KindEdit || m.Content.Text != "" && m.Target.Author == m.Author
 }
 
 // FindRequiredRole returns the role that the author of m, a text or an action, needs in a group.
 func (m *Message) FindRequiredRole() group.Role {
-	if m.Content.Kind == franking.KindDeletion && m.Target.Author != m.Author {
+	switch {
+	case m.IsResponse():
+		return group.RoleReader
+	case m.Content.Kind == franking.KindDeletion && m.Target.Author != m.Author:
 		return group.RoleAdmin
 	}
 	return group.RolePoster

@@ -16,17 +16,20 @@ const (
 	ChannelChange
 	ChannelApproval
 	ChannelWithdrawal
+	ChannelResponse
 )
 
 // Watch names a channel to read.
 type Watch struct {
 	Kind ChannelKind
 	Key  channel.Key
+	// VersionKey is set for ChannelResponse, and is the key of its group version.
+	VersionKey channel.Key
 }
 
 func (w Watch) IsBroadcast() bool {
 	return w.Kind == ChannelSnapshot || w.Kind == ChannelGroup || w.Kind == ChannelCheck || w.Kind == ChannelFork ||
-		w.Kind == ChannelChange || w.Kind == ChannelApproval
+		w.Kind == ChannelChange || w.Kind == ChannelApproval || w.Kind == ChannelResponse
 }
 
 func (w Watch) HasTexts() bool { return w.Kind == ChannelContact || w.Kind == ChannelGroup }

@@ -59,7 +59,7 @@ func (r *Contact) GetRoute() Route { return Route{RouteContact, r.SendingKey, r.
 // ListWatches returns the channels that the contact writes.
 func (r *Contact) ListWatches() []Watch {
 	if r.AnswerKey == (channel.Key{}) {
-		return []Watch{{ChannelContact, r.ReceivingKey}}
+		return []Watch{{Kind: ChannelContact, Key: r.ReceivingKey}}
 	}
-	return []Watch{{ChannelContact, r.ReceivingKey}, {ChannelContact, r.AnswerKey}}
+	return []Watch{{Kind: ChannelContact, Key: r.ReceivingKey}, {Kind: ChannelContact, Key: r.AnswerKey}}
 }

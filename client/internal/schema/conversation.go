@@ -26,8 +26,8 @@ type Conversation struct {
 	Group   *Group
 
 	ServedRound uint64 `cbor:"-"`
-	// IsBehind is set by readers.Table.
-	IsBehind bool `cbor:"-"`
+	// IsBehind and LacksResponses are set by readers.Table.
+	IsBehind, LacksResponses bool `cbor:"-"`
 }
 
 func (r *Conversation) GetKey() []byte { return TableConversations.BuildKey(r.ID[:]) }

@@ -26,4 +26,6 @@ type ReceivedEnvelope struct {
 	Digests []channel.Digest
 	// IsOutOfOrder marks an envelope that precedes its turn. Only a text may have an effect. See receive/ahead.go.
 	IsOutOfOrder bool
+	// IsResponse marks an envelope of a ChannelResponse.
+	IsResponse bool
 }

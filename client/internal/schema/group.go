@@ -214,7 +214,7 @@ func (g *Group) ListRetainedWatches() (watches []Watch) {
 			if retained.Kind == group.ChannelPosts {
 				kind = ChannelGroup
 			}
-			watches = append(watches, Watch{kind, retained.Key})
+			watches = append(watches, Watch{Kind: kind, Key: retained.Key})
 		}
 	}
 	return watches

@@ -35,9 +35,9 @@ func (j *Joining) IsCheck() bool { return j.ApprovalKey == channel.Key{} }
 
 func (j *Joining) GetWatch() Watch {
 	if j.SnapshotKey == (channel.Key{}) {
-		return Watch{ChannelWelcome, j.WelcomeKey}
+		return Watch{Kind: ChannelWelcome, Key: j.WelcomeKey}
 	}
-	return Watch{ChannelSnapshot, j.SnapshotKey}
+	return Watch{Kind: ChannelSnapshot, Key: j.SnapshotKey}
 }
 
 // ListJoinings returns a new slice, oldest first.

@@ -18,6 +18,7 @@ const (
 	RouteReminder     RouteKind = 37 // The channel of a link's reminders.
 	RouteFork         RouteKind = 35 // The fork channel of a group's version.
 	RouteAbandoned    RouteKind = 38 // The guarded channel of the posts of a version that this admin has abandoned.
+	RouteResponse     RouteKind = 50 // The channel of the reactions and votes of a group's version.
 )
 
 // Route says where an envelope goes.

@@ -52,7 +52,7 @@ type Facts struct {
 	MayLackSettings bool
 	// MustWait means that another record must be read or stored first.
 	MustWait bool
-	// IsChannelClosed means that nobody reads the channel of a retransmission any longer.
+	// IsChannelClosed means that nobody reads the channel of a retransmission or a response any longer.
 	IsChannelClosed bool
 }
 

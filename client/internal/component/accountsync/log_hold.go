@@ -16,7 +16,7 @@ func (l *Log) MustHoldEntry(conversation *schema.Conversation, entry *schema.Out
 	}
 	// The log may hold a membership, whose author key the approval of a request would replace.
 	return entry.Route.Kind == schema.RouteRequest && conversation.Group != nil && l.mayLackMembership(conversation) ||
-		entry.Route.Kind == schema.RoutePost && l.mayHaveEndedMembership(conversation)
+		(entry.Route.Kind == schema.RoutePost || entry.Route.Kind == schema.RouteResponse) && l.mayHaveEndedMembership(conversation)
 }
 
 // mayMoveNickname reports whether the unread log may show that the nickname of conversation no longer names it.

@@ -110,7 +110,9 @@ func (a *Applier) isGroupRead(groupID schema.ID, round uint64) bool {
 	conversation := a.conversations.ByID[groupID]
 	return !schema.HasMembership(conversation) ||
 		conversation.Group.Removal == nil && min(a.Clock.IndexRound, a.Clock.BroadcastRound) >= round &&
-			!slices.ContainsFunc(a.readers.Pending, func(r *readers.Reader) bool { return r.OwnerID == groupID && r.HasPendingRecord(round) })
+			!slices.ContainsFunc(a.readers.Pending, func(r *readers.Reader) bool {
+				return r.OwnerID == groupID && !r.IsResponses() && r.HasPendingRecord(round)
+			})
 }
 
 // awaitGroup reports whether the group has yet to be read through round, or through that of an earlier call.

@@ -89,6 +89,9 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 		ReceivedEnvelope: envelope, payload: payload, author: author, state: state, isCurrent: isCurrent,
 		precedesChange: isCurrent || isOvertaken,
 	}
+	if !p.screenResponse(conversation, state, post) {
+		return false
+	}
 	var laterRole group.Role
 	if isLate {
 		laterRole = p.findLateRole(conversation, author, envelope.CompletionRound)
@@ -103,11 +106,11 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 	isAuthenticated := p.authors.AuthenticateAuthor(conversation, state, author, payload.AuthorProof) ||
 		authentication.PrecedesProofs(&p.Profile, envelope)
 	if envelope.IsOutOfOrder && (!isAuthenticated || payload.Control != nil || !payloads.IsTextPayload(payload) ||
-		p.messages.MovesManyRows(conversation, author.MemberKey, payload.Sequence, envelope)) {
+		!envelope.IsResponse && p.messages.MovesManyRows(conversation, author.MemberKey, payload.Sequence, envelope)) {
 		return false // Its effect may depend on the backlog.
 	}
 	p.observePost(conversation, post)
-	if round := envelope.CompletionRound; post.role < group.RolePoster && state.FindRole(author) >= group.RolePoster &&
+	if round := envelope.CompletionRound; !envelope.IsResponse && post.role < group.RolePoster && state.FindRole(author) >= group.RolePoster &&
 		payloads.IsTextPayload(payload) && p.precedesRetransmission(conversation, round) {
 		// If its author has left, it stays delivered.
 		p.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapRestored, FirstRound: round, LastRound: round})

@@ -1,6 +1,7 @@
 package groupintents
 
 import (
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/component/conversations"
@@ -86,6 +87,7 @@ func (v *Versions) MoveToVersion(conversation *schema.Conversation, state *group
 	v.readers.UpdateReaders(conversation)
 	v.readers.ProbeChannel(v.readers.FindReader(conversation.ID, state.Key), round+1, v.Clock.BroadcastRound)
 	v.readers.ProbeChannel(v.readers.FindChangeReader(conversation), round+1, v.Clock.BroadcastRound)
+	v.readers.ProbeChannel(v.readers.FindReader(conversation.ID, schema.DeriveResponseKey(state.Key)), round+1, v.Clock.BroadcastRound)
 }
 
 // RetireVersion keeps what is needed to judge the remaining posts on the current channel, which successor supersedes.
@@ -97,6 +99,10 @@ func (v *Versions) RetireVersion(conversation *schema.Conversation, successor *g
 	})
 	v.DB.PutValue(schema.BuildRetiredKey(conversation, g.State.Key), schema.RetiredStates{
 		State: g.State.EncodeSnapshot(), Successor: successor.EncodeSnapshot(),
+	})
+	// A member who read the change before the servers lost it has stopped reading this version's responses.
+	v.outbox.RequeueResponses(conversation, schema.RoundRange{
+		FirstRound: successor.Round + v.Network.CountRoundsCeil(schema.MaxGroupLag) + 1, LastRound: math.MaxUint64,
 	})
 	v.DB.PutValue(BuildVersionKey(conversation, schema.DeriveKeyID(g.State.Key)), successor.Round)
 }
@@ -127,7 +133,8 @@ func (v *Versions) LoadGroupState(conversation *schema.Conversation) (err error)
 func (v *Versions) ReleaseRetiredChannels(conversation *schema.Conversation) {
 	g := conversation.Group
 	previousCount := len(g.Retired)
-	for len(g.Retired) > 0 && v.groupOrder.HasReadChannel(conversation, g.Retired[0].Key, g.Retired[0].LastRound) {
+	for len(g.Retired) > 0 && v.groupOrder.HasReadChannel(conversation, g.Retired[0].Key, g.Retired[0].LastRound) &&
+		v.groupOrder.HasReadChannel(conversation, schema.DeriveResponseKey(g.Retired[0].Key), g.Retired[0].LastRound) {
 		v.DB.Delete(schema.BuildRetiredKey(conversation, g.Retired[0].Key))
 		g.Retired = slices.Delete(g.Retired, 0, 1)
 	}
@@ -213,7 +220,7 @@ func (v *Versions) HideGroup(conversation *schema.Conversation) {
 	for memberKey, author := range authors {
 		v.authors.PutAuthor(conversation.ID, memberKey, schema.Author{NeedsProof: author.NeedsProof, ProvenKeys: author.ProvenKeys})
 	}
-	v.outbox.RemoveEntries(v.outbox.ListEntries(conversation, schema.RoutePost)...)
+	v.outbox.RemoveEntries(v.outbox.ListEntries(conversation, schema.RoutePost, schema.RouteResponse)...)
 	*conversation = schema.Conversation{
 		ID: conversation.ID, State: conversation.State, Group: g,
 		Sequence: conversation.Sequence, LastPosition: conversation.LastPosition, OpenedRound: conversation.OpenedRound,

@@ -2,6 +2,7 @@ package grouprepair
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -138,6 +139,7 @@ func (re *Retransmitter) RetransmitPostsAfter(conversation *schema.Conversation,
 	}
 	re.RetransmitPosts(conversation, posts)
 	re.InvalidateRenewals(conversation, changeRound)
+	re.outbox.RequeueResponses(conversation, schema.RoundRange{FirstRound: changeRound + 1, LastRound: math.MaxUint64})
 }
 
 // ListPostsAfter returns the unexpired posts whose newest transmission follows round, oldest first.

@@ -19,11 +19,11 @@ import (
 // insertAction stores a new action, and the name that it carries. In a group, the caller has checked its author's role.
 func (t *Table) insertAction(conversation *schema.Conversation, action *schema.Message) {
 	isOwn := action.Author == t.Profile.MemberKey
-	if name := action.PairedName; name != nil && !isOwn && conversation.Group != nil {
+	if name := action.PairedName; name != nil && !isOwn && conversation.Group != nil && !t.isRepeatedName(conversation, action) {
 		t.InsertName(conversation, name)
 	}
 	action.ConversationID = conversation.ID
-	if conversation.Contact != nil && action.FindRequiredRole() == group.RoleAdmin || t.isTargetErased(action) ||
+	if conversation.Contact != nil && action.FindRequiredRole() == group.RoleAdmin || action.State.IsFinal() && t.isTargetErased(action) ||
 		action.Round != 0 && t.IsDeletedText(conversation, action) ||
 		projection.FindVisibility(action.BuildActionUpdate(), t.Profile.GetBlocks(action.Author)) != projection.Shown {
 		return
@@ -31,9 +31,21 @@ func (t *Table) insertAction(conversation *schema.Conversation, action *schema.M
 	if action.Content.Text == "" { // It has nothing to report.
 		action.Evidence = nil
 	}
-	t.insertRow(conversation, action, action.Round)
+	round := action.Round
+	if isOwn { // See ListOwnActions.
+		round = 0
+	}
+	t.insertRow(conversation, action, round)
 	t.scheduleReview(action, directory.ReportWindow)
 	t.storeAction(action)
+}
+
+// isRepeatedName reports whether action is a response whose name is already known, and reportable for long enough.
+// A member who never posts adds its name to each response.
+func (t *Table) isRepeatedName(conversation *schema.Conversation, action *schema.Message) bool {
+	known := t.FindMessage(t.authors.LoadAuthor(conversation.ID, action.Author).NameID)
+	return action.IsResponse() && known != nil && known.Content == action.PairedName.Content &&
+		action.Round < known.Round+t.Network.CountRounds(directory.MessageLifetime/2)
 }
 
 func (t *Table) isTargetErased(action *schema.Message) bool {
@@ -118,6 +130,11 @@ func (t *Table) ListActions(text *schema.Message, kinds ...update.Kind) (actions
 // ScanActions yields the actions of a conversation. The caller must not write meanwhile.
 func (t *Table) ScanActions(conversation *schema.Conversation) iter.Seq[*schema.Message] {
 	return database.ScanValues[schema.Message](&t.DB, store.SelectPrefix(schema.TableActions.BuildKey(conversation.ID[:])))
+}
+
+// ListOwnActions reads no other member's action, because only this member's have the position of round 0.
+func (t *Table) ListOwnActions(conversation *schema.Conversation) []*schema.Message {
+	return database.ListValues[schema.Message](&t.DB, schema.TableActions.BuildKey(conversation.ID[:], schema.EncodeUint64(0)))
 }
 
 // eraseActions follows the erasure of text.

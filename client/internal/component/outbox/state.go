@@ -102,6 +102,9 @@ func (o *Outbox) FinishEntry(entry *schema.OutboxEntry, state schema.MessageStat
 		o.finishRenewal(entry) // The contact asks again if the servers lose it.
 	}
 	o.SetMessageState(entry, state)
+	if entry.Route.Kind == schema.RouteResponse && state == schema.MessageDelivered && entry.HasLostFragment() {
+		o.RequeueResponses(o.conversations.ByID[entry.ConversationID], schema.RoundRange{FirstRound: entry.StoredRound, LastRound: entry.StoredRound})
+	}
 	o.observer.HandleFinishedEntry(entry, state)
 }
 

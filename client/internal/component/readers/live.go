@@ -88,7 +88,7 @@ func (l *Live) DescribeProgress(r *Reader, cursor *channel.Cursor) liverows.Prog
 
 // BuildReadFilter returns the argument of Cursor.StartRead that leaves to live reads what they will deliver.
 func (l *Live) BuildReadFilter(r *Reader, cursor *channel.Cursor, furtherCount int) func(index, hintRound uint64) bool {
-	if !l.IsLive() {
+	if !l.IsLive() || r.IsResponses() {
 		return nil
 	}
 	progress := l.DescribeProgress(r, cursor)

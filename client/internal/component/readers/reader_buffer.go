@@ -22,9 +22,9 @@ func (r *Reader) buildRecordKey(period channel.Period, index uint64) []byte {
 	return append(r.buildCursorKey(schema.TableBufferedRecords, period), schema.EncodeUint64(index)...)
 }
 
-// StoreBufferedRecords omits the records that await an index, which takes less than a round. Only a backlog of texts is long.
+// StoreBufferedRecords omits the records that await an index, which takes less than a round. Only a backlog of texts or responses is long.
 func (t *Table) StoreBufferedRecords(r *Reader) {
-	if !r.HasTexts() {
+	if !r.HasTexts() && !r.IsResponses() {
 		return
 	}
 	for _, cursor := range r.Cursors {

@@ -65,6 +65,9 @@ func (t *Table) setCursors(r *Reader, cursors []*channel.Cursor) {
 	if len(cursors) == 0 {
 		t.SetBehind(r, false)
 		t.Pending = slices.DeleteFunc(t.Pending, func(other *Reader) bool { return other == r })
+		if len(r.Cursors) > 0 {
+			t.PublishResponseProgress(r)
+		}
 	} else if len(r.Cursors) == 0 {
 		t.Pending = append(t.Pending, r)
 	}
@@ -88,8 +91,11 @@ func (t *Table) SetWatches(ownerID schema.ID, watches ...schema.Watch) {
 			if w.Kind == schema.ChannelGroup || w.Kind == schema.ChannelChange || w.Kind == schema.ChannelFork {
 				r.Guard = t.conversations.ByID[ownerID].Group.FindGuard(w.Key)
 			}
-			t.addReader(r)
-			t.live.addLiveChannels(r)
+			if t.addReader(r); r.IsResponses() { // A live read of one would take the query of a text.
+				r.Guard.IsGuarded = true
+			} else {
+				t.live.addLiveChannels(r)
+			}
 			t.setCursors(r, t.loadCursors(r))
 		}
 	}
@@ -119,13 +125,13 @@ func (t *Table) ListGroupWatches(conversation *schema.Conversation) (watches []s
 		}
 	}
 	if g.State != nil {
-		watches = append(watches, schema.Watch{Kind: schema.ChannelGroup, Key: g.State.Key})
+		watches = append(watches, schema.Watch{Kind: schema.ChannelGroup, Key: g.State.Key}, schema.NewResponseWatch(g.State.Key))
 		if g.State.IsGuarded() {
 			watches = append(watches, schema.Watch{Kind: schema.ChannelChange, Key: g.State.GetChangeKey()})
 		}
 	}
 	for _, retired := range g.Retired {
-		watches = append(watches, schema.Watch{Kind: schema.ChannelGroup, Key: retired.Key})
+		watches = append(watches, schema.Watch{Kind: schema.ChannelGroup, Key: retired.Key}, schema.NewResponseWatch(retired.Key))
 	}
 	watches = append(watches, g.ListRetainedWatches()...)
 	if t.Profile.IsAdmin(conversation) {

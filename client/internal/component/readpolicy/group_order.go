@@ -194,6 +194,8 @@ func (o *GroupOrder) AwaitsGroupChannel(r *readers.Reader, round uint64) bool {
 	case schema.ChannelGroup:
 		return o.awaitsChanges(r, round) || o.awaitsAuthorProofs(r, round) ||
 			o.mayFollowRetransmittedChange(o.conversations.ByID[r.OwnerID], round)
+	case schema.ChannelResponse:
+		return o.awaitsEarlierChanges(o.conversations.ByID[r.OwnerID], round)
 	case schema.ChannelChange:
 		return o.awaitsPosts(r, round) || o.AwaitsRetransmission(o.conversations.ByID[r.OwnerID], round, MaxBacklogCount)
 	case schema.ChannelWithdrawal:

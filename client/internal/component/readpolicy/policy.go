@@ -62,16 +62,18 @@ func (p *Policy) AwaitsIndex(r *readers.Reader, cursor *channel.Cursor) bool {
 	return round > p.Clock.IndexRound || !readers.AreEarlierPeriodsIndexed(&p.Clock, r, cursor.Period)
 }
 
-// HasReadThrough reports whether every record for this member from round or earlier has been processed.
+// HasReadThrough reports whether every record for this member from round or earlier has been processed, except groups' responses.
 func (p *Policy) HasReadThrough(round uint64) bool {
 	return p.Profile.Replay == nil && p.Clock.IndexRound >= round && (p.Clock.BroadcastRound >= round || len(p.readers.Broadcast.List) == 0) &&
-		!slices.ContainsFunc(p.readers.Pending, func(r *readers.Reader) bool { return r.HasPendingRecord(round) && !p.IsPaused(r) })
+		!slices.ContainsFunc(p.readers.Pending, func(r *readers.Reader) bool {
+			return !r.IsResponses() && r.HasPendingRecord(round) && !p.IsPaused(r)
+		})
 }
 
 // MayHoldTimerWithdrawal reports whether message is this member's, and an unread record of the contact precedes it.
 func (p *Policy) MayHoldTimerWithdrawal(message *schema.Message) bool {
 	return message.Author == p.Profile.MemberKey && slices.ContainsFunc(p.readers.Pending, func(r *readers.Reader) bool {
-		return r.OwnerID == message.ConversationID && r.HasPendingRecord(message.Round) && !p.IsPaused(r)
+		return r.OwnerID == message.ConversationID && r.Kind == schema.ChannelContact && r.HasPendingRecord(message.Round) && !p.IsPaused(r)
 	})
 }
 
@@ -90,7 +92,7 @@ func (p *Policy) IsCatchingUp() bool {
 // ReadsNewestFirst reports whether r's pages are fetched from the end. An absence always selects that, so no read shows where the
 // previous one ended. Members can flood the other channels, and hide an unguarded version's changes behind posts.
 func (p *Policy) ReadsNewestFirst(r *readers.Reader) bool {
-	if !r.HasTexts() && r.Kind != schema.ChannelChange || r.Kind == schema.ChannelGroup && !r.Guard.IsGuarded ||
+	if !r.HasTexts() && !r.IsResponses() && r.Kind != schema.ChannelChange || r.Kind == schema.ChannelGroup && !r.Guard.IsGuarded ||
 		r.CountBuffered() >= channel.MaxBufferedCount {
 		return false
 	}

@@ -24,7 +24,12 @@ const maxEnvelopesPerCall = 24
 func (c *RecordConsumer) ProcessBufferedRecords() {
 	envelopeCount := 0
 	c.HasUnprocessedRecords = false
-	for _, r := range slices.Clone(c.readers.Pending) { // A text can change the table.
+	pending := slices.Clone(c.readers.Pending) // A text can change the table.
+	responses := slices.DeleteFunc(slices.Clone(pending), func(r *readers.Reader) bool { return !r.IsResponses() })
+	for index, r := range append(slices.DeleteFunc(pending, (*readers.Reader).IsResponses), responses...) {
+		if index == len(pending)-len(responses) && envelopeCount > 0 { // The texts' commit waits for no response.
+			envelopeCount = maxEnvelopesPerCall
+		}
 		if r.CountBuffered() > 0 && c.canShowAhead(r) {
 			for _, cursor := range slices.Backward(slices.Clone(r.Cursors)) {
 				cursor.ProcessAhead(r.BuildMailbox(cursor.Period), func(envelope channel.Envelope) channel.Verdict {
@@ -41,11 +46,15 @@ func (c *RecordConsumer) ProcessBufferedRecords() {
 		}
 		c.readers.StoreBufferedRecords(r)
 		c.readers.SetBehind(r, c.readPolicy.IsBehind(r))
+		c.readers.PublishResponseProgress(r)
 	}
 }
 
 // canShowAhead reports whether r lacks enough records that the later ones should not wait, and has the state to judge those.
 func (c *RecordConsumer) canShowAhead(r *readers.Reader) bool {
+	if r.IsResponses() { // Their order has no effect.
+		return !c.readPolicy.AwaitsLog(r)
+	}
 	if !r.HasTexts() || !c.readPolicy.LacksManyRecords(r) && !slices.ContainsFunc(r.Cursors, (*channel.Cursor).IsSizeUnknown) ||
 		c.readPolicy.IsPaused(r) || c.readPolicy.AwaitsLog(r) {
 		return false
@@ -72,6 +81,9 @@ func (c *RecordConsumer) mustPostpone(r *readers.Reader, buffered channel.Envelo
 	if round > lastIndexedRound || c.readers.FindReader(r.OwnerID, r.Key) != r {
 		return true
 	}
+	if r.IsResponses() {
+		return c.groupOrder.AwaitsGroupChannel(r, round)
+	}
 	conversation := c.conversations.ByID[r.OwnerID]
 	return r.Kind == schema.ChannelGroup &&
 		(round > c.groupOrder.FindUnreadRound(conversation, conversation.Group.State.GetChangeKey()) || c.groupOrder.AwaitsGroupChannel(r, round))
@@ -89,7 +101,7 @@ func (c *RecordConsumer) showAhead(r *readers.Reader, buffered channel.Envelope)
 	if r.Kind == schema.ChannelContact {
 		envelope.AnnouncementRound = max(round, conversation.OpenedRound)
 	}
-	if g := conversation.Group; g != nil && (g.IsChannelClosed(r.Key, round) || g.IsLatePost(r.Key, round)) {
+	if g := conversation.Group; r.Kind == schema.ChannelGroup && (g.IsChannelClosed(r.Key, round) || g.IsLatePost(r.Key, round)) {
 		return channel.VerdictRetained
 	}
 	if c.readPolicy.FindReaderBlockEnd(r, record.Round)+c.readPolicy.FindReaderBlockEnd(r, round) != 0 || c.messages.IsReceived(envelope.ID) ||

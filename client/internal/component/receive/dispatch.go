@@ -46,6 +46,8 @@ func (d *envelopeDispatcher) receiveEnvelope(r *readers.Reader, envelope *schema
 		return false // A member who adopts that version again must read the record again.
 	case schema.ChannelWithdrawal:
 		return d.admissions.ReceiveWithdrawal(conversation, envelope)
+	case schema.ChannelResponse:
+		return d.posts.ReceiveResponse(conversation, r.VersionKey, envelope)
 	case schema.ChannelCheck:
 		return d.admissions.ReceiveCheck(conversation, envelope)
 	default:

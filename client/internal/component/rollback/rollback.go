@@ -122,6 +122,7 @@ func (d *Detector) recoverLostRecords(firstRound, lastRound uint64) {
 	for id, conversation := range schema.ScanByID(d.conversations.ByID) {
 		d.outbox.EndBackloggedSession(conversation)
 		d.retransmitter.RetransmitPosts(conversation, lostPosts[id])
+		d.outbox.RequeueResponses(conversation, schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})
 	}
 	d.groupChecks.RecoverGroups(schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})
 	d.log.RepeatRunEntry()

@@ -39,11 +39,16 @@ func (s *Sender) sendAction(messageID string, content franking.Content, option u
 		Author: s.Profile.MemberKey, Content: content, State: schema.MessageQueued, Target: target.GetReference(), Option: option,
 		TimeMs: s.Clock.GetNetworkTime().UnixMilli(),
 	}
-	if err := cmp.Or(s.Profile.CheckCanSend(conversation), s.checkAction(conversation, action, target), s.outbox.CheckSpace()); err != nil {
+	if err := cmp.Or(s.Profile.CheckCanSendMessage(conversation, action), s.checkAction(conversation, action, target),
+		s.outbox.CheckSpace()); err != nil {
 		return nil, err
 	}
 	s.withdrawActions(target, action)
-	s.enqueueMessage(conversation, action)
+	if action.IsResponse() && conversation.Group != nil {
+		s.enqueueResponse(conversation, action)
+	} else {
+		s.enqueueMessage(conversation, action)
+	}
 	return action, nil
 }
 

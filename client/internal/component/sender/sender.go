@@ -71,11 +71,10 @@ func (s *Sender) replaceText(failed *schema.Message) (*schema.Message, error) {
 	if shown == nil {
 		return nil, fmt.Errorf("%w: the message is deleted for everyone", schema.ErrNotAllowed)
 	}
-	if !failed.FileID.IsZero() {
-		failed.Content.Text = shown.Content.Text
+	if failed.Content.Text = shown.Content.Text; !failed.FileID.IsZero() {
 		return s.replaceFile(failed)
 	}
-	message, err := s.SendText(s.conversations.ByID[failed.ConversationID], shown.Content.Text, failed.ReplyTo)
+	message, err := s.sendContent(s.conversations.ByID[failed.ConversationID], failed.Content, failed.ReplyTo)
 	if err == nil {
 		s.messages.DeleteMessage(failed)
 	}
@@ -86,11 +85,15 @@ func (s *Sender) SendText(conversation *schema.Conversation, text string, replyT
 	if text == "" {
 		return nil, fmt.Errorf("%w: the text is empty", schema.ErrInvalidArgument)
 	}
-	if err := cmp.Or(composer.CheckTextSize(text), s.Profile.CheckCanSend(conversation), s.outbox.CheckSpace()); err != nil {
+	return s.sendContent(conversation, franking.Content{Kind: franking.KindText, Text: text}, replyTo)
+}
+
+func (s *Sender) sendContent(conversation *schema.Conversation, content franking.Content, replyTo schema.ID) (*schema.Message, error) {
+	if err := cmp.Or(composer.CheckTextSize(content.Text), s.Profile.CheckCanSend(conversation), s.outbox.CheckSpace()); err != nil {
 		return nil, err
 	}
 	message := &schema.Message{
-		Author: s.Profile.MemberKey, Content: franking.Content{Kind: franking.KindText, Text: text}, State: schema.MessageQueued,
+		Author: s.Profile.MemberKey, Content: content, State: schema.MessageQueued,
 		ReplyTo: replyTo, TimeMs: s.Clock.GetNetworkTime().UnixMilli(),
 	}
 	s.enqueueMessage(conversation, message)
@@ -131,7 +134,7 @@ func (s *Sender) buildTextPayload(conversation *schema.Conversation, message *sc
 
 // sendHeldMessage queues the original envelope, so a recipient who already has it drops it.
 func (s *Sender) sendHeldMessage(message *schema.Message) (*schema.Message, error) {
-	if err := cmp.Or(s.Profile.CheckCanSend(s.conversations.ByID[message.ConversationID]), s.outbox.CheckSpace()); err != nil {
+	if err := cmp.Or(s.Profile.CheckCanSendMessage(s.conversations.ByID[message.ConversationID], message), s.outbox.CheckSpace()); err != nil {
 		return nil, err
 	}
 	if entry := s.messages.TakeHeldEntry(message); entry != nil {

@@ -17,6 +17,10 @@ func buildDeletionKey(e *schema.OutboxEntry) account.Key {
 }
 
 func (g *Gate) resealEntry(conversation *schema.Conversation, entry *schema.OutboxEntry) {
+	if entry.Route.Kind == schema.RouteResponse {
+		g.sender.ResealResponse(conversation, entry)
+		return
+	}
 	if entry.IsRetransmission {
 		g.retransmitter.SealRetransmission(conversation, entry)
 		return

@@ -64,6 +64,9 @@ func (g *Gate) DecideSlot(entry *schema.OutboxEntry, round uint64) sendpolicy.Ve
 		_, isOpen := g.retransmitter.FindPostChannel(conversation, entry, round)
 		facts.IsChannelClosed = !isOpen
 	}
+	if !facts.MustWait && entry.Route.Kind == schema.RouteResponse {
+		facts.IsChannelClosed = entry.Route.Key != schema.DeriveResponseKey(conversation.Group.State.Key)
+	}
 	if entry.OriginalRound != 0 && !entry.OriginalID.IsZero() &&
 		!g.DB.HasKey(schema.BuildSentEnvelopeKey(entry.ConversationID, entry.OriginalID)) {
 		facts.IsWithdrawn = true
@@ -143,6 +146,8 @@ func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxE
 		return !g.groupOrder.IsVersionRecent(conversation, round)
 	case schema.RouteChange:
 		return g.outbox.HasEntry(conversation, schema.RouteChangeMarker) || !g.groupOrder.CanWriteChange(conversation, round)
+	case schema.RouteResponse:
+		return !g.groupOrder.CanRespond(conversation, round)
 	case schema.RoutePost:
 		return !g.groupOrder.CanPost(conversation, entry, round) || !g.groupOrder.HasReadChanges(conversation, g.Connection.Status.SyncRound) ||
 			g.outbox.MayBeOvertaken(conversation, entry)

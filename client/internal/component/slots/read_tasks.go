@@ -37,7 +37,8 @@ func (s *readScheduler) hasWaitingPost(r *readers.Reader) bool {
 	changes := s.readers.FindChangeReader(s.conversations.ByID[r.OwnerID])
 	isChangeWaiting := len(changes.Cursors) > 0 && changes.Cursors[0].PeekRecord() != nil
 	return (r == changes || isChangeWaiting) && slices.ContainsFunc(s.outbox.Entries, func(entry *schema.OutboxEntry) bool {
-		return entry.ConversationID == r.OwnerID && (entry.Route.Kind == schema.RoutePost || entry.Route.Kind == schema.RouteAnnouncement)
+		return entry.ConversationID == r.OwnerID &&
+			(entry.Route.Kind == schema.RoutePost || entry.Route.Kind == schema.RouteAnnouncement || entry.Route.Kind == schema.RouteResponse)
 	})
 }
 
@@ -85,6 +86,11 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 			Operations: schedule.OperationsRead, IsBulk: r.Kind != schema.ChannelContact, ReadyRound: r.Cursors[0].OldestRound,
 			ServedRound: &r.ServedRound,
 			StartTask:   func(plan *schedule.Plan) *schedule.Task { return s.startRead(r, plan) },
+		}
+		if r.IsResponses() {
+			reads.IsIdle = true
+			deferred = append(deferred, reads)
+			continue
 		}
 		if r.Kind == schema.ChannelLink {
 			deferred = s.reminders.appendReminderFlows(deferred, r)

@@ -96,7 +96,7 @@ func (s *WriteScheduler) isBulkEntry(entry *schema.OutboxEntry) bool {
 	}
 	if entry.Route.Kind != schema.RouteAnnouncement {
 		return slices.Contains([]schema.RouteKind{
-			schema.RouteWelcome, schema.RouteSnapshot, schema.RouteCheck, schema.RouteFork, schema.RouteReminder,
+			schema.RouteWelcome, schema.RouteSnapshot, schema.RouteCheck, schema.RouteFork, schema.RouteReminder, schema.RouteResponse,
 		}, entry.Route.Kind)
 	}
 	conversation := s.conversations.ByID[entry.ConversationID]
@@ -161,7 +161,7 @@ func (s *WriteScheduler) FindMailbox(conversation *schema.Conversation, entry *s
 	// A requester chooses the key of its welcome, and must not direct this admin's write into a guarded channel.
 	if conversation.Group != nil && destination.Kind != schema.RouteWelcome {
 		mailbox.Guard = conversation.Group.FindGuard(destination.Key)
-		mailbox.Guard.IsGuarded = mailbox.Guard.IsGuarded || destination.Kind == schema.RouteAbandoned
+		mailbox.Guard.IsGuarded = mailbox.Guard.IsGuarded || destination.Kind == schema.RouteAbandoned || destination.Kind == schema.RouteResponse
 	}
 	return mailbox
 }

@@ -43,7 +43,7 @@ func AddCommands(root *cobra.Command, groupID string) {
 
 // action defines a command that works on an open profile.
 type action struct {
-	// use names the arguments; those in brackets are optional.
+	// use names the arguments; those in brackets are optional, and a last one with "..." can be repeated.
 	use, short, example string
 	addFlags            func(*pflag.FlagSet)
 	// readInput gets what the command needs from the terminal or standard input. Unlike run, it is
@@ -72,7 +72,7 @@ func (a action) buildCommand() *cobra.Command {
 
 func (a action) validateArguments(_ *cobra.Command, arguments []string) error {
 	switch names := strings.Fields(a.use)[1:]; {
-	case len(arguments) > len(names):
+	case len(arguments) > len(names) && !strings.HasSuffix(a.use, "..."):
 		return fmt.Errorf("unexpected argument %q: put quotes around text that has spaces", arguments[len(names)])
 	case len(arguments) < len(names)-strings.Count(a.use, "["):
 		return fmt.Errorf("the argument %s is missing", names[len(arguments)])

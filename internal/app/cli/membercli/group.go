@@ -66,7 +66,7 @@ func newGroupCommand() *cobra.Command {
 			use: "log GROUP", short: "List a group's joins, removals, renames and failed changes", example: "group log \"Building 4\"",
 			addFlags: addOfflineFlag, run: withSyncedConversation(listGroupEvents),
 		},
-		newDeclineAction("group"), newDescribeAction(), newPinAction(), newPinsAction(),
+		newDeclineAction("group"), newDescribeAction(), newPinAction(), newPinsAction(), pollAction, voteAction,
 		action{use: "members GROUP", short: "List a group's members", example: "group members \"Building 4\"", addFlags: addOfflineFlag, run: withSyncedConversation(listGroupMembers)},
 		action{
 			use: "remove GROUP MEMBER", short: "Remove a member and change the group's key", example: "group remove \"Building 4\" \"$FINGERPRINT\" --wait", addFlags: addWaitFlag,

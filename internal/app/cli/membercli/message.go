@@ -157,6 +157,7 @@ func newReadCommand() *cobra.Command {
 		example: "read steward --last 20",
 		addFlags: func(flags *pflag.FlagSet) {
 			addOfflineFlag(flags)
+			flags.Bool("wait", false, "also read all reactions and votes first, which can take minutes")
 			flags.Int("last", 0, "print only the newest `N` messages")
 		},
 		run: withSyncedConversation(readConversation),
@@ -170,6 +171,9 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 	}
 	i.writeNotices(i.command.ErrOrStderr(), notices)
 	if err := i.writeGaps(i.command.ErrOrStderr(), conversation); err != nil {
+		return err
+	}
+	if err := i.fetchResponses(conversation.ID); err != nil {
 		return err
 	}
 	limit, _ := i.command.Flags().GetInt("last")
@@ -239,7 +243,7 @@ func newMessageCommand() *cobra.Command {
 				return i.printMessages([]client.Message{message}, err)
 			},
 		},
-		editAction, deleteAction, versionsAction,
+		editAction, deleteAction, versionsAction, reactAction, responsesAction,
 	)
 }
 

@@ -88,6 +88,9 @@ func (i *invocation) formatMessageBody(message client.Message) string {
 	if message.EditID != "" {
 		addNote("edited %s", i.caller.Zone.FormatTime(message.EditedAt))
 	}
+	for _, note := range listResponseNotes(message) {
+		addNote("%s", note)
+	}
 	if unsent := message.UnsentAction; unsent != nil {
 		addNote("your %s %s is %s", unsent.Kind, unsent.ID, unsent.State)
 	}
