@@ -18,11 +18,14 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-var cpuSlowdown = flag.Float64("slowdown", 1, "slow the page's thread by this `factor` in BenchmarkLongChat")
+var (
+	cpuSlowdown    = flag.Float64("slowdown", 1, "slow the page's thread by this `factor` in BenchmarkLongChat")
+	longChatLength = flag.Int("messages", 10_000, "the `number` of messages in BenchmarkLongChat")
+)
 
-// BenchmarkLongChat scrolls through 10,000 messages at a phone's size, and then types and sends. A browser reports only tasks over 50 ms.
+// BenchmarkLongChat scrolls through a long chat at a phone's size, and then types and sends. A browser reports only tasks over 50 ms.
 func BenchmarkLongChat(b *testing.B) {
-	const messageCount = 10_000
+	messageCount := *longChatLength
 	_, console := startCluster(b, server.BuildRoles)
 	steward := joinMember(b, console, "Steward")
 	conversationID := testutil.RequireValue(harness.Introduce(steward, joinMember(b, console, "Treasurer")))
