@@ -48,6 +48,15 @@ func ReadArguments(body io.Reader, decode func([]byte) error) error {
 	return nil
 }
 
+// ReadLeadingArguments decodes the JSON at the start of body into arguments, and returns the bytes that follow it.
+func ReadLeadingArguments(body io.Reader, arguments any) (rest io.Reader, err error) {
+	decoder := json.NewDecoder(io.LimitReader(body, maxArgumentsSize))
+	if err := decoder.Decode(arguments); err != nil {
+		return nil, NewError("invalid_argument", err)
+	}
+	return io.MultiReader(decoder.Buffered(), body), nil
+}
+
 // EncodeResult returns a []byte result as it is, and any other as JSON.
 func EncodeResult(result any) (encoded []byte, contentType string, err error) {
 	if contents, isBinary := result.([]byte); isBinary {

@@ -46,6 +46,7 @@ func (b *tab) checkPhoneScreen(name string) {
 func (b *tab) holdElement(selector, text string) {
 	b.t.Helper()
 	b.waitUntil("[...document.querySelectorAll(%q)].find((element) => element.textContent.includes(%q))", selector, text)
+	evaluateScript[chromedp.Void](b, "result.scrollIntoView({ block: 'nearest' })")
 	center := evaluateScript[[2]float64](b, "(({ x, y, width, height }) => [x + width / 2, y + height / 2])(result.getBoundingClientRect())")
 	points := []*input.TouchPoint{{X: center[0], Y: center[1]}}
 	callCommand(b, input.DispatchTouchEvent, input.DispatchTouchEventParams{Type: "touchStart", TouchPoints: points})

@@ -277,6 +277,7 @@ func TestWebApp(t *testing.T) {
 		t.Errorf("the data setting is %q, expected low", usage)
 	}
 	p.exchangeMessages(contact, conversationID, "first")
+	p.sendCameraPhoto(contact, conversationID, 240, 180)
 	p.checkSecondTab()
 	p.exchangeMessages(contact, conversationID, "after a second tab")
 	p.checkResumption(relay, func(label string) { p.exchangeMessages(contact, conversationID, label) })

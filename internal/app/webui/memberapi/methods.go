@@ -86,6 +86,12 @@ var memberMethods = map[string]func(call) (any, error){
 	"deleteMessage":       func(c call) (any, error) { return nil, c.DeleteMessage(c.ID) },
 	"markRead":            func(c call) (any, error) { return nil, c.MarkVisibleRead(c.ConversationID, c.FirstID, c.ID) },
 	"expandMessage":       func(c call) (any, error) { return c.ExpandMessage(c.ID) },
+	"forwardMessage":      forwardMessage,
+
+	"readPreview":         func(c call) (any, error) { return c.ReadPreview(c.ID) },
+	"readFile":            func(c call) (any, error) { return c.ReadFile(c.ID) },
+	"requestFile":         func(c call) (any, error) { return nil, c.RequestFile(c.ID) },
+	"setOpenConversation": func(c call) (any, error) { c.SetOpenConversation(c.ConversationID); return nil, nil },
 
 	"getDetails":         getDetails,
 	"listKnownNames":     listKnownNames,
@@ -105,10 +111,11 @@ var memberMethods = map[string]func(call) (any, error){
 	"setGroupAdmin":       func(c call) (any, error) { return nil, c.SetGroupAdmin(c.ConversationID, c.Member, c.IsEnabled) },
 	"setAnnouncementOnly": func(c call) (any, error) { return nil, c.SetAnnouncementOnly(c.ConversationID, c.IsEnabled) },
 
-	"previewReport":  previewReport,
-	"submitReport":   func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },
-	"refreshReports": refreshReports,
-	"getReportProof": func(c call) (any, error) { return c.GetReportProof(c.ID) },
+	"previewReport":    previewReport,
+	"submitReport":     func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },
+	"uploadReportCopy": func(c call) (any, error) { return c.UploadReportCopy(c.ID) },
+	"refreshReports":   refreshReports,
+	"getReportProof":   func(c call) (any, error) { return c.GetReportProof(c.ID) },
 }
 
 // withProfileSignal makes every tab load the profile again after method.

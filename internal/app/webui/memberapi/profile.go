@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	networkTimeout     = 45 * time.Second
-	maxCredentialsSize = 64 << 10
-	maxBackupSize      = 4 << 30
+	networkTimeout = 45 * time.Second
+	maxBackupSize  = 4 << 30
 	// preferencesFileName carries the version of the file's format.
 	preferencesFileName = "page-v1.json"
 )
@@ -151,12 +150,12 @@ func (a *API) restoreProfile(_ context.Context, body io.Reader) (any, error) {
 	body = io.LimitReader(body, maxBackupSize)
 	defer func() { _, _ = io.Copy(io.Discard, body) }() // A browser reads no response until its upload ends.
 	var given credentials
-	decoder := json.NewDecoder(io.LimitReader(body, maxCredentialsSize))
-	if err := decoder.Decode(&given); err != nil {
-		return nil, apicall.NewError("invalid_argument", err)
+	backup, err := apicall.ReadLeadingArguments(body, &given)
+	if err != nil {
+		return nil, err
 	}
 	return nil, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
-		member, err := client.Restore(options, io.MultiReader(decoder.Buffered(), body), given.Passphrase)
+		member, err := client.Restore(options, backup, given.Passphrase)
 		if err == nil {
 			_ = a.removeMovedBackup() // If it stays, the profile takes precedence.
 		}

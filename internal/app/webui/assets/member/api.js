@@ -20,8 +20,16 @@ import { postJSON } from '../shared/rpc.js';
  *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'retrying' | 'delivered' | 'failed' | 'cancelled' | 'held',
  *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
  *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean, is_late?: boolean, reportable_until?: string,
- *   round?: number,
+ *   round?: number, attachment?: Attachment,
  * }} Message
+ */
+/**
+ * @typedef {{
+ *   kind: 'photo' | 'voice' | 'file', name: string, media_type: string, size: number, width?: number, height?: number,
+ *   placeholder?: string, duration_ms?: number, has_preview?: boolean, transferred_size?: number, seconds_left?: number,
+ *   state: 'uploading' | 'available' | 'downloading' | 'complete' | 'unavailable' | 'invalid',
+ *   problem?: 'quota' | 'storage_full' | 'background', retry_at?: string,
+ * }} Attachment
  */
 /**
  * @typedef {{
@@ -37,11 +45,17 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {{reason?: 'threat' | 'harassment' | 'spam', contact?: string}} Sanction */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
 /** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number, member?: string, member_name?: string, is_paused?: boolean}} Link */
-/** @typedef {{sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string}} ReportPreview */
+/**
+ * @typedef {{
+ *   sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string,
+ *   attachment_kind?: Attachment['kind'], file_name?: string, file_size?: number,
+ * }} ReportPreview
+ */
 /**
  * @typedef {{
  *   id: string, message_id?: string, category: Category, state: 'queued' | 'submitted' | 'verified' | 'overdue' | 'resolved' | 'rejected' | 'expired',
  *   verdict: string, resolution?: 'dismissed' | 'warned' | 'suspended', created_at: string, due_at?: string, preview?: ReportPreview,
+ *   copy_state?: 'missing' | 'waiting' | 'uploading' | 'uploaded',
  * }} Report
  */
 /** @typedef {{member: string, display_name: string, is_admin: boolean, is_self: boolean, is_blocked: boolean, is_unauthenticated?: boolean}} GroupMember */
@@ -124,6 +138,9 @@ import { postJSON } from '../shared/rpc.js';
  *   cancelMessage: [ById, Message],
  *   deleteMessage: [ById, null],
  *   expandMessage: [ById, Message],
+ *   forwardMessage: [InConversation & ById, Message],
+ *   requestFile: [ById, null],
+ *   setOpenConversation: [InConversation, null],
  *   markRead: [InConversation & ById & {first_id?: string}, null],
  *   getDetails: [InConversation, Details],
  *   listKnownNames: [InConversation, [member: string, name: string][]],
@@ -141,6 +158,7 @@ import { postJSON } from '../shared/rpc.js';
  *   setAnnouncementOnly: [InConversation & Toggle, null],
  *   previewReport: [ById, {preview: ReportPreview, name: string, text: string, evidence: string}],
  *   submitReport: [ById & {category: string, evidence?: string, preview?: ReportPreview}, Report],
+ *   uploadReportCopy: [ById, Report],
  *   refreshReports: [{}, {is_complete: boolean}],
  *   getReportProof: [ById, object],
  * }} Methods

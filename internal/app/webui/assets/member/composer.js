@@ -5,12 +5,14 @@ import { renderIcon } from '../shared/icons.js';
 import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { submitDraft, updateDraft } from './drafts.js';
-import { renderQuote } from './message.js';
+import { canAttach, listPickerActions, renderFilePickers } from './file_sending.js';
+import { renderQuote } from './message_summary.js';
+import { canRecord, openRecorder } from './recorder.js';
 import { isScrolledToNewest, mayHaveUnreadTimer } from './scroll.js';
 import { findConversation, getDraft, state } from './state.js';
 import { openConversation, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
-import { touchQuery } from './touch.js';
+import { openMenu, touchQuery } from './touch.js';
 
 /** @param {string} conversationId */
 export function renderComposer(conversationId) {
@@ -19,13 +21,19 @@ export function renderComposer(conversationId) {
     event.preventDefault();
     void sendDraft(conversationId);
   };
+  const isAttachable = canAttach(conversationId);
+  const openAttachMenu = () => openMenu(strings.attach, () => listPickerActions(touchQuery.matches));
   return h('form', { class: 'composer', onSubmit },
     renderDraftContext(conversationId),
     h('div', { class: 'composer-row' },
+      isAttachable && renderIconButton('plus', strings.attach, openAttachMenu),
       renderTextInput(conversationId, onSubmit),
+      isAttachable && canRecord() &&
+        renderIconButton('microphone', strings.recordVoice, () => openRecorder(conversationId), { class: 'icon-button record' }),
       // If the button took the focus, the keyboard would close after each message.
       h('button', { class: 'icon-button primary', 'aria-label': strings.send, onMouseDown: (event) => event.preventDefault() },
-        renderIcon('send'))));
+        renderIcon('send'))),
+    isAttachable && renderFilePickers(conversationId));
 }
 
 /** @param {string} conversationId Renders what its draft holds besides text. */
@@ -82,7 +90,12 @@ async function sendDraft(conversationId) {
   if (state.chat) state.chat.firstUnreadId = undefined;
   renderPage();
   await submission;
-  if (hasNavigated() || state.chat?.id !== conversationId || isScrolledToNewest()) return;
+  if (!hasNavigated()) await showSentMessage(conversationId);
+}
+
+/** @param {string} conversationId */
+export async function showSentMessage(conversationId) {
+  if (state.chat?.id !== conversationId || isScrolledToNewest()) return;
   // Showing the newest message would mark all earlier ones as read, and start their timers.
   if (findConversation(conversationId)?.unread_count && mayHaveUnreadTimer()) showToast(strings.sentBelowUnread);
   else await openConversation(conversationId, '');

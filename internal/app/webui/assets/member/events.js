@@ -7,6 +7,7 @@ import { isolateText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { loadDrafts, saveDrafts } from './drafts.js';
 import { showOpenedLink } from './home.js';
+import { summarizeMessage } from './message_summary.js';
 import { describeMember, getSenderName, showsSenderId } from './names.js';
 import { state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute, unloadState } from './store.js';
@@ -139,7 +140,8 @@ async function handleEvents(events) {
   const message = events.findLast(({ kind }) => kind === 'message_received')?.message;
   if (message) {
     const sender = describeMember(getSenderName(message), showsSenderId(message) ? message.sender : '');
-    announceText(message.conversation_id === state.chat?.id ? `${sender}: ${isolateText(message.text)}` : strings.messageFrom(sender));
+    const summary = isolateText(summarizeMessage(message));
+    announceText(message.conversation_id === state.chat?.id ? `${sender}: ${summary}` : strings.messageFrom(sender));
     showNotification(strings.newMessage);
   }
   if (state.overview.request_count > previousRequestCount) {

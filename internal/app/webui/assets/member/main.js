@@ -9,6 +9,7 @@ import { renderBanners } from './banners.js';
 import { renderConversation } from './conversation.js';
 import { updateDialogEntry } from './dialog_history.js';
 import { loadSession, showDisconnection, watchIdleTime } from './events.js';
+import { watchFileTransfers } from './file_sending.js';
 import { renderHome, showOpenedLink } from './home.js';
 import { renderLinks } from './links.js';
 import { adoptLink } from './opened_link.js';
@@ -51,6 +52,7 @@ watchIdleTime();
 watchPlatform(renderPage);
 watchTouches();
 watchKeyboard();
+watchFileTransfers();
 for (const query of [phoneWidthQuery, touchQuery]) query.addEventListener('change', renderPage);
 // A link that is opened in a running page changes only the fragment, which also causes this event.
 addEventListener('popstate', () => (adoptLink() ? showOpenedLink() : handleTraversal()));

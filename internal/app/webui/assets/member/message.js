@@ -7,8 +7,11 @@ import { memoizeComponent } from '../shared/memo.js';
 import { renderPage } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
-import { isUnsent, listMessageActions, openMessageMenu } from './message_actions.js';
+import { renderAttachment } from './attachment.js';
+import { isUnsent, listShortcuts, openMessageMenu } from './message_actions.js';
+import { renderQuote } from './message_summary.js';
 import { getColorClass, getSenderName, renderAuthor } from './names.js';
+import { openPhotoViewer } from './photo_viewer.js';
 import { state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
@@ -59,18 +62,21 @@ export const MessageRow = memoizeComponent((/** @type {MessageProps} */ props) =
       : message.reply_to && h('p', { class: 'quote' }, strings.quoteUnavailable),
     renderBody(message, tabIndex),
     renderMetadata(props)),
-  h('div', { class: 'message-actions' }, props.isTouchScreen
-    ? renderIconButton('more', strings.messageActions, openActions, { tabIndex })
-    : listMessageActions(props).map(({ name, icon, label, run }) =>
-      renderIconButton(icon, label, run, { key: name, class: `icon-button ${name}`, tabIndex }))));
+  h('div', { class: 'message-actions' },
+    listShortcuts(props).map(({ name, icon, label, run }) =>
+      renderIconButton(icon, label, run, { key: name, class: `icon-button ${name}`, tabIndex })),
+    renderIconButton('more', strings.messageActions, openActions, { tabIndex })));
 });
 
 /**
  * @param {Message} message
  * @param {number} tabIndex
  */
-function renderBody({ text }, tabIndex) {
-  return h('p', { class: 'message-text' }, renderText(text, findLinkSpans(text, tabIndex)));
+function renderBody({ id, text, attachment }, tabIndex) {
+  return [
+    attachment && renderAttachment({ id, attachment }, tabIndex, () => openPhotoViewer(id)),
+    text && h('p', { class: 'message-text' }, renderText(text, findLinkSpans(text, tabIndex))),
+  ];
 }
 
 /** @param {MessageProps} props */
@@ -88,12 +94,4 @@ function renderMetadata({ message, canSend, isReported, isReportable }) {
     direction === 'out' && h('span', { title: strings.messageStateHints[state] },
       renderIcon(stateIcons[state]), message.is_cancelling ? strings.cancelling : strings.messageStates[state]),
     canSend && isUnsent(state) && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }));
-}
-
-/** @param {Message} message */
-export function renderQuote(message) {
-  return [
-    h('span', { class: 'author' }, renderAuthor(message)),
-    h('span', { class: 'truncate' }, message.text ? renderText(message.text) : strings.quoteWithheld),
-  ];
 }

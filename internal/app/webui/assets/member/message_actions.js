@@ -1,12 +1,13 @@
 // What a member can do with a message.
 
 import { confirmAction } from '../shared/controls.js';
-import { formatTime, sharedStrings } from '../shared/locale.js';
+import { sharedStrings } from '../shared/locale.js';
 import { focusElement, renderPage, showToast } from '../shared/page.js';
-import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { hasFile, saveFile } from './attachment.js';
 import { updateDraft } from './drafts.js';
-import { renderAuthor } from './names.js';
+import { openForwardDialog } from './forward.js';
+import { renderPreview } from './message_summary.js';
 import { openReportDialog } from './reports.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -15,20 +16,39 @@ import { openMenu } from './touch.js';
 /** @import { MessageProps } from './message.js' */
 /** @import { MenuAction } from './touch.js' */
 
+/** With a mouse, these actions also have a button beside the bubble. */
+const shortcutNames = ['report', 'reply', 'cancel', 'delete'];
+
 /** @param {Message['state']} state */
 export function isUnsent(state) {
   return state === 'failed' || state === 'cancelled' || state === 'held';
 }
 
 /** @param {MessageProps} props */
-export function listMessageActions({ message, canSend, isReported }) {
-  const { id, direction, state } = message;
+export function listShortcuts(props) {
+  const actions = props.isTouchScreen ? [] : listMessageActions(props);
+  return shortcutNames.flatMap((name) => actions.filter((action) => action.name === name));
+}
+
+/** @param {MessageProps} props */
+function listMessageActions({ message, canSend, isReported }) {
+  const { id, direction, state, text, attachment } = message;
   const isFinal = state === 'delivered' || isUnsent(state);
+  const copyText = () => navigator.clipboard.writeText(text).then(() => showToast(sharedStrings.copied));
   /** @type {(MenuAction & {isAvailable: boolean})[]} */
   const actions = [
+    { name: 'reply', icon: 'reply', label: strings.reply, isAvailable: canSend && !isUnsent(state), run: () => startReply(message) },
+    { name: 'copy', icon: 'copy', label: sharedStrings.copy, isAvailable: text !== '', run: copyText },
+    {
+      name: 'forward', icon: 'forward', label: strings.forward, isAvailable: !attachment || hasFile(attachment),
+      run: () => openForwardDialog(message),
+    },
+    {
+      name: 'save', icon: 'download', label: strings.saveFile, isAvailable: Boolean(attachment && hasFile(attachment)),
+      run: () => attachment && saveFile({ id, attachment }),
+    },
     { name: 'report', icon: 'flag', label: strings.report, isAvailable: direction === 'in' && !isReported,
       run: () => openReportDialog(id) },
-    { name: 'reply', icon: 'reply', label: strings.reply, isAvailable: canSend && !isUnsent(state), run: () => startReply(message) },
     {
       name: 'cancel', icon: 'close', label: strings.cancelMessage, isAvailable: !isFinal && !message.is_cancelling,
       run: () => applyChange('cancelMessage', { id }),
@@ -51,20 +71,10 @@ function confirmDeletion(message) {
   confirmAction(strings.deleteMessage, strings.deleteMessageHint, deleteMessage, renderPreview(message));
 }
 
-/** @param {Message} message */
-function renderPreview(message) {
-  return h('div', { class: 'stack compact report-preview' },
-    h('p', { class: 'row wrap' }, renderAuthor(message), h('small', {}, formatTime(message.time))),
-    h('p', { class: 'evidence' }, renderText(message.text)));
-}
-
-/** @param {MessageProps} props A long press selects no text and shows no tooltip, so the menu has Copy and the state's meaning. */
+/** @param {MessageProps} props A long press shows no tooltip, so the menu has the state's meaning. */
 export function openMessageMenu(props) {
   const { message } = props;
-  const copyText = () => navigator.clipboard.writeText(message.text).then(() => showToast(sharedStrings.copied));
-  /** @type {MenuAction} */
-  const copyAction = { name: 'copy', icon: 'copy', label: sharedStrings.copy, run: copyText };
-  return openMenu(strings.messageActions, () => [copyAction, ...listMessageActions(props)], [
+  return openMenu(strings.messageActions, () => listMessageActions(props), [
     renderPreview(message), message.direction === 'out' && h('small', {}, strings.messageStateHints[message.state]),
   ]);
 }

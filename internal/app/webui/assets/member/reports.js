@@ -8,6 +8,7 @@ import { renderEncodedText, renderEvidence, renderFingerprint, renderText } from
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderPane } from './layout.js';
+import { renderCopyState, renderReportedFile, renderUploadChoice } from './report_copy.js';
 import { renderDismissedRequestsButton } from './requests.js';
 import { state } from './state.js';
 import { applyChange, openView } from './store.js';
@@ -42,6 +43,7 @@ export async function openReportDialog(id) {
   /** @param {FormValues} values */
   const onSubmit = async (values) => {
     const report = await applyChange('submitReport', { id, evidence, preview, category: values.getText('category') });
+    if (values.has('upload') && report.copy_state === 'waiting') await applyChange('uploadReportCopy', { id: report.id });
     if (values.has('block')) await applyChange('setBlocked', { member: preview.sender, is_enabled: true });
     return report;
   };
@@ -51,6 +53,7 @@ export async function openReportDialog(id) {
       h('h3', {}, strings.reportPreview),
       text && renderEvidence(text),
       renderDefinitions([
+        [strings.attachment, renderReportedFile(preview)],
         [strings.name, name && renderEncodedText(name)],
         [strings.sender, renderFingerprint(preview.sender)],
         [strings.sentAt, formatTime(preview.time)],
@@ -58,6 +61,7 @@ export async function openReportDialog(id) {
       ]),
       h('small', {}, `${strings.reportPrivacy} ${describeDeadline(formatTime(preview.reportable_until, 'date'))}`)),
     renderCategories(categories),
+    preview.attachment_kind && renderUploadChoice(),
     !state.overview.blocked.includes(preview.sender) && renderCheckbox(strings.alsoBlock, { name: 'block' }, strings.blockHint));
   if (report) showToast(state.status?.is_suspended ? strings.reportHeld : strings.reportQueued);
 }
@@ -99,13 +103,16 @@ function renderReport(report) {
   return h('li', { key: id, class: 'card stack report-card' },
     h('div', { class: 'row' }, h('h2', { class: 'grow' }, strings.categories[report.category]),
       renderBadge(strings.reportStates[report.state], stateTones[report.state])),
-    preview && h('p', { class: 'evidence' }, preview.name && renderText(preview.name), renderText(preview.text)),
+    preview && (preview.name || preview.text) &&
+      h('p', { class: 'evidence' }, preview.name && renderText(preview.name), renderText(preview.text)),
     h('p', {}, resolution ? strings.resolutions[resolution] : explanation, report.verdict === 'entry_fault' && ` ${strings.entryFault}`),
     renderDefinitions([
+      [strings.attachment, renderReportedFile(preview)],
       [strings.sender, preview && renderFingerprint(preview.sender)],
       [strings.kind, preview && strings.kinds[preview.kind]],
       [strings.reportedAt, formatTime(report.created_at)],
       [strings.dueAt, !resolution && due_at && formatTime(due_at)],
     ]),
+    renderCopyState(report),
     report.state !== 'queued' && h('div', { class: 'row' }, renderButton(strings.saveProof, saveProof), renderRepeatButton(report)));
 }

@@ -10,6 +10,7 @@ import { describeConversation } from './conversation.js';
 import { openDetailsDialog } from './details.js';
 import { matchesQuery } from './fold.js';
 import { renderStartOptions } from './home.js';
+import { summarizeMessage } from './message_summary.js';
 import { getConversationName, getSenderName, renderContactId, renderConversationAvatar, renderShortId, showsSenderId } from './names.js';
 import { renderMatch, renderSearchPager, startSearch } from './search.js';
 import { findConversation, state } from './state.js';
@@ -72,7 +73,7 @@ function renderRow(conversation, match) {
   const excerpt = message
     ? [['queued', 'retrying', 'cancelled'].includes(message.state) && `${strings.messageStates[message.state]} · `,
       hasAuthor && [showsSenderId(message) && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '],
-      match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
+      match ? renderMatch(match.text) : renderText(summarizeMessage(message).slice(0, maxExcerptLength))]
     : describeConversation(conversation);
   return h('li', { key: match?.id ?? id }, renderButton([
     renderConversationAvatar(conversation),

@@ -256,12 +256,16 @@ export async function restoreRoute() {
   else openView(view);
 }
 
+/** The open chat's files are fetched first. The event stream reports a failure's cause. */
+const reportOpenChat = () => void callMethod('setOpenConversation', { conversation_id: state.chat?.id ?? '' }).catch(() => {});
+
 /** @param {View} view */
 export function openView(view) {
   const previousId = state.chat?.id ?? state.view;
   navigationCount++;
   state.view = view;
   state.chat = null;
+  reportOpenChat();
   pushRoute();
   showToast('');
   focusElement(view === 'home' ? `[data-target="${previousId}"]` : 'main h1');
@@ -286,6 +290,7 @@ export async function openConversation(id, messageId) {
   const wasTyping = document.activeElement?.id === 'composer';
   state.view = 'conversation';
   state.chat = { id, history, firstUnreadId };
+  reportOpenChat();
   pushRoute();
   renderPage();
   scrollToMessage(targetId);

@@ -108,3 +108,9 @@ export function formatDuration(seconds, isRounded = false) {
   const [unit, size] = unitSeconds.find(([, size]) => (isRounded ? seconds >= 2 * size : seconds % size === 0)) ?? ['second', 1];
   return Math.round(seconds / size).toLocaleString(formats.locale, { style: 'unit', unit, unitDisplay: 'long' });
 }
+
+/** @param {number} size In bytes. A megabyte is 1,024 kilobytes here, as in the limit of a file. */
+export function formatSize(size) {
+  const [unit, count] = size < 1000 << 10 ? ['kilobyte', Math.ceil(size / (1 << 10))] : ['megabyte', size / (1 << 20)];
+  return count.toLocaleString(formats.locale, { style: 'unit', unit, maximumFractionDigits: 1 });
+}

@@ -1,0 +1,164 @@
+// Choosing files, and the dialog that shows them before they are sent.
+
+import { InputError, openFormDialog, renderBanner, renderField, renderIconButton, renderSwitch } from '../shared/controls.js';
+import { renderIcon } from '../shared/icons.js';
+import { formatSize } from '../shared/locale.js';
+import { renderPage, showToast } from '../shared/page.js';
+import { postRequest } from '../shared/rpc.js';
+import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
+import { useBlobURL } from './blob_url.js';
+import { showSentMessage } from './composer.js';
+import { updateDraft } from './drafts.js';
+import { preparePhoto } from './photo.js';
+import { findConversation, getDraft, state } from './state.js';
+import { strings } from './strings/index.js';
+/** @import { FormValues } from '../shared/controls.js' */
+/** @import { Photo } from './photo.js' */
+/** @import { MenuAction } from './touch.js' */
+
+/** @typedef {{name: string, data: Blob, preview?: Blob, placeholder?: string, durationMs?: number}} PreparedFile */
+/** @typedef {{file: File, photo?: Photo, isPrepared: boolean}} ChosenFile */
+
+/** client.MaxFileSize. */
+export const maxFileSize = 4 << 20;
+const maxFileCount = 10;
+
+const pickers = /** @type {const} */ ({
+  camera: { accept: 'image/*', capture: 'environment' }, image: { accept: 'image/*', multiple: true }, file: { multiple: true },
+});
+
+/** @param {string | undefined} conversationId A request through a link has no attachment. */
+export function canAttach(conversationId) {
+  const conversation = findConversation(conversationId);
+  return Boolean(conversation?.can_send && conversation.state === 'active');
+}
+
+/** @param {string} conversationId The inputs stay in the document while the system's picker or camera covers the page. */
+export function renderFilePickers(conversationId) {
+  /** @param {Event} event */
+  const onChange = (event) => {
+    const input = /** @type {HTMLInputElement} */ (event.target), files = [...input.files ?? []];
+    input.value = ''; // Otherwise choosing the same file again would be no change.
+    return openFilesDialog(conversationId, files);
+  };
+  return Object.entries(pickers).map(([name, attributes]) =>
+    h('input', { id: `pick-${name}`, type: 'file', hidden: true, onChange, ...attributes }));
+}
+
+/**
+ * @param {boolean} hasCamera
+ * @returns {MenuAction[]}
+ */
+export function listPickerActions(hasCamera) {
+  return /** @type {const} */ (['camera', 'image', 'file']).slice(hasCamera ? 0 : 1)
+    .map((name) => ({ name, icon: name, label: strings.pickers[name], run: () => document.getElementById(`pick-${name}`)?.click() }));
+}
+
+/** Takes the files that are pasted or dropped anywhere in an open chat. A browser would replace the page with a dropped file. */
+export function watchFileTransfers() {
+  /**
+   * @param {Event} event
+   * @param {DataTransfer | null} transfer
+   */
+  const takeFiles = (event, transfer) => {
+    const isFileInput = event.target instanceof HTMLInputElement && event.target.type === 'file';
+    if (!transfer?.types.includes('Files') || isFileInput) return;
+    event.preventDefault();
+    const { chat } = state;
+    if (chat && canAttach(chat.id) && !document.querySelector('dialog[open]')) void openFilesDialog(chat.id, [...transfer.files]);
+  };
+  for (const type of /** @type {const} */ (['dragover', 'drop'])) addEventListener(type, (event) => takeFiles(event, event.dataTransfer));
+  addEventListener('paste', (event) => { // An office program copies a text together with a picture of it.
+    if (!event.clipboardData?.types.includes('text/rtf')) takeFiles(event, event.clipboardData);
+  });
+}
+
+/**
+ * @param {string} conversationId
+ * @param {File[]} files
+ */
+async function openFilesDialog(conversationId, files) {
+  if (files.length === 0) return;
+  if (files.length > maxFileCount) return showToast(strings.tooManyFiles(maxFileCount), 'toast danger');
+  /** @type {ChosenFile[]} Those that are not yet sent. */
+  let chosen = files.map((file) => ({ file, isPrepared: false }));
+  let sendsOriginals = false;
+  const preparation = prepareFiles(chosen);
+  /** @type {(item: ChosenFile) => PreparedFile} A camera's file name has the time, so a photo has none. */
+  const getPrepared = ({ file, photo }) => (photo && !sendsOriginals ? { name: '', ...photo } : { name: file.name, data: file });
+  const removeFile = (/** @type {ChosenFile} */ item) => {
+    chosen = chosen.filter((other) => other !== item);
+    renderPage();
+  };
+  let isCaptionSent = false;
+  /** @param {FormValues} values */
+  const onSubmit = async (values) => {
+    await preparation;
+    const problem = chosen.map((item) => describeProblem(getPrepared(item))).find(Boolean);
+    if (problem) throw new InputError(problem);
+    for (const item of chosen) {
+      await sendFile(conversationId, getPrepared(item), isCaptionSent ? '' : values.getText('caption'));
+      isCaptionSent = true;
+      if (chosen.length > 1) removeFile(item); // A second submission, after a refusal, sends only the rest.
+    }
+    return true;
+  };
+  const setOriginals = (/** @type {boolean} */ isEnabled) => {
+    sendsOriginals = isEnabled;
+    renderPage();
+  };
+  const isSent = await openFormDialog(strings.sendFiles, { submitLabel: strings.send, onSubmit }, () => [
+    h('ul', { class: 'stack compact chosen-files' }, chosen.map((item) => h('li', { key: files.indexOf(item.file), class: 'row' },
+      item.isPrepared ? renderPreparedFile(getPrepared(item)) : h('progress', { class: 'grow', 'aria-label': strings.preparingFile }),
+      chosen.length > 1 && renderIconButton('close', strings.removeFile, () => removeFile(item))))),
+    chosen.some((item) => item.isPrepared && !getPrepared(item).preview) ? renderBanner('warning', strings.metadataWarning)
+      : chosen.some(({ photo }) => photo) && h('small', {}, strings.metadataRemoved),
+    renderField(strings.caption, { name: 'caption', rows: 1, class: 'growing' }),
+    chosen.some(({ photo }) => photo) && renderSwitch(strings.sendOriginals, sendsOriginals, setOriginals),
+  ]);
+  if (isSent) await showSentMessage(conversationId);
+}
+
+/** @param {ChosenFile[]} chosen It decodes one at a time, to bound the memory. */
+async function prepareFiles(chosen) {
+  for (const item of chosen) {
+    Object.assign(item, { photo: await preparePhoto(item.file), isPrepared: true });
+    renderPage();
+  }
+}
+
+/** @param {PreparedFile} file */
+function describeProblem({ data }) {
+  if (data.size === 0) return strings.emptyFile;
+  return data.size > maxFileSize ? strings.errors.file_too_large : '';
+}
+
+/** @param {PreparedFile} file */
+function renderPreparedFile(file) {
+  const { name, data, preview } = file;
+  return preview ? h(PreparedPhoto, { data }) : [
+    h('span', { class: 'avatar color-0' }, renderIcon('file')),
+    h('span', { class: 'grow' }, renderText(name), h('small', {}, formatSize(data.size)),
+      h('small', { class: 'failure' }, describeProblem(file))),
+  ];
+}
+
+/** @param {{data: Blob}} props It shows the bytes that will be sent. */
+function PreparedPhoto({ data }) {
+  const src = useBlobURL(() => data, [data]);
+  return h('span', { class: 'grow' }, src && h('img', { src, alt: strings.attachmentKinds.photo }));
+}
+
+/**
+ * Resolves once the client has stored the file. It answers the message that the conversation's draft quotes.
+ * @param {string} conversation_id
+ * @param {PreparedFile} file
+ * @param {string} text The caption.
+ */
+export async function sendFile(conversation_id, { name, data, preview, placeholder, durationMs = 0 }, text) {
+  const reply_to = getDraft(conversation_id).replyTo?.id;
+  const header = { conversation_id, name, text, reply_to, placeholder, preview_size: preview?.size, duration_ms: Math.ceil(durationMs) };
+  await postRequest('sendFile', new Blob([JSON.stringify(header), preview ?? '', data]));
+  if (reply_to) updateDraft(conversation_id, { replyTo: undefined });
+}

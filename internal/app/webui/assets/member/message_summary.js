@@ -1,0 +1,30 @@
+// A message as it appears outside its own bubble: in a quote, a list, a dialog or an announcement.
+
+import { formatTime } from '../shared/locale.js';
+import { renderText } from '../shared/text.js';
+import { h } from '../shared/vendor/preact.js';
+import { describeAttachment } from './attachment.js';
+import { renderAuthor } from './names.js';
+import { strings } from './strings/index.js';
+/** @import { Message } from './api.js' */
+
+/** @param {Message} message The result is untrusted text. */
+export function summarizeMessage(message) {
+  return [describeAttachment(message), message.text].filter(Boolean).join(' · ');
+}
+
+/** @param {Message} message */
+export function renderQuote(message) {
+  const summary = summarizeMessage(message);
+  return [
+    h('span', { class: 'author' }, renderAuthor(message)),
+    h('span', { class: 'truncate' }, summary ? renderText(summary) : strings.quoteWithheld),
+  ];
+}
+
+/** @param {Message} message */
+export function renderPreview(message) {
+  return h('div', { class: 'stack compact report-preview' },
+    h('p', { class: 'row wrap' }, renderAuthor(message), h('small', {}, formatTime(message.time))),
+    h('p', { class: 'evidence' }, renderText(summarizeMessage(message))));
+}

@@ -1,0 +1,107 @@
+// Turns a picture into the renditions of a photo, with the browser's codecs. Only pixels pass through a canvas, so no metadata remains.
+
+/** @typedef {{maxSize: number, maxSidePixels: number, qualities: number[]}} RenditionLimits The qualities ascend. */
+/** @typedef {{data: Blob, preview: Blob, placeholder: string}} Photo The placeholder is RGB, in base64. */
+
+/** The size is client.TargetPhotoSize. The others keep small print legible: see journal/page-attachments.md. */
+const photoLimits = { maxSize: 104_448, maxSidePixels: 1800, qualities: [0.25, 0.35, 0.5, 0.7, 0.85] };
+/** The size is client.TargetPreviewSize. */
+const previewLimits = { maxSize: 9216, maxSidePixels: 400, qualities: [0.35, 0.5, 0.7] };
+/** A decoded picture takes 4 bytes for each pixel. A phone's camera makes up to 108 million by default. */
+const maxSourcePixelCount = 110_000_000;
+export const placeholderSidePixels = 4;
+
+/**
+ * Returns undefined if file is no picture that this browser decodes, or has too many pixels.
+ * @param {Blob} file
+ * @returns {Promise<Photo | undefined>}
+ */
+export async function preparePhoto(file) {
+  const canvas = await decodePicture(file);
+  if (!canvas) return undefined;
+  const data = await encodeRendition(canvas, photoLimits), preview = await encodeRendition(canvas, previewLimits);
+  const side = placeholderSidePixels;
+  const pixels = getContext(scaleCanvas(canvas, side, side)).getImageData(0, 0, side, side).data;
+  return { data, preview, placeholder: btoa(String.fromCharCode(...pixels.filter((_, index) => index % 4 < 3))) };
+}
+
+/** @param {Blob} file Its content decides its type. Without a declared type, a browser accepts raster formats, and never SVG. */
+async function decodePicture(file) {
+  const image = new Image();
+  image.src = URL.createObjectURL(file.slice(0, file.size, 'application/octet-stream'));
+  try {
+    // Loading reads only the header, and drawing applies the orientation.
+    await new Promise((resolve, reject) => Object.assign(image, { onload: resolve, onerror: reject }));
+    if (image.naturalWidth * image.naturalHeight > maxSourcePixelCount) return undefined;
+    return drawScaled(image, ...fitSize(image.naturalWidth, image.naturalHeight, photoLimits.maxSidePixels));
+  } catch {
+    return undefined;
+  } finally {
+    URL.revokeObjectURL(image.src);
+  }
+}
+
+/**
+ * Returns a JPEG at the largest size at which the lowest quality fits, and at the highest quality that fits at that size.
+ * @param {OffscreenCanvas} source
+ * @param {RenditionLimits} limits
+ */
+async function encodeRendition(source, { maxSize, maxSidePixels, qualities }) {
+  for (let side = Math.min(maxSidePixels, Math.max(source.width, source.height)); ;) {
+    const canvas = scaleCanvas(source, ...fitSize(source.width, source.height, side));
+    /** @type {Blob | undefined} */
+    let fitting;
+    for (const quality of qualities) {
+      const encoded = await canvas.convertToBlob({ type: 'image/jpeg', quality });
+      if (encoded.size > maxSize) {
+        side *= 0.98 * Math.sqrt(maxSize / encoded.size); // The size is about proportional to the area.
+        break;
+      }
+      fitting = encoded;
+    }
+    if (fitting) return fitting;
+  }
+}
+
+/**
+ * @param {number} width
+ * @param {number} height
+ * @param {number} maxSide
+ * @returns {[width: number, height: number]}
+ */
+function fitSize(width, height, maxSide) {
+  const scale = Math.min(1, maxSide / Math.max(width, height));
+  return [Math.max(1, Math.round(width * scale)), Math.max(1, Math.round(height * scale))];
+}
+
+/**
+ * Scales by at most a half in each step, because a browser's filter may read only the four nearest pixels.
+ * @param {OffscreenCanvas} source
+ * @param {number} width
+ * @param {number} height
+ */
+function scaleCanvas(source, width, height) {
+  let canvas = source;
+  while (canvas.width !== width || canvas.height !== height) {
+    canvas = drawScaled(canvas, Math.max(width, Math.ceil(canvas.width / 2)), Math.max(height, Math.ceil(canvas.height / 2)));
+  }
+  return canvas;
+}
+
+/**
+ * @param {CanvasImageSource} source
+ * @param {number} width
+ * @param {number} height
+ */
+function drawScaled(source, width, height) {
+  const canvas = new OffscreenCanvas(width, height), context = getContext(canvas);
+  Object.assign(context, { fillStyle: 'white', imageSmoothingQuality: 'high' }); // JPEG would show a transparent area as black.
+  context.fillRect(0, 0, width, height);
+  context.drawImage(source, 0, 0, width, height);
+  return canvas;
+}
+
+/** @param {OffscreenCanvas} canvas */
+function getContext(canvas) {
+  return /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext('2d', { willReadFrequently: true }));
+}

@@ -1,0 +1,230 @@
+package browsertest
+
+import (
+	"bytes"
+	"fmt"
+	"image"
+	"image/color"
+	"image/jpeg"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/memberapi"
+	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+const (
+	cameraMetadata = "GPS 40.7128 N 74.0060 W"
+	scriptedSVG    = `<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"><script>console.error("executed")</script></svg>`
+)
+
+func (b *tab) chooseFile(picker, name string, contents []byte) {
+	b.t.Helper()
+	path := filepath.Join(b.t.TempDir(), name)
+	testutil.PanicOnError(os.WriteFile(path, contents, 0o600))
+	b.waitUntil("document.querySelector('#pick-%s')", picker)
+	b.runActions(chromedp.SetUploadFiles(chromedp.CSS("#pick-"+picker), []string{path}))
+}
+
+// encodeCameraPhoto returns a JPEG whose left half is red and noisy. Its EXIF orientation turns that half to the top.
+func encodeCameraPhoto(width, height int) []byte {
+	picture, random := image.NewRGBA(image.Rect(0, 0, width, height)), rand.New(rand.NewPCG(1, 2))
+	for index := range width * height {
+		pixel := color.RGBA{B: 200, A: 255}
+		if index%width < width/2 {
+			pixel = color.RGBA{R: 200, G: uint8(random.UintN(160)), A: 255}
+		}
+		picture.SetRGBA(index%width, index/width, pixel)
+	}
+	var encoded bytes.Buffer
+	testutil.PanicOnError(jpeg.Encode(&encoded, picture, nil))
+	exif := "Exif\x00\x00MM\x00\x2a\x00\x00\x00\x08\x00\x01" + "\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00" + "\x00\x00\x00\x00" +
+		cameraMetadata
+	return slices.Insert(encoded.Bytes(), 2, append([]byte{0xff, 0xe1, 0, byte(len(exif) + 2)}, exif...)...)
+}
+
+// waitForMessage returns the newest message of a conversation, once it satisfies isExpected.
+func waitForMessage(t testing.TB, member *client.Client, conversationID string, isExpected func(client.Message) bool) client.Message {
+	t.Helper()
+	var newest []client.Message
+	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool {
+		newest = testutil.RequireValue(member.ListMessages(conversationID, client.Page{Limit: 1}))
+		return len(newest) > 0 && isExpected(newest[0])
+	}) {
+		t.Fatalf("timed out waiting for a message: the newest is %+v", newest)
+	}
+	return newest[0]
+}
+
+func waitForAttachment(t testing.TB, member *client.Client, conversationID string, kind client.AttachmentKind) client.Message {
+	t.Helper()
+	return waitForMessage(t, member, conversationID, func(message client.Message) bool {
+		return message.Attachment != nil && message.Attachment.Kind == kind
+	})
+}
+
+// sendCameraPhoto sends a photo in the open chat, and checks what recipient gets.
+func (b *tab) sendCameraPhoto(recipient *client.Client, conversationID string, width, height int) client.Message {
+	b.chooseFile("camera", "IMG_20270110.jpg", encodeCameraPhoto(width, height))
+	b.waitUntil("document.querySelector('dialog img')?.naturalWidth")
+	b.fillField("Caption", "The notice on my door")
+	b.checkPhoneScreen("send-photo")
+	b.submitDialog("Send")
+	b.waitUntil("document.querySelector('.message.out .photo img')?.naturalWidth")
+	message := waitForAttachment(b.t, recipient, conversationID, client.AttachmentPhoto)
+	received := testutil.RequireValue(recipient.WaitFile(b.t.Context(), message.ID))
+	picture := testutil.RequireValue(jpeg.Decode(bytes.NewReader(received)))
+	size := picture.Bounds().Size()
+	if red, _, blue, _ := picture.At(size.X*3/4, size.Y/4).RGBA(); size.X >= size.Y || red <= blue {
+		b.t.Errorf("the photo has the size %v, and red %d and blue %d at its top, expected a portrait with a red top", size, red, blue)
+	}
+	if placeholder := message.Attachment.Placeholder; placeholder[0] < 150 || placeholder[len(placeholder)-1] < 150 {
+		b.t.Errorf("the placeholder is %v, expected a red first pixel and a blue last one", placeholder)
+	}
+	if bytes.Contains(received, []byte(cameraMetadata)) || message.Attachment.Name == "IMG_20270110.jpg" {
+		b.t.Errorf("the photo %q has the camera's metadata or name", message.Attachment.Name)
+	}
+	if message.Text != "The notice on my door" {
+		b.t.Errorf("the caption is %q, expected the typed one", message.Text)
+	}
+	return message
+}
+
+func TestAttachments(t *testing.T) {
+	_, console := startNetwork(t)
+	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
+	groupID := testutil.RequireValue(harness.IntroduceGroup("Building 4", steward, []*client.Client{tenant}))
+	chatID := testutil.RequireValue(harness.Introduce(steward, tenant))
+	testutil.PanicOnError(steward.SetLocalName(chatID, "Tenant"))
+	runMember(t, func() *client.Client { return tenant })
+	api := memberapi.New(t.TempDir(), steward)
+	runAPI(t, api)
+	server := testutil.RequireValue(webui.Listen(0, webui.MemberPage, api))
+	page := startBrowser(t, server.URL(), server.Serve,
+		chromedp.Flag("use-fake-device-for-media-stream", true), chromedp.Flag("use-fake-ui-for-media-stream", true))
+	page.emulatePhone()
+	page.runActions(chromedp.Navigate(page.url))
+	page.openChat("Tenant")
+
+	page.checkPhotoSizes()
+	photo := page.sendCameraPhoto(tenant, chatID, 240, 180)
+	testutil.RequireValue(tenant.ForwardFile(photo.ID, chatID, "Mine says the same"))
+	page.checkReceivedPhoto(testutil.RequireValue(tenant.ReadFile(photo.ID)))
+	page.holdElement(".message.in .bubble", "Mine says the same")
+	page.clickControls("Forward", "Building 4")
+	page.checkPhoneScreen("forward")
+	page.submitDialog("Send")
+	if forwarded := waitForAttachment(t, tenant, groupID, client.AttachmentPhoto); forwarded.Sender != steward.GetProfile().Member {
+		t.Errorf("the forwarded photo is from %s, expected the steward", forwarded.Sender)
+	}
+	page.checkOtherFiles(tenant, chatID)
+	page.checkVoiceNote(tenant, chatID)
+	page.checkPhoneScreen("attachments")
+
+	testutil.RequireValue(tenant.SendFile(chatID, client.PreparedFile{Name: "lease.pdf", Data: make([]byte, 300<<10)}, "", ""))
+	page.clickControls("Download 300 kB")
+	page.waitUntil("/Downloading · about \\d+ \\w+ left/.test(document.querySelector('.transfer')?.textContent)")
+	page.waitUntil("document.querySelector('.transfer progress').value > 0")
+
+	page.holdElement(".message.in .bubble", "Mine says the same")
+	page.clickControls("Report")
+	page.waitUntil("hasText('dialog dd', 'Photo') && hasText('dialog', 'can identify you')")
+	page.checkPhoneScreen("report-photo")
+	page.submitDialog("Send report")
+	page.clickControls("Back", "Reports", "Upload the file now")
+	page.submitDialog("Upload the file now")
+	page.waitForText(".report-card", "copy of the file is uploaded")
+}
+
+// checkPhotoSizes prepares a picture of noise, which is the least compressible, and one of too many pixels.
+func (b *tab) checkPhotoSizes() {
+	sizes := evaluateScript[[]int](b, `import('/member/photo.js').then(async ({ preparePhoto }) => {
+		const canvas = new OffscreenCanvas(2000, 1000), pixels = new ImageData(2000, 1000);
+		pixels.data.forEach((_, index) => { pixels.data[index] = index % 4 === 3 ? 255 : Math.random() * 256; });
+		canvas.getContext('2d').putImageData(pixels, 0, 0);
+		const { data, preview } = await preparePhoto(await canvas.convertToBlob({ type: 'image/jpeg' }));
+		const createGIF = (side) => new Blob(['GIF89a', new Uint16Array([side, side]), new Uint8Array(
+			[0x80, 0, 0, 0, 0, 0, 9, 9, 9, 0x2c, 0, 0, 0, 0, 1, 0, 1, 0, 0, 2, 2, 0x44, 1, 0, 0x3b])]);
+		window.decodedSides = [];
+		for (const side of [1, 11000]) if (await preparePhoto(createGIF(side))) decodedSides.push(side);
+		return [data.size, preview.size];
+	})`)
+	if sizes[0] > client.TargetPhotoSize || sizes[0] < client.TargetPhotoSize/2 || sizes[1] > client.TargetPreviewSize {
+		b.t.Errorf("the photo and its preview have %v bytes, expected just under %d and %d", sizes, client.TargetPhotoSize,
+			client.TargetPreviewSize)
+	}
+	if sides := evaluateScript[[]int](b, "decodedSides"); !slices.Equal(sides, []int{1}) {
+		b.t.Errorf("the page decoded GIFs with the sides %v, expected only 1", sides)
+	}
+}
+
+func (b *tab) checkReceivedPhoto(expected []byte) {
+	b.waitUntil("document.querySelector('.message.in .photo canvas')?.getContext('2d').getImageData(0, 0, 1, 1).data[0] > 150")
+	b.waitUntil("document.querySelector('.message.in .photo img')?.naturalWidth && !document.querySelector('.transfer')")
+	b.clickControls("Open the photo", "Enlarge the photo")
+	b.checkPhoneScreen("photo-viewer")
+	b.clickControls("Save to this device")
+	if saved := testutil.RequireValue(os.ReadFile(b.waitForDownload("*.jpg"))); !bytes.Equal(saved, expected) {
+		b.t.Errorf("the saved photo has %d bytes that differ from the %d sent", len(saved), len(expected))
+	}
+	b.submitDialog("Close")
+}
+
+// checkOtherFiles relies on the tab, which fails the test if the SVG's script writes to the console.
+func (b *tab) checkOtherFiles(contact *client.Client, chatID string) {
+	const transferFile = `(() => {
+		const transfer = new DataTransfer();
+		transfer.items.add(%s);
+		return document.querySelector('#composer').dispatchEvent(%s);
+	})()`
+	evaluateScript[bool](b, fmt.Sprintf(transferFile, fmt.Sprintf("new File([new Uint8Array(%d)], 'lease.pdf')", client.MaxFileSize+1),
+		"new ClipboardEvent('paste', { clipboardData: transfer, bubbles: true })"))
+	b.waitForText("dialog", "lease.pdf")
+	b.clickControls("Send")
+	b.waitForText(".form-error", "over the limit of 4 MB")
+	b.submitDialog("Cancel")
+
+	evaluateScript[bool](b, fmt.Sprintf(transferFile, fmt.Sprintf("new File([%q], 'plan.svg', { type: 'image/svg+xml' })", scriptedSVG),
+		"new DragEvent('drop', { dataTransfer: transfer, bubbles: true })"))
+	b.waitForText("dialog .banner", "sent unchanged")
+	b.checkPhoneScreen("send-file")
+	b.submitDialog("Send")
+	message := waitForAttachment(b.t, contact, chatID, client.AttachmentFile)
+	testutil.RequireValue(contact.WaitFile(b.t.Context(), message.ID))
+	testutil.RequireValue(contact.ForwardFile(message.ID, chatID, ""))
+	b.clickControls("Download 1 kB")
+	b.waitForText(".message.in .attachment button", "Save")
+	b.clickControls("Save")
+	if saved := testutil.RequireValue(os.ReadFile(b.waitForDownload("plan.svg"))); string(saved) != scriptedSVG {
+		b.t.Errorf("the saved file is %q, expected %q", saved, scriptedSVG)
+	}
+}
+
+func (b *tab) checkVoiceNote(contact *client.Client, chatID string) {
+	evaluateScript[chromedp.Void](b, `void (window.MediaRecorder = class extends MediaRecorder {
+		start() { window.microphone = this.stream; super.start(); }
+	})`)
+	b.clickControls("Record a voice note")
+	b.waitForText(".recording", "Recording")
+	b.submitDialog("Cancel")
+	b.waitUntil("!microphone.active")
+	b.clickControls("Record a voice note")
+	b.waitUntil("/ 0:(?!00)/.test(document.querySelector('.recording')?.textContent)")
+	b.checkPhoneScreen("recording")
+	b.submitDialog("Send")
+	b.waitUntil("!microphone.active")
+	message := waitForAttachment(b.t, contact, chatID, client.AttachmentVoice)
+	testutil.RequireValue(contact.WaitFile(b.t.Context(), message.ID))
+	testutil.RequireValue(contact.ForwardFile(message.ID, chatID, ""))
+	b.waitUntil("document.querySelector('.message.in audio[src]')")
+	evaluateScript[chromedp.Void](b, "(window.player = result).play()")
+	b.waitUntil("player.currentTime > 0.2")
+}
