@@ -93,6 +93,10 @@ var memberMethods = map[string]func(call) (any, error){
 	"requestFile":         func(c call) (any, error) { return nil, c.RequestFile(c.ID) },
 	"setOpenConversation": func(c call) (any, error) { c.SetOpenConversation(c.ConversationID); return nil, nil },
 
+	"editMessage":         func(c call) (any, error) { return c.EditMessage(c.ID, c.Text) },
+	"deleteForEveryone":   func(c call) (any, error) { return c.DeleteForEveryone(c.ID) },
+	"listMessageVersions": func(c call) (any, error) { return c.ListMessageVersions(c.ID) },
+
 	"getDetails":         getDetails,
 	"listKnownNames":     listKnownNames,
 	"setLocalName":       func(c call) (any, error) { return nil, c.SetLocalName(c.ConversationID, c.Name) },
@@ -110,6 +114,9 @@ var memberMethods = map[string]func(call) (any, error){
 	"removeGroupMember":   func(c call) (any, error) { return nil, c.RemoveGroupMember(c.ConversationID, c.Member) },
 	"setGroupAdmin":       func(c call) (any, error) { return nil, c.SetGroupAdmin(c.ConversationID, c.Member, c.IsEnabled) },
 	"setAnnouncementOnly": func(c call) (any, error) { return nil, c.SetAnnouncementOnly(c.ConversationID, c.IsEnabled) },
+	"setGroupDescription": func(c call) (any, error) { return nil, c.SetGroupDescription(c.ConversationID, c.Text) },
+	"pinMessage":          func(c call) (any, error) { return nil, c.PinMessage(c.ID) },
+	"unpinMessage":        func(c call) (any, error) { return nil, c.UnpinMessage(c.ConversationID, c.ID) },
 
 	"previewReport":    previewReport,
 	"submitReport":     func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },

@@ -49,6 +49,7 @@ type history struct {
 	HasLater   bool                  `json:"has_later"`
 	Gaps       []client.Gap          `json:"gaps"`
 	Events     []client.HistoryEvent `json:"events"`
+	Pins       client.GroupPins      `json:"pins,omitzero"`
 }
 
 // loadList stores the result of list in target, as a slice that is never null in JSON.
@@ -126,6 +127,7 @@ func (c call) loadWindow(anchorID string) (view history, err error) {
 	if view.Gaps, err = c.ListGaps(c.ConversationID); err != nil {
 		return view, err
 	}
+	view.Pins, _ = c.GetGroupPins(c.ConversationID) // Only a group that this member is in has any.
 	eventPage := client.Page{Limit: maxEventCount}
 	if view.HasEarlier = len(messages) > earlierCount; view.HasEarlier {
 		eventPage.AfterID, messages = messages[0].ID, messages[1:]

@@ -4,7 +4,7 @@ import { postJSON } from '../shared/rpc.js';
 
 /** @typedef {{language: string, theme: string, is_muted: boolean, needs_backup?: boolean, lock_seconds?: number}} Preferences */
 /** @typedef {{phase: 'new' | 'moved' | 'locked' | 'screen_locked' | 'open', home: string, preferences: Preferences}} Session */
-/** @typedef {'text' | 'display_name' | 'group_name' | 'contact_request'} MessageKind */
+/** @typedef {'text' | 'display_name' | 'group_name' | 'contact_request' | 'poll' | 'edit' | 'deletion' | 'reaction' | 'vote'} MessageKind */
 /** @typedef {'threat' | 'harassment' | 'spam' | 'other'} Category */
 /**
  * @typedef {{
@@ -20,8 +20,20 @@ import { postJSON } from '../shared/rpc.js';
  *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'retrying' | 'delivered' | 'failed' | 'cancelled' | 'held',
  *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
  *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean, is_late?: boolean, reportable_until?: string,
- *   round?: number, attachment?: Attachment,
+ *   round?: number, attachment?: Attachment, edit_id?: string, is_deleted?: boolean, removed_by?: Participant, mentions_me?: boolean,
+ *   reactions?: {emoji: string, count: number, is_own?: boolean}[], poll?: Poll, lacks_responses?: boolean,
+ *   unsent_action?: {id: string, kind: MessageKind, state: Message['state']},
  * }} Message
+ */
+/** @typedef {{options: {text: string, vote_count: number}[], own_vote?: number}} Poll */
+/**
+ * @typedef {Pick<Message, 'id' | 'sender' | 'sender_name' | 'direction' | 'time'> &
+ *   {emoji?: string, option?: number, is_replaced?: boolean}} MessageResponse
+ */
+/**
+ * @typedef {{
+ *   message_id: string, state: 'shown' | 'waiting' | 'unavailable', is_in_history?: boolean, is_unshared?: boolean, message?: Message,
+ * }} Pin
  */
 /**
  * @typedef {{
@@ -37,14 +49,19 @@ import { postJSON } from '../shared/rpc.js';
  *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number, held_count?: number,
  *   is_behind?: boolean, member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean, is_name_unshared?: boolean,
- *   backlog_end_round?: number,
+ *   backlog_end_round?: number, is_muted?: boolean, unread_mention_count?: number, timer_seconds?: number,
  * }} Conversation
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean}} Request */
 /** @typedef {{id: string, kind: GroupNoticeKind | 'missed_messages' | 'request_unproven' | 'settings_expired' | 'group_not_restored' | 'texts_returned' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string, warning?: Sanction}} Notice */
 /** @typedef {{reason?: 'threat' | 'harassment' | 'spam', contact?: string}} Sanction */
-/** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
-/** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number, member?: string, member_name?: string, is_paused?: boolean}} Link */
+/** @typedef {{group_id?: string, label?: string, is_single_use: boolean, is_shared?: boolean, admission_limit?: number}} LinkOptions */
+/**
+ * @typedef {LinkOptions & {
+ *   id: string, code: string, created_at: string, request_count: number, admitted_count?: number, member?: string, member_name?: string,
+ *   is_paused?: boolean,
+ * }} Link
+ */
 /**
  * @typedef {{
  *   sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string,
@@ -87,7 +104,12 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {'requests' | 'notices' | 'links' | 'reports'} OverviewList */
 /** @typedef {Partial<Overview> & {conversation_ids: string[], conversations: Conversation[]}} OverviewUpdate */
 /** @typedef {{kind: 'awaiting_resend' | 'lost' | 'late_welcome' | 'restored', start: string, end: string}} Gap */
-/** @typedef {{messages: Message[], events: HistoryEvent[], gaps: Gap[], has_earlier: boolean, has_later: boolean}} History */
+/**
+ * @typedef {{
+ *   messages: Message[], events: HistoryEvent[], gaps: Gap[], has_earlier: boolean, has_later: boolean,
+ *   pins?: {description?: Pin, posts?: Pin[]},
+ * }} History
+ */
 /** @typedef {{messages: Message[], page_index: number, first_index: number, total_count: number}} SearchResults */
 /** @typedef {{safety_number?: string, members?: GroupMember[], changes?: GroupChange[], names: Message[]}} Details */
 /** @typedef {{kind: string, conversation_id?: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
@@ -142,15 +164,28 @@ import { postJSON } from '../shared/rpc.js';
  *   requestFile: [ById, null],
  *   setOpenConversation: [InConversation, null],
  *   markRead: [InConversation & ById & {first_id?: string}, null],
+ *   editMessage: [ById & {text: string}, Message],
+ *   deleteForEveryone: [ById, Message],
+ *   listMessageVersions: [ById, Message[]],
+ *   react: [ById & {text: string}, Message],
+ *   createPoll: [InConversation & {text: string, options: string[]}, Message],
+ *   vote: [ById & {option: number}, Message],
+ *   listResponses: [ById, MessageResponse[]],
  *   getDetails: [InConversation, Details],
  *   listKnownNames: [InConversation, [member: string, name: string][]],
  *   setLocalName: [InConversation & {name: string}, null],
  *   setPinned: [InConversation & Toggle, null],
+ *   setMuted: [InConversation & Toggle, null],
  *   setVerified: [InConversation & Toggle, null],
  *   setTimer: [InConversation & {seconds: number}, null],
  *   deleteConversation: [InConversation, null],
  *   createGroup: [{name: string}, Conversation],
  *   renameGroup: [InConversation & {name: string}, null],
+ *   setGroupDescription: [InConversation & {text: string}, null],
+ *   pinMessage: [InConversation & ById, null],
+ *   unpinMessage: [InConversation & ById, null],
+ *   setGroupTimer: [InConversation & {seconds: number}, null],
+ *   listGroupMembers: [InConversation, GroupMember[]],
  *   leaveGroup: [InConversation, null],
  *   confirmGroupVersion: [InConversation, null],
  *   removeGroupMember: [InConversation & {member: string}, null],

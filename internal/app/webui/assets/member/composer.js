@@ -9,7 +9,7 @@ import { canAttach, listPickerActions, renderFilePickers } from './file_sending.
 import { renderQuote } from './message_summary.js';
 import { canRecord, openRecorder } from './recorder.js';
 import { isScrolledToNewest, mayHaveUnreadTimer } from './scroll.js';
-import { findConversation, getDraft, state } from './state.js';
+import { findConversation, findMessage, getDraft, state } from './state.js';
 import { openConversation, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
 import { openMenu, touchQuery } from './touch.js';
@@ -40,7 +40,7 @@ export function renderComposer(conversationId) {
 function renderDraftContext(conversationId) {
   const { replyTo } = getDraft(conversationId);
   return replyTo && h('div', { class: 'row' },
-    h('div', { class: 'quote grow' }, renderQuote(replyTo)),
+    h('div', { class: 'quote grow' }, renderQuote(findMessage(replyTo.id) ?? replyTo)),
     renderIconButton('close', strings.cancelReply, () => clearDraftContext(conversationId)));
 }
 

@@ -3,7 +3,8 @@
 import { callMethod } from './api.js';
 import { foldText } from './fold.js';
 import { state } from './state.js';
-/** @import { Conversation, History, Message } from './api.js' */
+/** @import { Conversation, History } from './api.js' */
+/** @import { Authored } from './names.js' */
 
 /** Each group is a Latin letter, and then the digits, Latin, Cyrillic and Greek letters that resemble it in either case. */
 const lookalikeGroups = [
@@ -80,7 +81,7 @@ export function recordOverviewNames() {
   }
 }
 
-/** @param {Message[]} messages */
+/** @param {Authored[]} messages */
 export function recordSenderNames(messages) {
   for (const { conversation_id, sender, sender_name } of messages) indexes.get(conversation_id)?.recordName(sender, sender_name);
 }

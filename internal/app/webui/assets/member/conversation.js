@@ -16,7 +16,9 @@ import { openRequestDialog } from './home.js';
 import { renderHeader } from './layout.js';
 import { openNewLinkDialog } from './links.js';
 import { getConversationName, renderContactId, renderConversationAvatar } from './names.js';
+import { renderPinBar } from './pins.js';
 import { renderJoinRequestsBanner } from './requests.js';
+import { renderSelectionBar } from './selection.js';
 import { findConversation, getDraft, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -33,11 +35,13 @@ export function renderConversation() {
         h('small', { class: 'truncate' }, renderContactId(conversation), ' ', describeConversation(conversation))),
       conversation.is_admin && renderButton(strings.invite, () => openNewLinkDialog(chat.id), { class: 'button small' }),
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
+    renderPinBar(chat, conversation),
     h('div', { role: 'status' }, renderConversationBanner(conversation), renderJoinRequestsBanner(conversation),
       renderUnsharedNameBanner(conversation), renderBacklog(conversation)),
     isAwaitingAdmin(conversation) && chat.history.messages.length === 0 ? renderPendingRequest() : renderHistory(chat, conversation),
     renderUnsentTexts(listUnsentTexts(chat.id, !conversation.can_send)),
-    conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
+    chat.selection ? renderSelectionBar(chat.selection)
+      : conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
   ];
 }
 
@@ -47,7 +51,10 @@ export function describeConversation(conversation) {
   if (conversation.is_blocked) return strings.blocked;
   if (conversation.state !== 'active') return strings.conversationStates[conversation.state];
   const parts = conversation.is_group
-    ? [strings.memberCount(conversation.member_count ?? 0), conversation.is_announcement_only && strings.announcementsOnly]
+    ? [
+      strings.memberCount(conversation.member_count ?? 0), conversation.is_announcement_only && strings.announcementsOnly,
+      conversation.timer_seconds && strings.disappearsAfter(formatDuration(conversation.timer_seconds)),
+    ]
     : [
       conversation.is_verified ? strings.verified : strings.notVerified,
       own_timer_seconds && own_timer_seconds === peer_timer_seconds && strings.disappearsAfter(formatDuration(own_timer_seconds)),

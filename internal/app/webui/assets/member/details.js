@@ -14,7 +14,8 @@ import { renderDirectChatButton } from './direct-chat.js';
 import { renderNameForm } from './fields.js';
 import { matchesQuery } from './fold.js';
 import { describeMember, renderAvatar, renderShortId } from './names.js';
-import { isReported, openReportDialog } from './reports.js';
+import { renderDescription } from './pins.js';
+import { renderReportButton } from './report_dialog.js';
 import { findConversation } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -39,6 +40,7 @@ export async function openDetailsDialog(chat) {
         renderNameForm(strings.nickname, { defaultValue: conversation.name },
           (name) => applyChange('setLocalName', { conversation_id, name })),
         renderSwitch(strings.pinChat, conversation.is_pinned, (is_enabled) => applyChange('setPinned', { conversation_id, is_enabled }))),
+      renderDescription(conversation),
       conversation.is_admin && renderAdminSection(conversation, details.changes ?? []),
       details.members && renderMembers(conversation, details.members),
       details.safety_number && renderContactSections(conversation, details.safety_number),
@@ -50,17 +52,26 @@ export async function openDetailsDialog(chat) {
 }
 
 /**
+ * @param {number} currentSeconds
+ * @param {string} hint
+ * @param {(seconds: number) => unknown} setTimer
+ */
+function renderTimerSection(currentSeconds, hint, setTimer) {
+  const timers = [...new Set([...timerOptionsSeconds, currentSeconds])].sort((first, second) => first - second);
+  return h('section', { class: 'stack compact' },
+    renderSelect(strings.disappearingMessages, String(currentSeconds),
+      timers.map((seconds) => [String(seconds), seconds ? formatDuration(seconds) : strings.off]), (value) => setTimer(Number(value))),
+    h('small', {}, hint));
+}
+
+/**
  * @param {Conversation} conversation
  * @param {string} safetyNumber
  */
 function renderContactSections({ id: conversation_id, can_send, is_verified, member = '', own_timer_seconds = 0 }, safetyNumber) {
-  const timers = [...new Set([...timerOptionsSeconds, own_timer_seconds])].sort((first, second) => first - second);
   return [
-    can_send && h('section', { class: 'stack compact' },
-      renderSelect(strings.disappearingMessages, String(own_timer_seconds),
-        timers.map((seconds) => [String(seconds), seconds ? formatDuration(seconds) : strings.off]),
-        (value) => applyChange('setTimer', { conversation_id, seconds: Number(value) })),
-      h('small', {}, strings.timerHint)),
+    can_send && renderTimerSection(own_timer_seconds, strings.timerHint,
+      (seconds) => applyChange('setTimer', { conversation_id, seconds })),
     h('section', { class: 'stack compact' },
       h('h3', {}, strings.safetyNumber),
       h('small', {}, strings.safetyNumberHint),
@@ -138,8 +149,7 @@ function renderName({ id, kind, sender, sender_name, text }) {
     h('div', { class: 'grow' },
       h('span', { class: 'truncate' }, kind === 'contact_request' && [renderText(sender_name), text && ': '], renderText(text)),
       h('small', {}, strings.kinds[kind], ' · ', renderShortId(sender))),
-    isReported(id) ? renderBadge(strings.reported)
-      : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' }));
+    renderReportButton(id));
 }
 
 /**

@@ -9,7 +9,7 @@ import { loadDrafts, saveDrafts } from './drafts.js';
 import { showOpenedLink } from './home.js';
 import { summarizeMessage } from './message_summary.js';
 import { describeMember, getSenderName, showsSenderId } from './names.js';
-import { state } from './state.js';
+import { findConversation, state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute, unloadState } from './store.js';
 import { strings } from './strings/index.js';
 import { touchQuery } from './touch.js';
@@ -137,7 +137,7 @@ async function handleEvents(events) {
     lists: events.flatMap(({ kind }) => listsByEventKind[kind] ?? []),
     conversationIds: events.flatMap(({ conversation_id }) => conversation_id ?? []),
   });
-  const message = events.findLast(({ kind }) => kind === 'message_received')?.message;
+  const message = events.findLast(isAnnounced)?.message;
   if (message) {
     const sender = describeMember(getSenderName(message), showsSenderId(message) ? message.sender : '');
     const summary = isolateText(summarizeMessage(message));
@@ -149,6 +149,12 @@ async function handleEvents(events) {
     if (!message) showNotification(strings.newRequest);
   }
   if (events.some(({ report }) => report?.resolution)) showToast(strings.reportResolved);
+}
+
+/** @param {ClientEvent} event A muted chat announces only mentions, unless it is open. */
+function isAnnounced({ kind, conversation_id, message }) {
+  const isMuted = findConversation(conversation_id)?.is_muted && !(conversation_id === state.chat?.id && document.hasFocus());
+  return kind === 'message_received' && (!isMuted || message?.mentions_me);
 }
 
 /** A phone suspends the page, and Android refuses a notification that has no service worker. */

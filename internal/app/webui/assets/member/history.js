@@ -8,8 +8,10 @@ import { renderEvents } from './history_events.js';
 import { MessageRow } from './message.js';
 import { showsSenderId } from './names.js';
 import { groupGaps, renderGap } from './recovery.js';
-import { isReported } from './reports.js';
+import { isReported } from './report_dialog.js';
 import { isScrolledToNewest } from './scroll.js';
+import { getReportId } from './selection.js';
+import { state } from './state.js';
 import { markVisibleRead, openConversation, refreshState } from './store.js';
 import { strings } from './strings/index.js';
 import { touchQuery } from './touch.js';
@@ -36,6 +38,7 @@ export function renderHistory(chat, conversation) {
   };
   const gapsByIndex = groupGaps(chat.history), eventsByMessage = Map.groupBy(events, ({ before_id }) => before_id);
   const backlogEndIndex = messages.findIndex(({ round = 0 }) => round >= (conversation.backlog_end_round ?? Infinity));
+  const pinnedIds = new Set(chat.history.pins?.posts?.map(({ message_id }) => message_id));
   const rows = messages.flatMap((message, index) => {
     const previous = messages[index - 1];
     const startsDay = !previous || !isSameDay(previous.time, message.time);
@@ -52,7 +55,9 @@ export function renderHistory(chat, conversation) {
       isFirstUnread && h('li', { key: 'unread', class: 'divider unread' }, strings.newMessages),
       h(MessageRow, {
         key: message.id, message, startsRun, isGroup: conversation.is_group, canSend: conversation.can_send, language: getLanguage(),
-        isActive: message.id === activeId, isReported: message.direction === 'in' && isReported(message.id),
+        isActive: message.id === activeId, isReported: message.direction === 'in' && isReported(getReportId(message)),
+        isSelected: chat.selection?.has(message.id), isPinned: pinnedIds.has(message.id), isAdmin: Boolean(conversation.is_admin),
+        canRespond: conversation.state === 'active' && !conversation.is_blocked && !state.status?.is_suspended,
         isReportable: Date.parse(message.reportable_until ?? '') > Date.now(), isTouchScreen: touchQuery.matches,
         showsSenderId: showsSenderId(message), showsQuotedId: Boolean(message.quoted && showsSenderId(message.quoted)),
       }),

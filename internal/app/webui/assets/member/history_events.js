@@ -1,12 +1,12 @@
 // The renames, joins, removals and other changes between a conversation's messages.
 
-import { renderBadge, renderButton } from '../shared/controls.js';
+import { renderButton } from '../shared/controls.js';
 import { formatDuration } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { needsId } from './confusable_names.js';
 import { describeMember } from './names.js';
-import { isReported, openReportDialog } from './reports.js';
+import { renderReportButton } from './report_dialog.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, HistoryEvent, Participant } from './api.js' */
@@ -49,9 +49,8 @@ export function renderEvents(conversation, events = []) {
 
 /** @param {HistoryEvent} event */
 function renderMessageButton({ kind, message_id }) {
-  if (!message_id) return null;
+  if (!message_id || kind === 'pinned' || kind === 'unpinned') return null;
   if (kind === 'collapsed') return renderButton(strings.expandMessage, () => applyChange('expandMessage', { id: message_id }),
     { class: 'link-button' });
-  return isReported(message_id) ? renderBadge(strings.reported)
-    : renderButton(strings.report, () => openReportDialog(message_id), { class: 'link-button' });
+  return renderReportButton(message_id, 'link-button');
 }

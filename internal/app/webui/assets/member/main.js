@@ -32,7 +32,8 @@ const views = {
 
 function renderContent() {
   const { session, overview, view } = state;
-  const unreadCount = overview.conversations.reduce((sum, { unread_count }) => sum + unread_count, overview.request_count);
+  const unreadCount = overview.conversations.reduce((sum, { is_muted, unread_count, unread_mention_count = 0 }) =>
+    sum + (is_muted ? unread_mention_count : unread_count), overview.request_count);
   document.title = unreadCount ? `(${unreadCount}) Hush` : 'Hush';
   if (session && !state.disconnection && (session.phase !== 'open' || state.newPassphrase)) return renderSetup(session);
   return h('div', { class: 'application', 'data-view': view },

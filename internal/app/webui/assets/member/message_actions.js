@@ -6,12 +6,16 @@ import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { hasFile, saveFile } from './attachment.js';
 import { updateDraft } from './drafts.js';
+import { confirmDeletionForEveryone, openEditDialog, openVersionsDialog, reportDeletedMessage } from './edits.js';
 import { openForwardDialog } from './forward.js';
 import { renderPreview } from './message_summary.js';
-import { openReportDialog } from './reports.js';
+import { setPinned } from './pins.js';
+import { openReportDialog } from './report_dialog.js';
+import { getReportId, toggleSelection } from './selection.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 import { openMenu } from './touch.js';
+/** @import { IconName } from '../shared/icons.js' */
 /** @import { Message } from './api.js' */
 /** @import { MessageProps } from './message.js' */
 /** @import { MenuAction } from './touch.js' */
@@ -25,37 +29,52 @@ export function isUnsent(state) {
 }
 
 /** @param {MessageProps} props */
+export function canReport({ message, isReported, isReportable }) {
+  if (message.direction === 'out') return false;
+  return message.is_deleted ? isReportable : !isReported; // A deleted message's versions are reported one by one.
+}
+
+/** @param {Message} message Others know of it, and still see it. */
+function isPublished({ state, is_deleted }) {
+  return state === 'delivered' && !is_deleted;
+}
+
+/** @param {MessageProps} props */
 export function listShortcuts(props) {
   const actions = props.isTouchScreen ? [] : listMessageActions(props);
   return shortcutNames.flatMap((name) => actions.filter((action) => action.name === name));
 }
 
-/** @param {MessageProps} props */
-function listMessageActions({ message, canSend, isReported }) {
-  const { id, direction, state, text, attachment } = message;
-  const isFinal = state === 'delivered' || isUnsent(state);
+/**
+ * @param {MessageProps} props
+ * @returns {MenuAction[]}
+ */
+function listMessageActions(props) {
+  const { message, canSend, canRespond, isAdmin, isPinned } = props;
+  const { id, state, text, attachment, poll, is_deleted } = message;
+  const isFinal = state === 'delivered' || isUnsent(state), isOwn = message.direction === 'out';
   const copyText = () => navigator.clipboard.writeText(text).then(() => showToast(sharedStrings.copied));
-  /** @type {(MenuAction & {isAvailable: boolean})[]} */
+  const reportMessage = () => (is_deleted ? reportDeletedMessage(message) : openReportDialog(getReportId(message)));
+  const canForward = !is_deleted && !poll && (!attachment || hasFile(attachment));
+  const canPin = isAdmin && isPublished(message) && !isPinned && !message.timer_seconds;
+  /** @type {[isAvailable: unknown, name: string, icon: IconName, label: string, run: () => unknown][]} */
   const actions = [
-    { name: 'reply', icon: 'reply', label: strings.reply, isAvailable: canSend && !isUnsent(state), run: () => startReply(message) },
-    { name: 'copy', icon: 'copy', label: sharedStrings.copy, isAvailable: text !== '', run: copyText },
-    {
-      name: 'forward', icon: 'forward', label: strings.forward, isAvailable: !attachment || hasFile(attachment),
-      run: () => openForwardDialog(message),
-    },
-    {
-      name: 'save', icon: 'download', label: strings.saveFile, isAvailable: Boolean(attachment && hasFile(attachment)),
-      run: () => attachment && saveFile({ id, attachment }),
-    },
-    { name: 'report', icon: 'flag', label: strings.report, isAvailable: direction === 'in' && !isReported,
-      run: () => openReportDialog(id) },
-    {
-      name: 'cancel', icon: 'close', label: strings.cancelMessage, isAvailable: !isFinal && !message.is_cancelling,
-      run: () => applyChange('cancelMessage', { id }),
-    },
-    { name: 'delete', icon: 'trash', label: strings.deleteMessage, isAvailable: isFinal, run: () => confirmDeletion(message) },
+    [canSend && !isUnsent(state) && !is_deleted, 'reply', 'reply', strings.reply, () => startReply(message)],
+    [text, 'copy', 'copy', sharedStrings.copy, copyText],
+    [isOwn && canSend && isPublished(message) && !poll, 'edit', 'edit', strings.editMessage, () => openEditDialog(message)],
+    [canForward, 'forward', 'forward', strings.forward, () => openForwardDialog(message)],
+    [attachment && hasFile(attachment), 'save', 'download', strings.saveFile, () => attachment && saveFile({ id, attachment })],
+    [canPin, 'pin', 'pin', strings.pinMessage, () => setPinned(message.conversation_id, id, true)],
+    [isAdmin && isPinned, 'unpin', 'pin', strings.unpinMessage, () => setPinned(message.conversation_id, id, false)],
+    [message.edit_id && !is_deleted, 'versions', 'clock', strings.versions, () => openVersionsDialog(message)],
+    [canReport(props), 'report', 'flag', strings.report, reportMessage],
+    [canReport(props), 'select', 'list', strings.selectMessages, () => toggleSelection(message)],
+    [!isFinal && !message.is_cancelling, 'cancel', 'close', strings.cancelMessage, () => applyChange('cancelMessage', { id })],
+    [isFinal, 'delete', 'trash', strings.deleteMessage, () => confirmDeletion(message)],
+    [(isOwn || isAdmin) && canRespond && isPublished(message), 'retract', 'trash', strings.deleteForEveryone,
+      () => confirmDeletionForEveryone(message)],
   ];
-  return actions.filter(({ isAvailable }) => isAvailable);
+  return actions.filter(([isAvailable]) => isAvailable).map(([, name, icon, label, run]) => ({ name, icon, label, run }));
 }
 
 /** @param {Message} message */

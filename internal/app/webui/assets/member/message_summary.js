@@ -8,9 +8,15 @@ import { renderAuthor } from './names.js';
 import { strings } from './strings/index.js';
 /** @import { Message } from './api.js' */
 
+/** @param {Message} message */
+export function describeDeletion({ removed_by }) {
+  return removed_by ? strings.removedMessage : strings.deletedMessage;
+}
+
 /** @param {Message} message The result is untrusted text. */
 export function summarizeMessage(message) {
-  return [describeAttachment(message), message.text].filter(Boolean).join(' · ');
+  if (message.is_deleted) return describeDeletion(message);
+  return [message.poll && strings.kinds.poll, describeAttachment(message), message.text].filter(Boolean).join(' · ');
 }
 
 /** @param {Message} message */

@@ -7,6 +7,8 @@ import { needsId } from './confusable_names.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, Message } from './api.js' */
 
+/** @typedef {Pick<Message, 'conversation_id' | 'direction' | 'sender' | 'sender_name'>} Authored */
+
 const colorCount = 6;
 /** Nobody can search for a key that matches this many characters (80 bits) of another's fingerprint. */
 const shortIdLength = 16;
@@ -18,7 +20,7 @@ export function getConversationName(conversation) {
     (conversation?.is_group ? `${groupLabel} ${conversation.id.slice(0, 4)}` : strings.unnamedContact);
 }
 
-/** @param {Message} message */
+/** @param {Authored} message */
 export function getSenderName(message) {
   return message.direction === 'out' ? strings.you : message.sender_name || strings.unnamedMember;
 }
@@ -28,12 +30,12 @@ export function renderShortId(member) {
   return h('code', { class: 'short-id', title: strings.memberId }, member.slice(0, shortIdLength));
 }
 
-/** @param {Message} message */
+/** @param {Authored} message */
 export function showsSenderId({ conversation_id, direction, sender, sender_name }) {
   return direction === 'in' && needsId(conversation_id, sender, sender_name);
 }
 
-/** @param {Message} message */
+/** @param {Authored} message */
 export function renderAuthor(message) {
   return [h('strong', { class: 'truncate' }, renderText(getSenderName(message))), showsSenderId(message) && renderShortId(message.sender)];
 }

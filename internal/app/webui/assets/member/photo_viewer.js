@@ -6,14 +6,14 @@ import { renderText } from '../shared/text.js';
 import { useLayoutEffect, useRef, useState } from '../shared/vendor/hooks.js';
 import { h } from '../shared/vendor/preact.js';
 import { hasFile, renderTransfer, saveFile, usePhotoURL } from './attachment.js';
-import { state } from './state.js';
+import { findMessage } from './state.js';
 import { strings } from './strings/index.js';
 /** @import { AttachmentProps } from './attachment.js' */
 
 /** @param {string} id A message of the open chat. The dialog follows its download, its deletion and its timer. */
 export function openPhotoViewer(id) {
   return openDialog(strings.attachmentKinds.photo, () => {
-    const { attachment, text = '' } = state.chat?.history.messages.find((message) => message.id === id) ?? {};
+    const { attachment, text = '' } = findMessage(id) ?? {};
     if (!attachment) return h('p', {}, strings.errors.not_found);
     const props = { id, attachment };
     return [

@@ -1,17 +1,18 @@
-// Making a report, and following it.
+// The member's reports, and their progress.
 
-import { downloadFile, openFormDialog, renderBadge, renderButton, renderCheckbox, renderDefinitions } from '../shared/controls.js';
+import { downloadFile, openFormDialog, renderBadge, renderButton, renderDefinitions } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { showToast } from '../shared/page.js';
-import { renderEncodedText, renderEvidence, renderFingerprint, renderText } from '../shared/text.js';
+import { renderFingerprint, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderPane } from './layout.js';
-import { renderCopyState, renderReportedFile, renderUploadChoice } from './report_copy.js';
+import { renderCopyState, renderReportedFile } from './report_copy.js';
+import { categories, renderCategories } from './report_dialog.js';
 import { renderDismissedRequestsButton } from './requests.js';
 import { state } from './state.js';
-import { applyChange, openView } from './store.js';
+import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues, Tone } from '../shared/controls.js' */
 /** @import { Report } from './api.js' */
@@ -19,52 +20,6 @@ import { strings } from './strings/index.js';
 /** @type {Record<Report['state'], Tone>} */
 const stateTones = { queued: 'neutral', submitted: 'neutral', verified: 'warning', overdue: 'danger', resolved: 'success',
   rejected: 'danger', expired: 'danger' };
-
-/** @type {Report['category'][]} The most urgent is first. */
-const categories = ['threat', 'harassment', 'spam', 'other'];
-
-/** @param {Report['category'][]} choices The last is the default. */
-function renderCategories(choices) {
-  return h('fieldset', { class: 'categories' },
-    h('legend', {}, strings.category),
-    choices.map((value) => renderCheckbox(strings.categories[value],
-      { type: 'radio', name: 'category', value, defaultChecked: value === choices.at(-1) })));
-}
-
-/** @param {string} messageId */
-export function isReported(messageId) {
-  return state.overview.reports.some(({ id }) => id === messageId);
-}
-
-/** @param {string} id The ID of a message, a name or a request. */
-export async function openReportDialog(id) {
-  if (isReported(id)) return openView('reports');
-  const { preview, name, text, evidence } = await callMethod('previewReport', { id });
-  /** @param {FormValues} values */
-  const onSubmit = async (values) => {
-    const report = await applyChange('submitReport', { id, evidence, preview, category: values.getText('category') });
-    if (values.has('upload') && report.copy_state === 'waiting') await applyChange('uploadReportCopy', { id: report.id });
-    if (values.has('block')) await applyChange('setBlocked', { member: preview.sender, is_enabled: true });
-    return report;
-  };
-  const describeDeadline = Date.parse(preview.reportable_until) > Date.now() ? strings.reportableUntil : strings.reportWindowEnded;
-  const report = await openFormDialog(strings.reportTitle, { submitLabel: strings.sendReport, isDestructive: true, onSubmit },
-    h('div', { class: 'stack compact report-preview' },
-      h('h3', {}, strings.reportPreview),
-      text && renderEvidence(text),
-      renderDefinitions([
-        [strings.attachment, renderReportedFile(preview)],
-        [strings.name, name && renderEncodedText(name)],
-        [strings.sender, renderFingerprint(preview.sender)],
-        [strings.sentAt, formatTime(preview.time)],
-        [strings.kind, strings.kinds[preview.kind]],
-      ]),
-      h('small', {}, `${strings.reportPrivacy} ${describeDeadline(formatTime(preview.reportable_until, 'date'))}`)),
-    renderCategories(categories),
-    preview.attachment_kind && renderUploadChoice(),
-    !state.overview.blocked.includes(preview.sender) && renderCheckbox(strings.alsoBlock, { name: 'block' }, strings.blockHint));
-  if (report) showToast(state.status?.is_suspended ? strings.reportHeld : strings.reportQueued);
-}
 
 /** @param {Report} report A message's newest report can be repeated in a higher category, and a rejected one also in its own. */
 function renderRepeatButton({ id, message_id, category, state: reportState }) {

@@ -1,6 +1,6 @@
 // Unanswered requests to become a contact, or to join a group.
 
-import { renderBadge, renderBanner, renderButton } from '../shared/controls.js';
+import { renderBanner, renderButton } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
@@ -10,7 +10,7 @@ import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { renderPane } from './layout.js';
 import { getConversationName, renderAvatar } from './names.js';
-import { isReported, openReportDialog } from './reports.js';
+import { openReportDialog, renderReportButton } from './report_dialog.js';
 import { findConversation, state } from './state.js';
 import { applyChange, openConversation, openView, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
@@ -71,8 +71,7 @@ function renderPastRequest({ id, sender, sender_name, text, time }) {
       h('div', { class: 'grow' },
         h('strong', { class: 'truncate' }, renderText(sender_name || strings.unnamedMember)),
         h('small', {}, `${formatTime(time)} · `, renderFingerprint(sender))),
-      isReported(id) ? renderBadge(strings.reported)
-        : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' })),
+      renderReportButton(id)),
     text && h('p', { class: 'evidence' }, renderText(text)));
 }
 

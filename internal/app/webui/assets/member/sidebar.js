@@ -81,6 +81,7 @@ function renderRow(conversation, match) {
       h('span', { class: 'row' },
         h('strong', { class: 'grow truncate' }, renderText(getConversationName(conversation))),
         renderContactId(conversation),
+        conversation.is_muted && h('small', { class: 'row' }, renderIcon('mute', strings.muted)),
         conversation.is_pinned && h('small', { class: 'row' }, renderIcon('pin', strings.pinned)),
         message && h('small', {}, formatTime(message.time, isSameDay(message.time, Date.now()) ? 'time' : 'shortDate'))),
       h('span', { class: 'row' },
@@ -89,8 +90,10 @@ function renderRow(conversation, match) {
           ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
         !match && conversation.held_count
           ? h('small', { class: 'row failure' }, renderIcon('alert'), strings.heldCount(conversation.held_count)) : null,
-        !match && unread_count > 0 &&
-          h('span', { class: 'count' }, String(unread_count), h('span', { class: 'visually-hidden' }, ` ${strings.unread}`)))),
+        !match && Boolean(conversation.unread_mention_count) &&
+          h('span', { class: 'count', role: 'img', 'aria-label': strings.mentionsYou }, '@'),
+        !match && unread_count > 0 && h('span', { class: conversation.is_muted ? 'count muted' : 'count' },
+          String(unread_count), h('span', { class: 'visually-hidden' }, ` ${strings.unread}`)))),
   ], () => openConversation(id, match?.id), {
     class: 'list-row', 'data-target': id, 'aria-current': (!match && state.chat?.id === id) || undefined,
     ...createLongPressHandlers(() => openChatMenu(conversation)),

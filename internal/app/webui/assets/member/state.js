@@ -10,6 +10,7 @@
  * @property {History} history
  * @property {string} [firstUnreadId] As of opening, so that the divider stays while the member reads.
  * @property {string} [activeMessageId] The one message whose buttons are in the tab order.
+ * @property {Map<string, string>} [selection] Set while the member selects messages: by each one's ID, the ID that reports it.
  * @property {Details} [details] Set while the details dialog is open.
  */
 /** @typedef {{text: string, replyTo?: Message}} Draft */
@@ -46,6 +47,11 @@ export const state = {
 /** @param {string | undefined} id */
 export function findConversation(id) {
   return state.overview.conversations.find((conversation) => conversation.id === id);
+}
+
+/** @param {string} id A message in the open chat's window. A dialog that shows it stops doing so once it has disappeared. */
+export function findMessage(id) {
+  return state.chat?.history.messages.find((message) => message.id === id);
 }
 
 /** @param {string} conversationId */

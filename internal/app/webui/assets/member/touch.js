@@ -33,7 +33,7 @@ function completePress() {
   void onLongPress();
 }
 
-/** @param {() => unknown} onLongPress It needs a timer, because iOS has no contextmenu event. */
+/** @param {(() => unknown) | undefined} onLongPress It needs a timer, because iOS has no contextmenu event. */
 export function createLongPressHandlers(onLongPress) {
   return {
     onPointerDown: (/** @type {PointerEvent} */ { pointerType, isPrimary, clientX: x, clientY: y }) => {
@@ -60,13 +60,13 @@ export function watchTouches() {
 /**
  * @param {string} title
  * @param {() => MenuAction[]} listActions
- * @param {Content} [subject]
+ * @param {Content | ((closeDialog: () => void) => Content)} [subject]
  */
 export async function openMenu(title, listActions, subject) {
   /** @type {MenuAction | undefined} */
   let chosen;
   await openDialog(title, (closeDialog) => [
-    subject,
+    typeof subject === 'function' ? subject(closeDialog) : subject,
     h('div', { class: 'menu' }, listActions().map((action) => renderButton([renderIcon(action.icon), action.label], () => {
       chosen = action;
       closeDialog();

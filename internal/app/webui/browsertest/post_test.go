@@ -1,0 +1,139 @@
+package browsertest
+
+import (
+	"slices"
+	"testing"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// openGroup is the phone of a group's admin, with that group's chat open.
+type openGroup struct {
+	*tab
+	t             *testing.T
+	console       *modclient.Client
+	admin, tenant *client.Client
+	id            string
+}
+
+// TestOrganizerTools shares one network and one browser among its steps, each of which ends in the chat.
+func TestOrganizerTools(t *testing.T) {
+	_, console := startNetwork(t)
+	g := &openGroup{t: t, console: console, admin: joinMember(t, console, "Dolores"), tenant: joinMember(t, console, "Marcus Lee")}
+	g.id = testutil.RequireValue(harness.IntroduceGroup("Building 4", g.admin, []*client.Client{g.tenant}))
+	runMember(t, func() *client.Client { return g.tenant })
+	g.tab = openMemberTab(t, t.TempDir(), g.admin)
+	g.emulatePhone()
+	g.openChat("Building 4")
+	g.checkEditAndPin()
+	g.checkDeletedThreat()
+	g.checkSeveralReports()
+}
+
+// receivePost returns a post of the tenant, once the page shows it.
+func (g *openGroup) receivePost(text string) client.Message {
+	post := testutil.RequireValue(g.tenant.WaitMessage(g.t.Context(), testutil.RequireValue(g.tenant.Send(g.id, text)).ID))
+	g.waitForText(".message.in", text)
+	return post
+}
+
+func (g *openGroup) sendPost(text string) {
+	g.fillField("Write a message", text)
+	g.clickControls("Send")
+	g.waitUntil("hasText('.message.out:last-child', %q) && hasText('.message.out:last-child', 'Delivered')", text)
+}
+
+func (g *openGroup) waitForTenant(isExpected func(client.Message) bool) client.Message {
+	g.t.Helper()
+	return waitForMessage(g.t, g.tenant, g.id, isExpected)
+}
+
+func (g *openGroup) waitForCases(texts ...string) {
+	nodetest.WaitUntil(g.t, "each text has a case", func() bool {
+		cases := testutil.RequireValue(g.console.ListCases(g.t.Context(), &hushpb.ListCasesRequest{})).Cases
+		return !slices.ContainsFunc(texts, func(text string) bool {
+			return !slices.ContainsFunc(cases, func(opened *hushpb.Case) bool { return string(opened.Message.Text) == text })
+		})
+	})
+}
+
+func (g *openGroup) checkEditAndPin() {
+	g.sendPost("We meet on Thursday at 6.")
+	g.holdElement(".bubble", "Thursday at 6")
+	g.checkPhoneScreen("own-post-menu")
+	g.clickControls("Edit")
+	g.fillField("Message", "We meet on Thursday at 7.")
+	g.submitDialog("Save")
+	g.waitForTenant(func(post client.Message) bool { return post.Text == "We meet on Thursday at 7." && post.EditID != "" })
+	g.holdElement(".bubble", "Thursday at 7")
+	g.submitDialog("Pin for everyone")
+	g.waitForText(".pin-bar", "Thursday at 7")
+	g.openDetails()
+	g.clickControls("Add a description")
+	g.fillField("Description", "Tenants of 12 Elm Street. Our demands: example.org/demands")
+	g.submitDialog("Save")
+	g.waitForText("dialog .evidence a", "example.org/demands")
+	g.checkPhoneScreen("group-details")
+	g.submitDialog("Close")
+	nodetest.WaitUntil(g.t, "the tenant has the description and the pin", func() bool {
+		pins := testutil.RequireValue(g.tenant.GetGroupPins(g.id))
+		return pins.Description != nil && len(pins.Posts) == 1
+	})
+	g.clickControls("Show 2")
+	g.checkPhoneScreen("pins")
+	g.submitDialog("Show in the chat")
+	g.waitUntil("document.activeElement.matches('.message') && hasText('.history', 'pinned a message')")
+	g.clickControls("Show 2", "Unpin for everyone")
+	g.waitUntil("hasText('.pin-bar', 'Elm Street') && !hasText('dialog', 'Thursday')")
+	g.submitDialog("Close")
+}
+
+func (g *openGroup) checkDeletedThreat() {
+	post := g.receivePost("I know where you live.")
+	testutil.RequireValue(g.tenant.EditMessage(post.ID, "See you on Thursday."))
+	g.waitForText(".message.in", "See you on Thursday.")
+	g.holdElement(".bubble", "See you on Thursday.")
+	g.clickControls("Report")
+	g.waitForText("dialog .evidence", "See you on Thursday.")
+	g.submitDialog("Send report")
+	g.waitForText(".message.in", "Reported")
+	testutil.RequireValue(g.tenant.DeleteForEveryone(post.ID))
+	g.waitUntil("hasText('.message.in', 'This message was deleted') && !document.body.textContent.includes('See you on')")
+	g.holdElement(".bubble", "was deleted")
+	g.clickControls("Report")
+	g.waitForText("dialog .versions", "I know where you live.")
+	g.checkPhoneScreen("versions")
+	g.clickControls("Report")
+	g.submitDialog("Send report")
+	g.submitDialog("Close")
+	g.waitForCases("I know where you live.", "See you on Thursday.")
+
+	g.receivePost("Priya in 4B is behind on her rent.")
+	g.holdElement(".bubble", "behind on her rent")
+	g.clickControls("Delete for everyone")
+	g.waitForText("dialog h2", "Delete for everyone")
+	g.submitDialog("Delete for everyone")
+	g.waitForText(".message.in", "An admin removed this message")
+	g.waitForTenant(func(post client.Message) bool { return post.IsDeleted })
+}
+
+func (g *openGroup) checkSeveralReports() {
+	for _, text := range []string{"First insult", "Harmless", "Second insult"} {
+		g.receivePost(text)
+	}
+	g.holdElement(".bubble", "First insult")
+	g.submitDialog("Select several to report")
+	g.waitUntil("(document.querySelector('.message:last-child .selection-box')?.click(), hasText('.composer', '2 selected'))")
+	g.checkPhoneScreen("selection")
+	g.clickControls("Report")
+	g.waitUntil("hasText('dialog .banner', 'can suggest who reported') && !hasText('dialog', 'Harmless')")
+	g.checkPhoneScreen("several-reports")
+	g.submitDialog("Send 2 reports")
+	g.waitUntil("document.querySelector('#composer')")
+	g.waitForCases("First insult", "Second insult")
+}
