@@ -7,7 +7,7 @@ const (
 	maxWindowCount    = 40
 )
 
-var windowLatencyNames = []string{SendToRead, OpenToCurrent, FloodVerdict, PhotoUpload, CloseToDecision}
+var windowLatencyNames = []string{SendToRead, SendToReadIsolated, OpenToCurrent, FloodVerdict, PhotoUpload, CloseToDecision}
 
 // Window gives the latencies of the requests that were scheduled from StartSeconds until the next window.
 type Window struct {
