@@ -22,7 +22,24 @@ const (
 	// maxRecoveryGrowth applies instead for recoveryRounds after an overload.
 	maxRecoveryGrowth = 1.125
 	recoveryRounds    = 32
+	// A failover or a stall skips consecutive write rounds once. An overload skips again within maxSkipGapRounds.
+	maxSkipGapRounds = 8
+	// Skipped write rounds leave protectedPageFactor pages for each submission, so they cap only the catch-ups. The
+	// excess over 1 covers a lane with twice the mean count. journal/alert.md describes the collapse without this bound.
+	protectedPageFactor = 1.5
 )
+
+// roundLoad describes the round that is being planned.
+type roundLoad struct {
+	round uint64
+	// samples has each lane's sample, or nil.
+	samples         []*hushpb.LaneSample
+	submissionCount uint64
+	// isWriteSkipped means that the entry has skipped the write round of that number.
+	isWriteSkipped bool
+	// writeLag is the time from the close of the newest committed write round to this one's.
+	writeLag time.Duration
+}
 
 // capacityController limits the size of one class's rounds, as a congestion window does. It reads no clock.
 type capacityController struct {
@@ -32,6 +49,8 @@ type capacityController struct {
 	capacity, floor uint64
 	// loweredRound is the first round that had the last lowered capacity, or 0.
 	loweredRound uint64
+	// skippedRound is the last skipped write round, or 0.
+	skippedRound uint64
 }
 
 func newCapacityController(class onion.Class, maxDuration time.Duration) *capacityController {
@@ -47,26 +66,42 @@ func (c *capacityController) isRecovering(round uint64) bool {
 	return c.loweredRound != 0 && round < c.loweredRound+recoveryRounds
 }
 
-// planCapacity returns the most onions of round, given each lane's sample or nil. It uses their median
-// duration, so that one slow replica limits nobody. isWriteBehind means that the entry has skipped the write round.
-func (c *capacityController) planCapacity(round uint64, samples []*hushpb.LaneSample, isWriteBehind bool, limit uint32) uint32 {
+// observeWriteRound reports whether load's write round starts a further series of skipped rounds, soon after the last.
+func (c *capacityController) observeWriteRound(load roundLoad) (isWriteBehind bool) {
+	if !load.isWriteSkipped {
+		return false
+	}
+	isWriteBehind = c.skippedRound != 0 && c.skippedRound+1 < load.round && load.round <= c.skippedRound+maxSkipGapRounds
+	c.skippedRound = load.round
+	return isWriteBehind
+}
+
+// planCapacity returns the most onions of a round. It uses the lanes' median duration, so that one slow replica limits nobody.
+func (c *capacityController) planCapacity(load roundLoad, limit uint32) uint32 {
 	var onionCount, reachedCapacity uint64
-	for _, sample := range samples {
+	for _, sample := range load.samples {
 		onionCount, reachedCapacity = onionCount+uint64(sample.GetOnionCount()), max(reachedCapacity, uint64(sample.GetReachedCapacity()))
 	}
-	byDuration := slices.SortedFunc(slices.Values(samples), func(a, b *hushpb.LaneSample) int {
+	byDuration := slices.SortedFunc(slices.Values(load.samples), func(a, b *hushpb.LaneSample) int {
 		return cmp.Compare(a.GetDurationNs(), b.GetDurationNs())
 	})
-	median := byDuration[len(samples)/2]
+	median, isWriteBehind := byDuration[len(byDuration)/2], c.observeWriteRound(load)
+	lowerCapacity := func(floor uint64) {
+		if onionCount > c.floor {
+			c.capacity, c.loweredRound = max(min(c.capacity, onionCount)*3/4, min(c.capacity, floor), c.floor), load.round
+		}
+	}
+	// A slow machine delays the passes of every class, and a smaller round would be no faster.
+	maxDuration := min(max(2*load.writeLag, c.maxDuration), c.maxDuration*3/2)
 	switch duration := time.Duration(median.GetDurationNs()); {
 	case duration <= 0 || median.Round < c.loweredRound: // An earlier round says nothing about the lowered capacity.
-	case isWriteBehind || duration > c.maxDuration:
-		if onionCount > c.floor {
-			c.capacity, c.loweredRound = max(min(c.capacity, onionCount)*3/4, c.floor), round
-		}
+	case duration > maxDuration:
+		lowerCapacity(0)
+	case isWriteBehind:
+		lowerCapacity(uint64(protectedPageFactor * float64(load.submissionCount)))
 	case !median.Running:
-		growth := min(float64(c.maxDuration)*3/4/float64(duration), maxGrowth)
-		if c.isRecovering(round) {
+		growth := min(float64(maxDuration)*3/4/float64(duration), maxGrowth)
+		if c.isRecovering(load.round) {
 			growth = min(growth, maxRecoveryGrowth)
 		}
 		c.capacity = max(c.capacity, uint64(growth*float64(max(onionCount, reachedCapacity))))

@@ -69,10 +69,20 @@ const (
 	modelMaxDuration = 4 * modelInterval
 )
 
-// simulateChain offers demand onions in each round to a queue that serves throughput onions in each. It returns the
-// sizes and durations of the rounds. The controller sees a round only once it has finished or is the oldest running one.
-func simulateChain(roundCount, demand, throughput int) (samples []*hushpb.LaneSample) {
-	const firstRound, fixedDelay = 100, 400 * time.Millisecond
+// chainModel offers demand onions in each round, from half as many members, to a queue that serves throughput onions in each.
+type chainModel struct {
+	demand, throughput int
+	// stragglerDelay lengthens the forward pass of every class, whatever its size.
+	stragglerDelay time.Duration
+	// skipPeriod, if not 0, is the number of rounds from one skipped write round to the next.
+	skipPeriod int
+}
+
+// simulateChain returns the sizes and durations of the rounds. The controller sees a round only once it has finished or is
+// the oldest running one.
+func simulateChain(roundCount int, model chainModel) (samples []*hushpb.LaneSample) {
+	const firstRound = 100
+	demand, throughput, fixedDelay := model.demand, model.throughput, 400*time.Millisecond+model.stragglerDelay
 	controller, backlog := newCapacityController(onion.ClassRead, modelMaxDuration), 0
 	for index := range roundCount {
 		var seen *hushpb.LaneSample
@@ -92,7 +102,11 @@ func simulateChain(roundCount, demand, throughput int) (samples []*hushpb.LaneSa
 			backlog, samples = max(backlog-throughput, 0), append(samples, sample)
 			continue
 		}
-		capacity := controller.planCapacity(sample.Round, []*hushpb.LaneSample{seen}, false, directory.RoundSizeLimit)
+		capacity := controller.planCapacity(roundLoad{
+			round: sample.Round, samples: []*hushpb.LaneSample{seen}, submissionCount: uint64(demand / 2),
+			isWriteSkipped: model.skipPeriod > 0 && index%model.skipPeriod == 0,
+			writeLag:       fixedDelay.Truncate(modelInterval) + modelInterval,
+		}, directory.RoundSizeLimit)
 		if sample.OnionCount = min(uint32(demand), capacity); sample.OnionCount == capacity {
 			sample.ReachedCapacity = capacity
 		}
@@ -104,14 +118,14 @@ func simulateChain(roundCount, demand, throughput int) (samples []*hushpb.LaneSa
 }
 
 func TestCapacityReachesADemandThatTheChainCanServe(t *testing.T) {
-	if last := simulateChain(10, 48_000, 60_000)[9]; last.OnionCount != 48_000 {
+	if last := simulateChain(10, chainModel{demand: 48_000, throughput: 60_000})[9]; last.OnionCount != 48_000 {
 		t.Errorf("the tenth round has %d onions, expected the demand of 48000", last.OnionCount)
 	}
 }
 
 func TestCapacityFollowsTheThroughputUnderOverload(t *testing.T) {
 	const throughput = 20_000
-	samples, onionCount := simulateChain(400, 10*throughput, throughput), 0
+	samples, onionCount := simulateChain(400, chainModel{demand: 10 * throughput, throughput: throughput}), 0
 	for _, sample := range samples {
 		if onionCount += int(sample.OnionCount); time.Duration(sample.DurationNs) > 5*time.Second {
 			t.Fatalf("round %d took %v, which exceeds the default timeout", sample.Round, time.Duration(sample.DurationNs))
@@ -122,22 +136,39 @@ func TestCapacityFollowsTheThroughputUnderOverload(t *testing.T) {
 	}
 }
 
+func TestSlowMachineLeavesEveryMemberItsPage(t *testing.T) {
+	const demand = 48_000
+	for skipPeriod, expected := range map[int]uint32{0: demand, 12: demand, 6: demand / 2} {
+		model := chainModel{demand: demand, throughput: 100_000, stragglerDelay: 800 * time.Millisecond, skipPeriod: skipPeriod}
+		for _, sample := range simulateChain(400, model)[200:] {
+			if sample.OnionCount < expected {
+				t.Fatalf("with skipPeriod %d, round %d has %d onions, expected at least %d", skipPeriod, sample.Round, sample.OnionCount, expected)
+			}
+		}
+	}
+}
+
 func TestOnlyALargeRoundCountsAsOverload(t *testing.T) {
 	buildSample := func(onionCount uint32, duration time.Duration) *hushpb.LaneSample {
 		return &hushpb.LaneSample{Round: 9, OnionCount: onionCount, DurationNs: int64(duration)}
 	}
 	fast, slow := buildSample(1000, modelInterval), buildSample(1000, 2*modelMaxDuration)
+	allFast := []*hushpb.LaneSample{fast, fast, fast}
 	for name, test := range map[string]struct {
-		samples       []*hushpb.LaneSample
-		isWriteBehind bool
-		expected      uint32
+		load         roundLoad
+		skippedRound uint64
+		expected     uint32
 	}{
-		"outage at low load":  {[]*hushpb.LaneSample{slow}, true, initialCapacity},
-		"one slow lane":       {[]*hushpb.LaneSample{fast, fast, slow}, false, initialCapacity},
-		"slow lanes":          {[]*hushpb.LaneSample{fast, slow, slow}, false, 2250},
-		"skipped write round": {[]*hushpb.LaneSample{fast, fast, fast}, true, 2250},
+		"outage at low load":    {roundLoad{samples: []*hushpb.LaneSample{slow}, isWriteSkipped: true}, 7, initialCapacity},
+		"one slow lane":         {roundLoad{samples: []*hushpb.LaneSample{fast, fast, slow}}, 0, initialCapacity},
+		"slow lanes":            {roundLoad{samples: []*hushpb.LaneSample{fast, slow, slow}, submissionCount: 3000}, 0, 2250},
+		"failover":              {roundLoad{samples: allFast, isWriteSkipped: true}, 9, initialCapacity},
+		"repeated skips":        {roundLoad{samples: allFast, isWriteSkipped: true}, 7, 2250},
+		"skips and no catch-up": {roundLoad{samples: allFast, isWriteSkipped: true, submissionCount: 3000}, 7, 4500},
 	} {
-		if actual := newCapacityController(onion.ClassRead, modelMaxDuration).planCapacity(10, test.samples, test.isWriteBehind, 1<<20); actual != test.expected {
+		controller := newCapacityController(onion.ClassRead, modelMaxDuration)
+		controller.skippedRound, test.load.round = test.skippedRound, 10
+		if actual := controller.planCapacity(test.load, 1<<20); actual != test.expected {
 			t.Errorf("%s: capacity is %d, expected %d", name, actual, test.expected)
 		}
 	}

@@ -154,17 +154,19 @@ func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]j
 	}
 	class, network, nodeNames := p.classes[classNumber], p.env.Network, slices.Sorted(maps.Keys(joins))
 	class.asOf = max(class.asOf, plan.AsOf)
-	var samples []*hushpb.LaneSample
+	load := roundLoad{round: round, isWriteSkipped: isWriteBehind}
 	var submissionCounts []uint32
 	for _, name := range nodeNames {
 		class.asOf = max(class.asOf, joins[name].CommittedRound)
-		samples, submissionCounts = append(samples, joins[name].Sample), append(submissionCounts, joins[name].SubmissionCount)
+		load.samples, submissionCounts = append(load.samples, joins[name].Sample), append(submissionCounts, joins[name].SubmissionCount)
+		load.submissionCount += uint64(joins[name].SubmissionCount)
 	}
 	if class.asOf == 0 || class.asOf > round || round-class.asOf > network.CountRounds(network.RoundTimeout) {
 		return nil, false
 	}
 	limit := min(cmp.Or(p.env.Topology().RoundCapacity, network.Parameters.MaxRoundSize), network.Parameters.MaxRoundSize)
-	capacity := class.controller.planCapacity(round, samples, isWriteBehind, limit)
+	load.writeLag = time.Duration(round-class.asOf) * network.RoundInterval
+	capacity := class.controller.planCapacity(load, limit)
 	class.capacityGauge.Set(float64(capacity))
 	plan.TrafficClass, plan.AsOf = classNumber, class.asOf
 	for index, quota := range divideCapacity(capacity, submissionCounts) {
