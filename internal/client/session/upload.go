@@ -118,6 +118,9 @@ func (u *uploader) runUpload(ctx context.Context, upload *Upload) (UploadProgres
 		if cause = err; transfer.hasProgress {
 			retries = backoff{}
 		}
+		if errors.Is(err, errUploadOverloaded) {
+			retries.limit, retries.maxLimit = max(retries.limit, minOverloadBackoff), maxOverloadBackoff
+		}
 	}
 	if len(upload.refusedIndexes) > 0 {
 		return *progress, ErrChunkRefused

@@ -18,19 +18,33 @@ const (
 	maxUploadQueueDelay = 150 * time.Millisecond
 	// minUploadSuspicionTimeout is long because a Ping waits behind the chunks.
 	minUploadSuspicionTimeout = 2 * time.Second
+	// An attempt costs an overloaded entry a handshake and a chunk, and refused uploads accumulate. So their backoff is longer.
+	minOverloadBackoff = 2 * time.Second
+	maxOverloadBackoff = time.Minute
 )
 
 var errUploadOverloaded = errors.New("the network is overloaded, and refuses files first")
 
-// uploadPacer sizes and times the submissions. It follows only the link's speed, and never what a slot holds.
+// uploadPacer sizes and times the submissions. It follows only the link's speed and the entry's refusals, and never what a slot holds.
 type uploadPacer struct {
 	// slotDelay is by how much one slot has lengthened a round trip. It is 0 before the first submission.
 	slotDelay time.Duration
 	lastRound uint64
+	// admittedLimit follows the number of slots that an overloaded entry admits. It is 0 until the entry refuses one.
+	admittedLimit int
 }
 
 func (p *uploadPacer) countSlots(limit int) int {
-	return min(max(int(maxUploadQueueDelay/max(p.slotDelay, 1)), 1), limit)
+	return min(max(int(maxUploadQueueDelay/max(p.slotDelay, 1)), 1), cmp.Or(p.admittedLimit, limit), limit)
+}
+
+// recordAdmission takes the number of a submission's slots that entered their round.
+func (p *uploadPacer) recordAdmission(sentCount, admittedCount int) {
+	if admittedCount < sentCount {
+		p.admittedLimit = max(admittedCount, 1)
+	} else if p.admittedLimit > 0 {
+		p.admittedLimit = max(p.admittedLimit, 2*sentCount)
+	}
 }
 
 // uploadTransfer is the part of an upload that uses one connection. It sends a submission, and a Ping behind it.
@@ -227,8 +241,10 @@ func (t *uploadTransfer) handleReplies(replies *hushpb.LaneReplies) error {
 			t.failure = &UploadBudgetError{RetryTime: network.OpenTime(replies.RetryRound)}
 		}
 	case hushpb.LaneReplies_OUTCOME_OVERLOADED:
+		t.pacer.recordAdmission(len(answered.indexes), 0)
 		t.closeCause = errUploadOverloaded
 	case hushpb.LaneReplies_OUTCOME_ANSWERED:
+		t.pacer.recordAdmission(len(answered.indexes), len(replies.Data)/answered.layout.ReplySize())
 		if t.openReplies(answered, replies.Data) {
 			t.hasProgress, t.failedCount = true, 0
 			if t.upload.SaveProgress != nil {
@@ -238,7 +254,7 @@ func (t *uploadTransfer) handleReplies(replies *hushpb.LaneReplies) error {
 		}
 	}
 	// Each attempt costs data and budget, so consecutive failures end the connection, and the next one waits for its backoff.
-	if t.failedCount++; t.failedCount >= directory.MaxUndecidedRounds {
+	if t.failedCount++; t.failedCount >= directory.MaxUndecidedRounds && t.closeCause == nil {
 		t.closeCause = fmt.Errorf("%d upload rounds have failed, the last with %v", t.failedCount, replies.Outcome)
 	}
 	return t.failure
