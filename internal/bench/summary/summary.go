@@ -3,6 +3,7 @@
 package summary
 
 import (
+	"cmp"
 	"time"
 
 	"hushmarket.example/hush/internal/bench/check"
@@ -164,7 +165,13 @@ type Usage struct {
 // SummarizeFiles merges and checks the history files of one run. externalFaultTimes are the times, from
 // the start of the first phase, of faults that the histories do not record. They excuse no violation.
 func SummarizeFiles(paths []string, externalFaultTimes ...time.Duration) (*Summary, error) {
+	return SummarizePrefix(paths, 0, externalFaultTimes...)
+}
+
+// SummarizePrefix is SummarizeFiles with the figures of only the first maxDuration of the phases, unless that is 0.
+func SummarizePrefix(paths []string, maxDuration time.Duration, externalFaultTimes ...time.Duration) (*Summary, error) {
 	checker, figures := check.New(), &sliceState{totals: newTotals()}
+	figures.duration = cmp.Or(maxDuration, never)
 	for _, faultTime := range externalFaultTimes {
 		figures.faults = append(figures.faults, history.Event{Time: faultTime, Kind: "external"})
 	}

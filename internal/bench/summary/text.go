@@ -63,15 +63,16 @@ func (s *Summary) WriteText(output io.Writer) error {
 		}
 	}
 	if len(s.Faults) > 0 {
-		printRow("\nFAULT\tAT\tSEND TO READ P50/P99/MAX MS\tRECEIPT\tVERDICT")
+		printRow("\nFAULT\tAT\tSEND TO READ P50/P99/MAX MS\tRECEIPT\tVERDICT\tISOLATED")
 	}
 	for _, fault := range s.Faults {
 		target := fmt.Sprintf("%d nodes", len(fault.Nodes))
 		if len(fault.Nodes) <= 3 {
 			target = strings.Join(fault.Nodes, " ")
 		}
-		printRow("%s %s\t%.1f s\t%s\t%s\t%s", fault.Kind, target, fault.AtSeconds,
-			formatPercentiles(fault.Latencies[SendToRead]), formatPercentiles(fault.Latencies[Receipt]), formatPercentiles(fault.Latencies[Verdict]))
+		printRow("%s %s\t%.1f s\t%s\t%s\t%s\t%s", fault.Kind, target, fault.AtSeconds,
+			formatPercentiles(fault.Latencies[SendToRead]), formatPercentiles(fault.Latencies[Receipt]), formatPercentiles(fault.Latencies[Verdict]),
+			formatPercentiles(fault.Latencies[SendToReadIsolated]))
 	}
 	printRow("\nROLE\tPROCESSES\tCORES\tPEAK MB PER PROCESS")
 	for _, role := range slices.Sorted(maps.Keys(s.Roles)) {

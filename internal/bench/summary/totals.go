@@ -71,7 +71,7 @@ func (t *totals) addHeader(header history.Header) (err error) {
 		if t.network, err = directory.ParseNetwork(header.Genesis); err != nil {
 			return err
 		}
-		t.header, t.duration = header, t.workload.SumDurations()
+		t.header, t.duration = header, min(t.duration, t.workload.SumDurations())
 	}
 	t.isSliceIncluded[header.Slice.Index] = true
 	return nil
@@ -121,7 +121,7 @@ func (t *totals) finishSummary() *Summary {
 		if t.FaultCounts[fault.Kind]++; len(t.faults) > maxListedFaultCount {
 			continue
 		}
-		latencies := t.computeLatencies([]string{SendToRead, Receipt, Verdict}, max(fault.Time-faultWindow/2, 0), fault.Time+faultWindow/2)
+		latencies := t.computeLatencies([]string{SendToRead, SendToReadIsolated, Receipt, Verdict}, max(fault.Time-faultWindow/2, 0), fault.Time+faultWindow/2)
 		t.Faults = append(t.Faults, Fault{AtSeconds: fault.Time.Seconds(), Kind: fault.Kind, Nodes: fault.Nodes, Latencies: latencies})
 	}
 	t.Timeline = t.computeTimeline()
