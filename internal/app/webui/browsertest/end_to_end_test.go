@@ -105,7 +105,7 @@ func TestFromInviteToResolution(t *testing.T) {
 	moderator.checkScreen("reason")
 	moderator.submitDialog("Suspend")
 	tenant.waitForText(".banners", "suspended your account")
-	tenant.waitForText(".banners", "Reason: harassment. For questions or an appeal: appeals@example.org")
+	tenant.waitForText(".banners", "Reason: harassment. For questions: appeals@example.org")
 	tenant.checkScreen("suspended-member")
 	steward.waitUntil("hasText('main', 'A moderator suspended the sender.') || (clickControl('Check now'), false)")
 	steward.checkScreen("reports")

@@ -33,7 +33,17 @@ func startNetworkWithRoles(t *testing.T, buildRoles func(*role.Environment) ([]r
 }
 
 func startCluster(t testing.TB, buildRoles func(*role.Environment) ([]role.Role, error)) (*nodetest.Cluster, *modclient.Client) {
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: buildRoles, IsUnreplicated: true})
+	return startClusterWithOptions(t, nodetest.Options{BuildRoles: buildRoles})
+}
+
+// startDefaultCluster has the rounds and schedules of a real network.
+func startDefaultCluster(t testing.TB) (*nodetest.Cluster, *modclient.Client) {
+	return startClusterWithOptions(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: directory.NewDefaultParameters()})
+}
+
+func startClusterWithOptions(t testing.TB, options nodetest.Options) (*nodetest.Cluster, *modclient.Client) {
+	options.IsUnreplicated = true
+	cluster := nodetest.Start(t, options)
 	cluster.WaitReady()
 	console := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	t.Cleanup(func() { console.Close() })

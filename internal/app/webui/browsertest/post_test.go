@@ -33,6 +33,7 @@ func TestOrganizerTools(t *testing.T) {
 	g.checkEditAndPin()
 	g.checkDeletedThreat()
 	g.checkSeveralReports()
+	g.checkAppeal()
 }
 
 // receivePost returns a post of the tenant, once the page shows it.
@@ -136,4 +137,24 @@ func (g *openGroup) checkSeveralReports() {
 	g.submitDialog("Send 2 reports")
 	g.waitUntil("document.querySelector('#composer')")
 	g.waitForCases("First insult", "Second insult")
+}
+
+// checkAppeal leaves the admin suspended.
+func (g *openGroup) checkAppeal() {
+	member := g.admin.GetProfile().Member
+	testutil.RequireValue(g.console.TakeAction(g.t.Context(),
+		&hushpb.TakeActionRequest{Action: hushpb.Action_ACTION_SUSPEND, Member: member, DurationSeconds: 7 * 86400}))
+	g.waitForText(".banners", "It ends on")
+	g.checkPhoneScreen("suspended")
+	g.clickControls("Appeal")
+	g.fillField("Why should", "I was quoting the landlord.")
+	g.clickControls("Send appeal")
+	g.waitUntil("hasText('dialog', 'waiting for a senior moderator') && hasText('dialog .evidence', 'quoting the landlord')")
+	g.submitDialog("Close")
+	testutil.RequireValue(g.console.TakeAction(g.t.Context(),
+		&hushpb.TakeActionRequest{Action: hushpb.Action_ACTION_UPHOLD, Member: member, AppealAnswer: "<b>It was no quote.</b>"}))
+	g.clickControls("Appeal")
+	g.waitUntil("hasText('dialog', 'kept the suspension') && hasText('dialog .evidence', '<b>It was no quote.</b>')")
+	g.checkPhoneScreen("appeal")
+	g.submitDialog("Close")
 }

@@ -15,10 +15,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/app/modclient"
-	"hushmarket.example/hush/internal/node/nodetest"
-	"hushmarket.example/hush/internal/node/server"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -69,11 +65,7 @@ func (p *phone) readCPUSeconds() (renderers, total float64) {
 // download, with a -web-dir that was built without --fast.
 func BenchmarkWebAppCost(b *testing.B) {
 	p := newPhone(b)
-	cluster := nodetest.Start(b, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: directory.NewDefaultParameters(), IsUnreplicated: true})
-	cluster.WaitReady()
-	adminToken := modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation])
-	console := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, adminToken)))
-	defer console.Close()
+	cluster, console := startDefaultCluster(b)
 	relay := p.relayEntry(cluster, forwardUnchanged)
 	p.startBrowser()
 	var contact *client.Client

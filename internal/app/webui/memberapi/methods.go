@@ -121,14 +121,25 @@ var memberMethods = map[string]func(call) (any, error){
 	"previewReport":    previewReport,
 	"submitReport":     func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },
 	"uploadReportCopy": func(c call) (any, error) { return c.UploadReportCopy(c.ID) },
-	"refreshReports":   refreshReports,
+	"refreshReports":   withNetworkTimeout(refreshReports),
 	"getReportProof":   func(c call) (any, error) { return c.GetReportProof(c.ID) },
+	"getAppeal":        withNetworkTimeout(func(c call) (any, error) { return c.GetAppeal(c.ctx) }),
+	"submitAppeal":     withNetworkTimeout(func(c call) (any, error) { return c.SubmitAppeal(c.ctx, c.Text) }),
 }
 
 // withProfileSignal makes every tab load the profile again after method.
 func withProfileSignal(method func(call) (any, error)) func(call) (any, error) {
 	return func(c call) (any, error) {
 		defer c.page.profileSignal.Broadcast()
+		return method(c)
+	}
+}
+
+func withNetworkTimeout(method func(call) (any, error)) func(call) (any, error) {
+	return func(c call) (any, error) {
+		var cancel context.CancelFunc
+		c.ctx, cancel = context.WithTimeout(c.ctx, networkTimeout)
+		defer cancel()
 		return method(c)
 	}
 }
@@ -172,9 +183,7 @@ func previewReport(c call) (any, error) {
 }
 
 func refreshReports(c call) (any, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, networkTimeout)
-	defer cancel()
-	err := c.RefreshReports(ctx)
+	err := c.RefreshReports(c.ctx)
 	if status := c.GetStatus(); errors.Is(err, context.DeadlineExceeded) && status.State == "online" && !status.IsStalled { // With Data saver, each read takes 40 s.
 		return map[string]bool{"is_complete": false}, nil
 	}

@@ -54,7 +54,13 @@ import { postJSON } from '../shared/rpc.js';
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean}} Request */
 /** @typedef {{id: string, kind: GroupNoticeKind | 'missed_messages' | 'request_unproven' | 'settings_expired' | 'group_not_restored' | 'texts_returned' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string, warning?: Sanction}} Notice */
-/** @typedef {{reason?: 'threat' | 'harassment' | 'spam', contact?: string}} Sanction */
+/** @typedef {{reason?: 'threat' | 'harassment' | 'spam', contact?: string, ends_at?: string}} Sanction */
+/**
+ * @typedef {{
+ *   state: 'none' | 'pending' | 'upheld' | 'reinstated', can_submit: boolean, text?: string, answer?: string, submitted_at?: string,
+ *   decided_at?: string,
+ * }} Appeal
+ */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean, is_shared?: boolean, admission_limit?: number}} LinkOptions */
 /**
  * @typedef {LinkOptions & {
@@ -196,6 +202,8 @@ import { postJSON } from '../shared/rpc.js';
  *   uploadReportCopy: [ById, Report],
  *   refreshReports: [{}, {is_complete: boolean}],
  *   getReportProof: [ById, object],
+ *   getAppeal: [{}, Appeal],
+ *   submitAppeal: [{text: string}, Appeal],
  * }} Methods
  */
 

@@ -8,6 +8,7 @@ import { platform } from '../shared/platform.js';
 import { isClientInPage } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { openAppealDialog } from './appeal.js';
 import { openBackupDialog } from './backup.js';
 import { renderOtherUnsentTexts } from './conversation.js';
 import { renderUpdateButton } from './install.js';
@@ -73,7 +74,7 @@ function renderReminders() {
 
 /** @param {Status} status */
 function renderStatusBanner(status) {
-  if (status.state === 'suspended') return renderBanner('danger', `${strings.suspendedBanner} ${formatSanction(status.suspension)}`);
+  if (status.state === 'suspended') return renderSuspension(status.suspension);
   if (status.state === 'offline') return renderBanner('warning', strings.offlineBanner);
   if (status.is_stalled) return renderBanner('warning', strings.stalledBanner);
   if (status.is_storage_full) return renderBanner('warning', strings.storageFullBanner);
@@ -83,6 +84,13 @@ function renderStatusBanner(status) {
     return renderBanner('success', strings.catchingUp, h('progress', { 'aria-label': strings.catchingUp, ...range }));
   }
   return status.is_overloaded && renderBanner('warning', strings.overloadedBanner);
+}
+
+/** @param {Sanction | undefined} suspension */
+function renderSuspension(suspension) {
+  const end = suspension?.ends_at && strings.suspensionEnds(formatTime(suspension.ends_at));
+  return renderBanner('danger', [strings.suspendedBanner, end, formatSanction(suspension)].filter(Boolean).join(' '),
+    renderButton(strings.appeal, openAppealDialog, { class: 'button small slow' }));
 }
 
 /** @param {Notice} notice */
