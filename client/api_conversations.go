@@ -1,6 +1,8 @@
 package client
 
 import (
+	"fmt"
+
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schema"
 )
@@ -73,7 +75,13 @@ func (c *Client) DeclineRequest(requestID string) error {
 // admin. Requests arrive at this member, who must accept each.
 func (c *Client) CreateLink(options LinkOptions) (Link, error) {
 	return evaluateView(c, c.presenter.presentLink, func() (*schema.Link, error) {
-		return c.links.AddLink(options.GroupID, options.Label, options.IsSingleUse)
+		switch {
+		case !options.IsShared && options.AdmissionLimit == 0:
+			return c.links.AddLink(options.GroupID, options.Label, options.IsSingleUse)
+		case options.GroupID == "" || options.IsSingleUse:
+			return nil, fmt.Errorf("%w: only a group's link for several uses can be shared or admit without approval", ErrInvalidArgument)
+		}
+		return c.groupintents.Intents.AddSharedLink(options.GroupID, options.Label, options.AdmissionLimit)
 	})
 }
 
@@ -85,7 +93,17 @@ func (c *Client) ListLinks() ([]Link, error) {
 // RevokeLink refuses a link's later requests. Its private keys are erased once the earlier requests
 // have been read, so ending a flood loses none. Existing contacts stay.
 func (c *Client) RevokeLink(linkID string) error {
-	return c.env.DB.Run(func() error { return c.links.RequestRevocation(linkID) })
+	return c.env.DB.Run(func() error {
+		link, err := c.links.FindLink(linkID)
+		switch {
+		case err != nil:
+			return err
+		case link.Shared != nil:
+			return c.groupintents.Intents.CloseSharedLink(link)
+		}
+		c.links.RequestRevocation(link)
+		return nil
+	})
 }
 
 // updateConversation runs change as one transaction, on the conversation with conversationID.

@@ -6,7 +6,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/database"
-	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/invite"
 	"hushmarket.example/hush/internal/protocol/joinlink"
@@ -37,10 +36,10 @@ func (c *Client) GetLinkOwner(contactLink string) (string, error) {
 // GetLinkGroup returns the ID of the conversation to which a group link leads. The link may be this member's own.
 func (c *Client) GetLinkGroup(groupLink string) (string, error) {
 	return database.Evaluate(&c.env.DB, func() (string, error) {
-		var groupID schema.ID
-		if _, err := c.links.ParseLink(textcode.GroupLink, groupLink, &groupID); err != nil && !errors.Is(err, ErrOwnLink) {
+		link, err := c.links.ParseGroupLink(groupLink)
+		if err != nil && !errors.Is(err, ErrOwnLink) {
 			return "", err
 		}
-		return groupID.String(), nil
+		return link.GroupID.String(), nil
 	})
 }

@@ -49,7 +49,7 @@ func (c *groupFuzzCase) sendWelcome(groupID string, mutateWelcome, mutateSnapsho
 		group.Member{MemberKey: c.victim.env.Profile.MemberKey, AuthorKey: c.victim.getGroup(groupID).GetAuthorKeyPair().Public, IsAdmin: true},
 	).EncodeSnapshot())
 	snapshotKey := group.DeriveSnapshotKey(snapshot)
-	welcome := mutateWelcome(groupannounce.EncodeWelcome(&hushpb.GroupWelcome{SnapshotKey: snapshotKey[:], Round: c.round}))
+	welcome := mutateWelcome(groupannounce.EncodeWelcome(&hushpb.GroupWelcome{SnapshotKey: snapshotKey[:], Round: c.round}, nil))
 	c.sendEnvelope(schema.Route{Kind: schema.RouteSnapshot, Key: snapshotKey}, snapshot, nil)
 	c.sendEnvelope(schema.Route{Kind: schema.RouteWelcome, Key: key},
 		authentication.AppendWelcomeMAC(&c.sender.env.Profile, welcome, c.victim.env.Profile.MemberKey, key), nil)
@@ -146,8 +146,8 @@ func listGroupFuzzSeeds() [][]byte {
 	zeros, ones := make([]byte, 32), bytes.Repeat([]byte{0xff}, 32)
 	return [][]byte{
 		nil, {0xff}, zeros,
-		groupannounce.EncodeWelcome(&hushpb.GroupWelcome{Round: math.MaxUint64}),
-		groupannounce.EncodeWelcome(&hushpb.GroupWelcome{SnapshotKey: zeros}),
+		groupannounce.EncodeWelcome(&hushpb.GroupWelcome{Round: math.MaxUint64}, nil),
+		groupannounce.EncodeWelcome(&hushpb.GroupWelcome{SnapshotKey: zeros}, nil),
 		hushpb.Marshal(&hushpb.Payload{
 			IsPaired: true, Seed: []byte{1}, Content: ones, PairedName: ones, AuthorProof: ones, Sequence: math.MaxUint64,
 		}),

@@ -64,7 +64,7 @@ func TestNewMemberCanReportAPinAgainstItsAuthor(t *testing.T) {
 	author.sendText(id, "not pinned")
 	s.runUntilIdle()
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
-	s.runDays(40) // The post's own evidence expires.
+	s.runDays(33) // The post's own evidence expires.
 
 	author.isOffline = true
 	s.joinGroup(id, admin, newcomer)

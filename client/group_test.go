@@ -153,7 +153,7 @@ func TestLargeGroupAnnouncesNamesWithPosts(t *testing.T) {
 	s := newSimulation(t)
 	admin, author, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Joiner")
 	id := testutil.RequireValue(introduceGroup("Large", admin.Client,
-		append(s.addOfflineClients(groupannounce.MaxEagerGroupSize), author.Client)))
+		append(s.addOfflineClients(groupannounce.MaxNamedGroupSize), author.Client)))
 	author.sendText(id, "early")
 	s.joinGroup(id, admin, joiner)
 	expectEqual(t, "name is known", strings.Contains(joiner.describeRoster(id), "Author"), false)

@@ -143,7 +143,7 @@ func TestNewMemberAuthenticatesEveryAuthorOfALargeGroup(t *testing.T) {
 		s := newSimulation(t)
 		admin, author, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Joiner")
 		id := testutil.RequireValue(introduceGroup("Large", admin.Client,
-			append(s.addOfflineClients(groupannounce.MaxEagerGroupSize), author.Client)))
+			append(s.addOfflineClients(groupannounce.MaxNamedGroupSize), author.Client)))
 		s.joinGroup(id, admin, joiner)
 		expectEqual(t, "IsUnauthenticated before a post", joiner.findGroupMember(id, author).IsUnauthenticated, true)
 		// The announcement is stored before, with or after a change.

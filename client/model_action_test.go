@@ -210,6 +210,8 @@ func (w *modelWorld) applyAction(action modelAction) {
 
 	case "describe":
 		w.describeGroup(actor, action.parameter)
+	case "joinShared":
+		w.joinThroughSharedLink(actor, target, action.parameter)
 	case "togglePin":
 		w.togglePin(actor, action.parameter)
 

@@ -3,22 +3,26 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
-// This file has the model's actions and checks for a group's description and pins.
+// This file has the model's actions and checks for a group's description, pins and shared links.
 
 func init() {
-	pins := map[string]int{"describe": 4, "togglePin": 10}
-	for name, base := range map[string]string{"pins": "members", "pinLosses": "groupRollbacks", "pinRestores": "groupRestores"} {
-		addModelMix(name, base, pins)
+	pins := map[string]int{"describe": 3, "togglePin": 7}
+	links := map[string]int{"joinShared": 10, "revokeLinks": 1, "leave": 6}
+	for name, base := range map[string]string{"Members": "members", "Losses": "groupRollbacks", "Restores": "groupRestores"} {
+		addModelMix("groupTools"+name, base, pins, links)
 	}
 }
 
 // addModelMix adds a mix with the actions of the mix base, and those of weights.
-func addModelMix(name, base string, weights map[string]int) {
+func addModelMix(name, base string, weights ...map[string]int) {
 	modelMixes[name] = map[string]int{}
-	for _, part := range []map[string]int{modelMixes[base], weights} {
+	for _, part := range append([]map[string]int{modelMixes[base]}, weights...) {
 		for kind, weight := range part {
 			modelMixes[name][kind] = weight
 		}
@@ -70,6 +74,48 @@ func (o *modelOracle) checkPins() {
 						viewer.describePins(o.groupID), getModelName(author), author.describePins(o.groupID))
 				}
 			}
+		}
+	}
+}
+
+func listModelSharedLinks(m *member) []Link {
+	return slices.DeleteFunc(testutil.RequireValue(m.ListLinks()), func(link Link) bool { return !link.IsShared })
+}
+
+// joinThroughSharedLink uses one of the links that admin lists, or a new one.
+func (w *modelWorld) joinThroughSharedLink(joiner, admin *member, parameter int) {
+	links := listModelSharedLinks(admin)
+	if len(links) == 0 || len(links) < 3 && parameter%4 == 0 {
+		link, err := admin.CreateLink(LinkOptions{GroupID: w.oracle.groupID, IsShared: true, AdmissionLimit: parameter % 3})
+		if !w.recordCall(err, "%v makes a shared link that admits %d", getModelName(admin), parameter%3) {
+			return
+		}
+		links = []Link{link}
+	}
+	if w.recordCall(getError(joiner.JoinGroup(links[parameter%len(links)].Code, "", "")), "%v asks through a shared link of %v",
+		getModelName(joiner), getModelName(admin)) {
+		w.oracle.recordMembershipChange(joiner)
+	}
+}
+
+// checkSharedLinks requires that exactly the settled admins list shared links, and that those are the same and within their limits.
+func (o *modelOracle) checkSharedLinks() {
+	var expected []string
+	hasAdmin := false
+	for _, m := range o.network.members {
+		var links []string
+		for _, link := range listModelSharedLinks(m) {
+			if links = append(links, fmt.Sprint(link.ID, ":", link.AdmittedCount)); link.AdmittedCount > link.AdmissionLimit {
+				reportModelViolation("excess_admission", "a link with the limit %d has admitted %d", link.AdmissionLimit, link.AdmittedCount)
+			}
+		}
+		slices.Sort(links)
+		isAdmin := findModelConversation(m, o.groupID).IsAdmin
+		if !isAdmin && len(links) > 0 || isAdmin && hasAdmin && !slices.Equal(links, expected) {
+			reportModelViolation("split_links", "%s (admin: %t) lists %q, and another admin %q", getModelName(m), isAdmin, links, expected)
+		}
+		if isAdmin {
+			expected, hasAdmin = links, true
 		}
 	}
 }

@@ -512,6 +512,7 @@ func (o *modelOracle) checkSettledMembers() {
 	if o.isEveryoneOnline() {
 		o.checkGroup()
 		o.checkPins()
+		o.checkSharedLinks()
 		o.checkTimers()
 		clear(o.isChanging)
 	}

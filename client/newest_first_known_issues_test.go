@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -14,18 +15,17 @@ func TestNewestPostNamesAnAuthorWhoseFirstPostIsInTheBacklog(t *testing.T) {
 	id := s.createGroup(admin, reader)
 	reader.isOffline = true
 	s.joinGroup(id, admin, author)
+	author.setSessionState(session.StateOnline)
 	backlog := s.sendBacklog(author, id, 90)
 	s.returnOnLowData(reader, time.Hour, 1)
 	s.runUntil(func() bool { return len(reader.listTexts(id)) > 0 })
 	newest := reader.findLastMessage(id)
 	expectEqual(t, "the first post to be shown", newest.Text, backlog[len(backlog)-1])
-	var checkErr error
-	if newest.SenderName != "Author" {
-		checkErr = fmt.Errorf("SenderName is %q, expected Author", newest.SenderName)
-	}
-	testutil.ExpectFailure(t, "a post that overtakes its author's announcement has no name until that is read", checkErr)
+	expectEqual(t, "SenderName", newest.SenderName, "Author")
+	s.expectReportable(reader, id)
 	s.runUntilIdle()
 	expectEqual(t, "SenderName after the backlog", reader.findLastMessage(id).SenderName, "Author")
+	expectEqual(t, "stored names", len(testutil.RequireValue(reader.ListNames(id))) <= 6, true)
 }
 
 func TestNewestPostFollowsManyChangesWithinThreePasses(t *testing.T) {

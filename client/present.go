@@ -106,9 +106,12 @@ func (p *presenter) presentParticipant(conversation *schema.Conversation, stored
 
 func (p *presenter) presentLink(link *schema.Link) Link {
 	presented := Link{
-		ID: link.ID.String(), Code: p.links.FormatCode(link),
-		LinkOptions: LinkOptions{link.GroupID.String(), link.Label, link.IsSingleUse},
+		ID: link.GetPublicID().String(), Code: p.links.FormatCode(link),
+		LinkOptions: LinkOptions{GroupID: link.GroupID.String(), Label: link.Label, IsSingleUse: link.IsSingleUse},
 		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount, IsPaused: link.IsPaused,
+	}
+	if shared := link.Shared; shared != nil {
+		presented.IsShared, presented.AdmissionLimit, presented.AdmittedCount = true, int(shared.AdmissionLimit), int(shared.AdmittedCount)
 	}
 	if link.Offer != nil {
 		presented.Member, presented.MemberName = franking.FormatFingerprint(link.Offer.MemberKey), link.Offer.Name

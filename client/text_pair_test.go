@@ -16,7 +16,7 @@ import (
 func newLargeGroup(t tester) (s *simulation, admin, author *member, groupID string) {
 	s = newSimulation(t)
 	admin, author = s.addMember("Admin"), s.addMember("Author")
-	groupID = testutil.RequireValue(introduceGroup("Large", admin.Client, s.addOfflineClients(groupannounce.MaxEagerGroupSize)))
+	groupID = testutil.RequireValue(introduceGroup("Large", admin.Client, s.addOfflineClients(groupannounce.MaxNamedGroupSize)))
 	s.joinGroup(groupID, admin, author)
 	s.useDefaultSchedule()
 	s.runRounds(4)

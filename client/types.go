@@ -239,6 +239,10 @@ type LinkOptions struct {
 	Label string `json:"label,omitempty"`
 	// IsSingleUse revokes the link at its first request.
 	IsSingleUse bool `json:"is_single_use"`
+	// IsShared lets every admin of the group read and answer the link's requests, list it and revoke it. It excludes IsSingleUse.
+	IsShared bool `json:"is_shared,omitempty"`
+	// AdmissionLimit implies IsShared. That many requesters are added without approval, once any admin is online.
+	AdmissionLimit int `json:"admission_limit,omitempty"`
 }
 
 // Link lets its holder send this member a request.
@@ -249,6 +253,8 @@ type Link struct {
 	LinkOptions
 	CreatedAt    time.Time `json:"created_at"`
 	RequestCount int       `json:"request_count"`
+	// AdmittedCount is the part of AdmissionLimit that has been used.
+	AdmittedCount int `json:"admitted_count,omitempty"`
 	// Member and MemberName describe the only member who can use a link from [Client.RequestGroupContact].
 	Member     string `json:"member,omitempty"`
 	MemberName string `json:"member_name,omitempty"`

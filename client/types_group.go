@@ -3,8 +3,12 @@ package client
 import (
 	"time"
 
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 )
+
+// MaxSharedLinkCount is the most unrevoked shared links of a group.
+const MaxSharedLinkCount = group.MaxLinkCount
 
 // GroupChangeKind names the call that started a GroupChange.
 type GroupChangeKind = schema.GroupChangeKind
@@ -17,6 +21,8 @@ const (
 	ChangeSetAnnouncementOnly GroupChangeKind = "set_announcement_only"
 	ChangeRename              GroupChangeKind = "rename"
 	ChangeLeave               GroupChangeKind = "leave"
+	// ChangeSetLink shares a link with the other admins if GroupChange.IsEnabled, and otherwise revokes it.
+	ChangeSetLink GroupChangeKind = "set_link"
 )
 
 // GroupChangeState is the progress of a GroupChange.
@@ -40,6 +46,8 @@ const (
 	// CauseNotMember means that GroupChange.Member is no longer in the group.
 	CauseNotMember FailureCause = "not_member"
 	CauseGroupFull FailureCause = "group_full"
+	// CauseTooManyLinks means that other admins have made MaxSharedLinkCount links first.
+	CauseTooManyLinks FailureCause = "too_many_links"
 	// CauseWithdrawn means that GroupChange.Member has withdrawn its request.
 	CauseWithdrawn FailureCause = "withdrawn"
 	// CauseSuspended means that this member was suspended before the change was written.
@@ -53,7 +61,7 @@ type GroupChange struct {
 	Member string `json:"member,omitempty"`
 	// MessageID is the post of a ChangePin.
 	MessageID string `json:"message_id,omitempty"`
-	// IsEnabled is the argument of ChangeSetAdmin, ChangeSetAnnouncementOnly and ChangePin.
+	// IsEnabled is the argument of ChangeSetAdmin, ChangeSetAnnouncementOnly, ChangePin and ChangeSetLink.
 	IsEnabled bool             `json:"is_enabled,omitempty"`
 	State     GroupChangeState `json:"state"`
 	Cause     FailureCause     `json:"cause,omitempty"`

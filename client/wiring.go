@@ -50,6 +50,7 @@ func (c *Client) wireComponents() {
 		&c.grouprepair, &c.groupintents, &c.accountsync, &c.sender, &c.recovery, &c.files)
 	c.slots.Wire(env, c.session, &c.conversations, &c.requests, &c.verifier, &c.readers, &c.links, &c.readpolicy,
 		&c.outbox, &c.reports, &c.grouprepair, &c.groupintents, &c.groupchanges, &c.accountsync, &c.recovery, &c.rollback, &c.receive, &c.gate,
+		&c.groupjoins,
 		&c.transfers)
 	c.wireViews(env)
 }

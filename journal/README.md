@@ -96,6 +96,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [console-safety](console-safety.md) | Keeping the console on the right member and the right text |
 | [history-projection](history-projection.md) | Computing the history from stored updates |
 | [group-pins](group-pins.md) | A description and pins for new members |
+| [shared-links](shared-links.md) | Links that every admin answers |
 | [group-resolution](group-resolution.md) | Resolving a group's versions |
 | [account-registers](account-registers.md) | Registers as the source of truth |
 | [client-time](client-time.md) | One source of time in the client |

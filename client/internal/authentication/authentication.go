@@ -2,7 +2,9 @@ package authentication
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -21,7 +23,7 @@ import (
 //   - A contact request, and direct messages until the other side has answered, have a MAC between the member keys, with
 //     both identity keys as the context.
 //   - A group request and a version check have a MAC by the author key and one by the member key, with the link's
-//     encryption key and the group ID as the context.
+//     encryption key and the group ID as the context. Those to a shared link are to its key, so any of its admins can forge them.
 //   - A welcome and a refusal have a MAC, with their channel's key as the context.
 //   - An announcement, a change and a departure have an author proof for their channel's version.
 //
@@ -45,6 +47,7 @@ const (
 const (
 	labelContactContext = "hush/v1/contact/context\x00"
 	labelRequestContext = "hush/v1/group/request-context\x00"
+	labelSnapshotMask   = "hush/v1/group/snapshot-mask\x00"
 	labelWelcomeContext = "hush/v1/group/welcome-context\x00"
 )
 
@@ -83,13 +86,29 @@ func AppendRequestMACs(p *schema.Profile, encoded []byte, authorKey deniable.Key
 
 func VerifyRequestMACs(p *schema.Profile, plaintext []byte, link *schema.Link, member group.Member) bool {
 	context := DeriveContext(labelRequestContext, link.SealingKey.Public[:], link.GroupID[:])
-	inner, hasMemberKey := deniable.VerifyMAC(plaintext, member.MemberKey, GetMemberKeyPair(p), context)
-	_, hasAuthorKey := deniable.VerifyMAC(inner, member.AuthorKey, GetMemberKeyPair(p), context)
+	owner := GetMemberKeyPair(p)
+	if link.Shared != nil {
+		owner = link.Shared.GetKeyPair()
+	}
+	inner, hasMemberKey := deniable.VerifyMAC(plaintext, member.MemberKey, owner, context)
+	_, hasAuthorKey := deniable.VerifyMAC(inner, member.AuthorKey, owner, context)
 	return hasMemberKey && hasAuthorKey
 }
 
 func AppendWelcomeMAC(p *schema.Profile, encoded []byte, memberKey [32]byte, welcomeKey channel.Key) []byte {
 	return deniable.AppendMAC(encoded, GetMemberKeyPair(p), memberKey, DeriveContext(labelWelcomeContext, welcomeKey[:]))
+}
+
+// MaskSnapshotKey masks or unmasks the snapshot key of welcome, which answers a request to a shared link. peerKey is the other
+// side's member key. An admin who has read the request, and has since been removed, can read the welcome's channel.
+func MaskSnapshotKey(p *schema.Profile, welcome *hushpb.GroupWelcome, peerKey [32]byte, welcomeKey channel.Key) {
+	mask, ok := deniable.DeriveKey(GetMemberKeyPair(p), peerKey,
+		DeriveContext(labelSnapshotMask, welcomeKey[:], schema.EncodeUint64(welcome.Round)))
+	if !ok {
+		rand.Read(mask[:])
+	}
+	subtle.XORBytes(mask[:], mask[:], welcome.SnapshotKey)
+	welcome.SnapshotKey = mask[:]
 }
 
 // VerifyWelcomeMAC requires no MAC only if the request precedes proofs too, because a welcome may have no trailer.

@@ -31,6 +31,7 @@
 //	reminders      HMAC(link's key, "link/reminder-channel")                none             HPKE ciphertext
 //	approvals      HMAC(link's key, "link/approval-channel")                broadcast        GroupApprovals
 //	withdrawals    HMAC(approvals' key, "link/withdrawal-channel")          owner's bucket   withdrawal
+//	link status    see package linkstatus, for periods of 15 days           none             status
 //	welcome        random, or derived from the author seed for a check      joiner's bucket  Payload
 //	version check  a link's, with an admin's author key as encryption key   broadcast        HPKE ciphertext
 //	fork           HMAC(group key, "group/fork-channel")                    broadcast        group.Retransmission
@@ -39,6 +40,7 @@
 //	changes        HMAC(group key, "group/change-key")                      broadcast        signed post
 //	profile log    HMAC(identity private key, "log/channel" || network)     own bucket       log entry
 //
+// A shared link's requests and withdrawals are in the broadcast index.
 // The writer and the reader are each a member key || identity key. A direct conversation's ID is the ID of the smaller of
 // its two channel keys.
 package channel

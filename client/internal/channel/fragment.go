@@ -9,7 +9,7 @@ import (
 
 const (
 	// MaxEnvelopeSize exceeds the largest envelope, which is the snapshot of a full group.
-	MaxEnvelopeSize = 112 << 10
+	MaxEnvelopeSize = 128 << 10
 
 	// A fragment is version and flags || generation || data length || [Next] || data || zeros.
 	fragmentHeaderSize = 1 + 1 + 2

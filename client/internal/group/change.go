@@ -67,6 +67,9 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 			return nil, ErrInvalid
 		}
 	}
+	if !s.applyLinks(next, author, change) {
+		return nil, ErrInvalid
+	}
 	next.guard, next.subgroups = change.Guard, subgroups
 	ownIndex := findIndex(roster, memberKey)
 	if ownIndex < 0 || roster[ownIndex].AuthorKey != franking.DerivePublicKey(authorSeed) {

@@ -61,6 +61,8 @@ type State struct {
 
 	guard         []byte
 	hasWrongKey   bool
+	sealedLinks   []byte
+	hasStaleLinks bool
 	subgroups     []*hushpb.Subgroup
 	changeKeyOnce sync.Once
 	changeKey     channel.Key
@@ -127,7 +129,7 @@ func encodePostStatement(groupID []byte, memberKey [32]byte, payload []byte) []b
 func (s *State) EncodeSnapshot() []byte {
 	return hushpb.Marshal(&hushpb.GroupSnapshot{
 		Version: s.Version, Key: s.Key[:], IsAnnouncementOnly: s.IsAnnouncementOnly, Roster: encodeRoster(s.Roster), Guard: s.guard,
-		Subgroups: s.subgroups, Pins: EncodePins(s.Pins),
+		Subgroups: s.subgroups, Pins: EncodePins(s.Pins), SealedLinks: s.sealedLinks, HasStaleLinks: s.hasStaleLinks,
 	})
 }
 
@@ -147,12 +149,13 @@ func ParseSnapshot(encoded []byte) (*State, error) {
 		return nil, ErrInvalid
 	}
 	pins, ok := parsePins(snapshot.Pins)
-	if !ok {
+	if !ok || !areSealedLinksValid(snapshot.SealedLinks, roster) {
 		return nil, ErrInvalid
 	}
 	return &State{
 		Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster,
 		guard: snapshot.Guard, subgroups: snapshot.Subgroups, Pins: pins,
+		sealedLinks: snapshot.SealedLinks, hasStaleLinks: snapshot.HasStaleLinks,
 	}, nil
 }
 

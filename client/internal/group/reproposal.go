@@ -76,7 +76,7 @@ func (r *Resolution) FindReproposal() (pending Reproposal) {
 
 // hasNoOtherEffect reports whether the announcement-only flag is all that change can have been proposed for.
 func hasNoOtherEffect(change *hushpb.GroupChange) bool {
-	return len(change.Roster)+len(change.RemovedMemberKeys) == 0 && change.Pins == nil
+	return len(change.Roster)+len(change.RemovedMemberKeys) == 0 && change.Pins == nil && len(change.SealedLinks) == 0
 }
 
 // listTargets returns the parent's entries that the change of v removes, and the entries that it adds or updates.

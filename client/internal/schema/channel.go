@@ -25,11 +25,13 @@ type Watch struct {
 	Key  channel.Key
 	// VersionKey is set for ChannelResponse, and is the key of its group version.
 	VersionKey channel.Key
+	// IsShared marks the requests or the withdrawals of a shared link.
+	IsShared bool
 }
 
 func (w Watch) IsBroadcast() bool {
 	return w.Kind == ChannelSnapshot || w.Kind == ChannelGroup || w.Kind == ChannelCheck || w.Kind == ChannelFork ||
-		w.Kind == ChannelChange || w.Kind == ChannelApproval || w.Kind == ChannelResponse
+		w.Kind == ChannelChange || w.Kind == ChannelApproval || w.Kind == ChannelResponse || w.IsShared
 }
 
 func (w Watch) HasTexts() bool { return w.Kind == ChannelContact || w.Kind == ChannelGroup }

@@ -54,7 +54,9 @@ type Contact struct {
 	StateEntry, RequestEntry *OutboxEntry `cbor:"-"`
 }
 
-func (r *Contact) GetRoute() Route { return Route{RouteContact, r.SendingKey, r.BucketValue} }
+func (r *Contact) GetRoute() Route {
+	return Route{Kind: RouteContact, Key: r.SendingKey, BucketValue: r.BucketValue}
+}
 
 // ListWatches returns the channels that the contact writes.
 func (r *Contact) ListWatches() []Watch {

@@ -57,6 +57,7 @@ type Group struct {
 	EarlierFork
 	renewalRecord
 	openRequestRecord
+	sharedLinkRecord
 
 	// State is set in ConversationActive, and in ConversationLeft until the group has accepted the departure.
 	State *group.State `cbor:"-"`
@@ -131,6 +132,11 @@ func (g *Group) FindGuard(key channel.Key) channel.Guard {
 	}
 	if retained := g.FindRetainedChannel(key); retained != nil {
 		return retained.Guard
+	}
+	for _, joining := range g.ListJoinings() {
+		if joining.IsShared() && joining.ApprovalKey == key {
+			return channel.Guard{IsGuarded: true, Commitment: joining.ApprovalCommitment}
+		}
 	}
 	return channel.Guard{}
 }

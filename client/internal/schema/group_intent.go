@@ -4,6 +4,7 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/onion"
 )
 
 // IntentKind values are part of the disk format.
@@ -20,6 +21,8 @@ const (
 	IntentWelcome        IntentKind = 7
 	IntentPin            IntentKind = 8
 	IntentSetDescription IntentKind = 9
+	// IntentSetLink adds or closes a shared link.
+	IntentSetLink IntentKind = 10
 )
 
 // MaxDescriptionSize is in bytes.
@@ -32,6 +35,8 @@ type Intent struct {
 	IsAnnouncementOnly bool
 	WelcomeRoute       Route
 	ApprovalKey        channel.Key `cbor:",omitzero"`
+	// ApprovalSecret guards the channel of ApprovalKey, if the link is shared.
+	ApprovalSecret onion.GuardSecret `cbor:",omitzero"`
 	// RequestRound stored the request that an IntentAdd or an IntentWelcome answers.
 	RequestRound uint64 `cbor:",omitzero"`
 	// MissedRound is that of the first change that the member of an IntentWelcome has missed, or 0.
@@ -48,15 +53,26 @@ type Intent struct {
 	// PinEdit is that of an IntentPin, or of an IntentSetDescription, whose text is Description.
 	PinEdit     group.PinEdit `cbor:",omitzero"`
 	Description string        `cbor:",omitzero"`
+	// Link is that of an IntentSetLink.
+	Link *group.SharedLink `cbor:",omitzero"`
+	// AdmissionSeed is the first seed of the link that admits the member of an IntentAdd without approval, or zeros.
+	AdmissionSeed group.LinkSeed `cbor:",omitzero"`
+}
+
+func (i Intent) HasSameTarget(other Intent) bool {
+	return i.Kind == other.Kind && i.GetTarget() == other.GetTarget()
 }
 
 func (i Intent) EditsPins() bool { return i.Kind == IntentPin || i.Kind == IntentSetDescription }
 
-// GetTarget identifies what i changes: a member, a pinned post, the description, or with zeros any other setting.
+// GetTarget identifies what i changes: a member, a pinned post, the description, a link, or with zeros any other setting.
 func (i Intent) GetTarget() (target [32]byte) {
 	switch i.Kind {
 	case IntentPin:
 		copy(target[:], append(i.PinEdit.Pin.ID[:], byte(i.Kind)))
+	case IntentSetLink:
+		id := DeriveEpochID(i.Link.Seeds[0])
+		copy(target[:], append(id[:], byte(i.Kind)))
 	case IntentSetDescription:
 		target[0] = byte(i.Kind)
 	default:

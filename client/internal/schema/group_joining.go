@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/onion"
 )
 
 // maxJoiningCount bounds the requests to one group whose answers a member awaits.
@@ -27,9 +28,13 @@ type Joining struct {
 	IsConfirmed bool `cbor:",omitzero"`
 	// IsWithdrawn means that the member has deleted the chat since this request.
 	IsWithdrawn bool `cbor:",omitzero"`
+	// ApprovalCommitment guards the approvals of a shared link. AdminKey is then the link's key, until an admin has answered.
+	ApprovalCommitment onion.GuardCommitment `cbor:",omitzero"`
 	// AdminBucketValue is that of the link.
 	AdminBucketValue uint32 `cbor:",omitzero"`
 }
+
+func (j *Joining) IsShared() bool { return j.ApprovalCommitment != onion.GuardCommitment{} }
 
 func (j *Joining) IsCheck() bool { return j.ApprovalKey == channel.Key{} }
 

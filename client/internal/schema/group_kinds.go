@@ -12,6 +12,7 @@ const (
 	ChangeLeave               GroupChangeKind = "leave"
 	ChangeSetDescription      GroupChangeKind = "set_description"
 	ChangePin                 GroupChangeKind = "pin"
+	ChangeSetLink             GroupChangeKind = "set_link"
 )
 
 // GroupChangeState is documented as client.GroupChangeState.
@@ -27,13 +28,14 @@ const (
 type FailureCause string
 
 const (
-	CauseNotAdmin    FailureCause = "not_admin"
-	CauseOnlyAdmin   FailureCause = "only_admin"
-	CauseNotMember   FailureCause = "not_member"
-	CauseGroupFull   FailureCause = "group_full"
-	CauseWithdrawn   FailureCause = "withdrawn"
-	CauseSuspended   FailureCause = "suspended"
-	CauseTooManyPins FailureCause = "too_many_pins"
+	CauseNotAdmin     FailureCause = "not_admin"
+	CauseOnlyAdmin    FailureCause = "only_admin"
+	CauseNotMember    FailureCause = "not_member"
+	CauseGroupFull    FailureCause = "group_full"
+	CauseWithdrawn    FailureCause = "withdrawn"
+	CauseSuspended    FailureCause = "suspended"
+	CauseTooManyPins  FailureCause = "too_many_pins"
+	CauseTooManyLinks FailureCause = "too_many_links"
 )
 
 const (

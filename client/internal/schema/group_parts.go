@@ -21,6 +21,10 @@ type Announcement struct {
 	IsPairedNamePending bool `cbor:"OwesPairedName,omitzero"`
 	// HasSentProof is false if release 1 sent the newest announcement, which then had no author proof.
 	HasSentProof bool
+	// IsAnnouncementOwed means that some member lacks this member's name, and no announcement is queued.
+	IsAnnouncementOwed bool `cbor:",omitzero"`
+	// AnnouncedRound stored the newest separate announcement, and AnnouncementCount is the number of those in its series.
+	AnnouncedRound, AnnouncementCount uint64 `cbor:",omitzero"`
 }
 
 type Removal struct {

@@ -30,6 +30,8 @@ type Link struct {
 	RevokedRound uint64 `cbor:",omitzero"`
 	// Offer is set if only one member may use the link.
 	Offer *Offer `cbor:",omitempty"`
+	// Shared is set on an epoch of a group's shared link.
+	Shared *SharedEpoch `cbor:",omitzero"`
 	// IsPaused is set until ConfirmRestore. IsRevoked is set while a revoked link is still being read.
 	IsPaused, IsRevoked bool `cbor:",omitzero"`
 }
@@ -70,7 +72,9 @@ func (h LinkHeader) DeriveChannelKey() channel.Key {
 	return sha256.Sum256(append([]byte(labelLinkChannel), h.SealingKey[:]...))
 }
 
-func (h LinkHeader) GetRoute() Route { return Route{RouteRequest, h.DeriveChannelKey(), h.BucketValue} }
+func (h LinkHeader) GetRoute() Route {
+	return Route{Kind: RouteRequest, Key: h.DeriveChannelKey(), BucketValue: h.BucketValue}
+}
 
 func (h LinkHeader) SealRequest(plaintext []byte) ([]byte, error) {
 	sealed, err := payloads.SealToKey(h.SealingKey[:], labelLinkRequest, plaintext)

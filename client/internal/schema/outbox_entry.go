@@ -67,6 +67,8 @@ type OutboxEntry struct {
 	SealedRound uint64 `cbor:",omitzero"`
 	// OfferedLinkID is set on an offer.
 	OfferedLinkID ID `cbor:",omitzero"`
+	// SharedRequest is set on a request to a shared link.
+	SharedRequest *SharedRequest `cbor:",omitzero"`
 	// CopiedPin is set on the copy of a description or of a pinned post.
 	CopiedPin *group.Pin `cbor:",omitzero"`
 	// Origin is that of the sealing.

@@ -1,6 +1,9 @@
 package schema
 
-import "hushmarket.example/hush/client/internal/channel"
+import (
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/onion"
+)
 
 // RouteKind values are part of the disk format.
 type RouteKind uint8
@@ -19,6 +22,7 @@ const (
 	RouteFork         RouteKind = 35 // The fork channel of a group's version.
 	RouteAbandoned    RouteKind = 38 // The guarded channel of the posts of a version that this admin has abandoned.
 	RouteResponse     RouteKind = 50 // The channel of the reactions and votes of a group's version.
+	RouteLinkStatus   RouteKind = 40 // The channel of a shared link's statuses.
 )
 
 // Route says where an envelope goes.
@@ -27,4 +31,8 @@ type Route struct {
 	// Key is unused for RoutePost, and BucketValue for the routes of the broadcast index.
 	Key         channel.Key
 	BucketValue uint32
+	// IsBroadcast marks a request or a withdrawal to a shared link, and IsSharedAnswer the route of the answer to such a request.
+	IsBroadcast, IsSharedAnswer bool `cbor:",omitzero"`
+	// GuardSecret is that of a shared link, on the route of its status or of its approvals.
+	GuardSecret onion.GuardSecret `cbor:",omitzero"`
 }

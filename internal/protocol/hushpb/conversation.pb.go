@@ -100,6 +100,8 @@ type Payload struct {
 	IsPaired bool `protobuf:"varint,12,opt,name=is_paired,json=isPaired,proto3" json:"is_paired,omitempty"`
 	// In a paired post: the encoded franking.Content of its author's display name, or empty.
 	PairedName []byte `protobuf:"bytes,16,opt,name=paired_name,json=pairedName,proto3" json:"paired_name,omitempty"`
+	// paired_name replaces padding, and counts only for a reader who has no name for the author.
+	IsNameOptional bool `protobuf:"varint,92,opt,name=is_name_optional,json=isNameOptional,proto3" json:"is_name_optional,omitempty"`
 	// With a group name in a welcome or with is_repeated_name: the round of the post that set the name, or 0.
 	NameRound uint64 `protobuf:"varint,17,opt,name=name_round,json=nameRound,proto3" json:"name_round,omitempty"`
 	// In a text or a request: the author's clock agreed with the entry's, so sequence gives the round in which it was written.
@@ -115,6 +117,8 @@ type Payload struct {
 	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
 	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
 	PairwiseMacs [][]byte `protobuf:"bytes,15,rep,name=pairwise_macs,json=pairwiseMacs,proto3" json:"pairwise_macs,omitempty"`
+	// In the answer to a request through a shared link: the member key of the admin who answers. A snapshot_key is then masked.
+	AnsweringKey []byte `protobuf:"bytes,91,opt,name=answering_key,json=answeringKey,proto3" json:"answering_key,omitempty"`
 	// Types that are valid to be assigned to Control:
 	//
 	//	*Payload_ContactRequest
@@ -225,6 +229,13 @@ func (x *Payload) GetPairedName() []byte {
 	return nil
 }
 
+func (x *Payload) GetIsNameOptional() bool {
+	if x != nil {
+		return x.IsNameOptional
+	}
+	return false
+}
+
 func (x *Payload) GetNameRound() uint64 {
 	if x != nil {
 		return x.NameRound
@@ -277,6 +288,13 @@ func (x *Payload) GetAuthorProof() []byte {
 func (x *Payload) GetPairwiseMacs() [][]byte {
 	if x != nil {
 		return x.PairwiseMacs
+	}
+	return nil
+}
+
+func (x *Payload) GetAnsweringKey() []byte {
+	if x != nil {
+		return x.AnsweringKey
 	}
 	return nil
 }
@@ -967,7 +985,9 @@ type GroupApprovals struct {
 	// The round of each GroupWelcome.
 	Round uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// For each member: a tag (2 bytes), the snapshot key XORed with a pad (32), and the MAC of its welcome (16).
-	Entries       []byte `protobuf:"bytes,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	Entries []byte `protobuf:"bytes,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The answering_key of each welcome.
+	AnsweringKey  []byte `protobuf:"bytes,3,opt,name=answering_key,json=answeringKey,proto3" json:"answering_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1036,13 @@ func (x *GroupApprovals) GetEntries() []byte {
 	return nil
 }
 
+func (x *GroupApprovals) GetAnsweringKey() []byte {
+	if x != nil {
+		return x.AnsweringKey
+	}
+	return nil
+}
+
 // GroupSnapshot is the state of a group after a change.
 type GroupSnapshot struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -1032,7 +1059,10 @@ type GroupSnapshot struct {
 	// For each former member whom the snapshot's author knows to have been removed: 8 bytes of a hash of its member key.
 	RemovalTags []byte `protobuf:"bytes,12,opt,name=removal_tags,json=removalTags,proto3" json:"removal_tags,omitempty"`
 	// For the description and each pinned post: its author's member key (32 bytes), its ID (8), and a description flag (1).
-	Pins          []byte `protobuf:"bytes,20,opt,name=pins,proto3" json:"pins,omitempty"`
+	Pins []byte `protobuf:"bytes,20,opt,name=pins,proto3" json:"pins,omitempty"`
+	// SharedLinks, sealed for the admins. With has_stale_links, a former admin knows their seeds.
+	SealedLinks   []byte `protobuf:"bytes,21,opt,name=sealed_links,json=sealedLinks,proto3" json:"sealed_links,omitempty"`
+	HasStaleLinks bool   `protobuf:"varint,22,opt,name=has_stale_links,json=hasStaleLinks,proto3" json:"has_stale_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1153,143 @@ func (x *GroupSnapshot) GetPins() []byte {
 	return nil
 }
 
+func (x *GroupSnapshot) GetSealedLinks() []byte {
+	if x != nil {
+		return x.SealedLinks
+	}
+	return nil
+}
+
+func (x *GroupSnapshot) GetHasStaleLinks() bool {
+	if x != nil {
+		return x.HasStaleLinks
+	}
+	return false
+}
+
+// SharedLinks holds the links whose requests every admin of a group reads.
+type SharedLinks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Links         []*SharedLink          `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedLinks) Reset() {
+	*x = SharedLinks{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedLinks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedLinks) ProtoMessage() {}
+
+func (x *SharedLinks) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedLinks.ProtoReflect.Descriptor instead.
+func (*SharedLinks) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SharedLinks) GetLinks() []*SharedLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+// SharedLink is a group.SharedLink.
+type SharedLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 bytes for each epoch.
+	Seeds          []byte `protobuf:"bytes,1,opt,name=seeds,proto3" json:"seeds,omitempty"`
+	CreatedRound   uint64 `protobuf:"varint,2,opt,name=created_round,json=createdRound,proto3" json:"created_round,omitempty"`
+	AdmissionLimit uint32 `protobuf:"varint,3,opt,name=admission_limit,json=admissionLimit,proto3" json:"admission_limit,omitempty"`
+	AdmittedCount  uint32 `protobuf:"varint,4,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
+	IsClosed       bool   `protobuf:"varint,5,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SharedLink) Reset() {
+	*x = SharedLink{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedLink) ProtoMessage() {}
+
+func (x *SharedLink) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedLink.ProtoReflect.Descriptor instead.
+func (*SharedLink) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SharedLink) GetSeeds() []byte {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *SharedLink) GetCreatedRound() uint64 {
+	if x != nil {
+		return x.CreatedRound
+	}
+	return 0
+}
+
+func (x *SharedLink) GetAdmissionLimit() uint32 {
+	if x != nil {
+		return x.AdmissionLimit
+	}
+	return 0
+}
+
+func (x *SharedLink) GetAdmittedCount() uint32 {
+	if x != nil {
+		return x.AdmittedCount
+	}
+	return 0
+}
+
+func (x *SharedLink) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
 // Subgroup is a key pair that 16 to 32 consecutive members of a roster share.
 type Subgroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1139,7 +1306,7 @@ type Subgroup struct {
 
 func (x *Subgroup) Reset() {
 	*x = Subgroup{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1318,7 @@ func (x *Subgroup) String() string {
 func (*Subgroup) ProtoMessage() {}
 
 func (x *Subgroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1331,7 @@ func (x *Subgroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subgroup.ProtoReflect.Descriptor instead.
 func (*Subgroup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Subgroup) GetPublicKey() []byte {
@@ -1215,14 +1382,17 @@ type GroupChange struct {
 	// Set only if every admin has left, and the first remaining member promotes itself: the signed departure of each removed member.
 	Departures [][]byte `protobuf:"bytes,13,rep,name=departures,proto3" json:"departures,omitempty"`
 	// If present, replaces the pins of base_version. It is encoded as in GroupSnapshot.
-	Pins          []byte `protobuf:"bytes,20,opt,name=pins,proto3,oneof" json:"pins,omitempty"`
+	Pins []byte `protobuf:"bytes,20,opt,name=pins,proto3,oneof" json:"pins,omitempty"`
+	// As in GroupSnapshot. If it is empty, the links stay unless the admins change. With rotates_links, each has a new epoch.
+	SealedLinks   []byte `protobuf:"bytes,21,opt,name=sealed_links,json=sealedLinks,proto3" json:"sealed_links,omitempty"`
+	RotatesLinks  bool   `protobuf:"varint,22,opt,name=rotates_links,json=rotatesLinks,proto3" json:"rotates_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1404,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1417,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -1327,11 +1497,25 @@ func (x *GroupChange) GetPins() []byte {
 	return nil
 }
 
+func (x *GroupChange) GetSealedLinks() []byte {
+	if x != nil {
+		return x.SealedLinks
+	}
+	return nil
+}
+
+func (x *GroupChange) GetRotatesLinks() bool {
+	if x != nil {
+		return x.RotatesLinks
+	}
+	return false
+}
+
 var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xaa\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xf9\n" +
 	"\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12)\n" +
@@ -1342,7 +1526,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\breply_to\x18\x04 \x01(\fR\areplyTo\x12\x1b\n" +
 	"\tis_paired\x18\f \x01(\bR\bisPaired\x12\x1f\n" +
 	"\vpaired_name\x18\x10 \x01(\fR\n" +
-	"pairedName\x12\x1d\n" +
+	"pairedName\x12(\n" +
+	"\x10is_name_optional\x18\\ \x01(\bR\x0eisNameOptional\x12\x1d\n" +
 	"\n" +
 	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x19\n" +
 	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12\x1d\n" +
@@ -1352,7 +1537,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\ttarget_id\x18Q \x01(\fR\btargetId\x12\x16\n" +
 	"\x06option\x18R \x01(\rR\x06option\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
-	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
+	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12#\n" +
+	"\ranswering_key\x18[ \x01(\fR\fansweringKey\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
 	"\rtimer_seconds\x18\x06 \x01(\rH\x00R\ftimerSeconds\x12<\n" +
 	"\rgroup_request\x18\a \x01(\v2\x15.hush.v1.GroupRequestH\x00R\fgroupRequest\x12<\n" +
@@ -1414,10 +1600,11 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12%\n" +
 	"\x0eskips_versions\x18\x03 \x01(\bR\rskipsVersions\x12!\n" +
 	"\fmissed_round\x18\x04 \x01(\x04R\vmissedRound\x12%\n" +
-	"\x0eaddition_round\x18\x05 \x01(\x04R\radditionRound\"@\n" +
+	"\x0eaddition_round\x18\x05 \x01(\x04R\radditionRound\"e\n" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\fR\aentries\"\x83\x02\n" +
+	"\aentries\x18\x02 \x01(\fR\aentries\x12#\n" +
+	"\ranswering_key\x18\x03 \x01(\fR\fansweringKey\"\xce\x02\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
@@ -1427,14 +1614,25 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	" \x01(\fR\x05guard\x12/\n" +
 	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\x12!\n" +
 	"\fremoval_tags\x18\f \x01(\fR\vremovalTags\x12\x12\n" +
-	"\x04pins\x18\x14 \x01(\fR\x04pins\"\x98\x01\n" +
+	"\x04pins\x18\x14 \x01(\fR\x04pins\x12!\n" +
+	"\fsealed_links\x18\x15 \x01(\fR\vsealedLinks\x12&\n" +
+	"\x0fhas_stale_links\x18\x16 \x01(\bR\rhasStaleLinks\"8\n" +
+	"\vSharedLinks\x12)\n" +
+	"\x05links\x18\x01 \x03(\v2\x13.hush.v1.SharedLinkR\x05links\"\xb4\x01\n" +
+	"\n" +
+	"SharedLink\x12\x14\n" +
+	"\x05seeds\x18\x01 \x01(\fR\x05seeds\x12#\n" +
+	"\rcreated_round\x18\x02 \x01(\x04R\fcreatedRound\x12'\n" +
+	"\x0fadmission_limit\x18\x03 \x01(\rR\x0eadmissionLimit\x12%\n" +
+	"\x0eadmitted_count\x18\x04 \x01(\rR\radmittedCount\x12\x1b\n" +
+	"\tis_closed\x18\x05 \x01(\bR\bisClosed\"\x98\x01\n" +
 	"\bSubgroup\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12#\n" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\x9a\x03\n" +
+	"creatorKey\"\xe2\x03\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1449,7 +1647,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\r \x03(\fR\n" +
 	"departures\x12\x17\n" +
-	"\x04pins\x18\x14 \x01(\fH\x00R\x04pins\x88\x01\x01B\a\n" +
+	"\x04pins\x18\x14 \x01(\fH\x00R\x04pins\x88\x01\x01\x12!\n" +
+	"\fsealed_links\x18\x15 \x01(\fR\vsealedLinks\x12#\n" +
+	"\rrotates_links\x18\x16 \x01(\bR\frotatesLinksB\a\n" +
 	"\x05_pins*\x99\x01\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
@@ -1471,7 +1671,7 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
 	(*Payload)(nil),        // 1: hush.v1.Payload
@@ -1482,24 +1682,27 @@ var file_hush_v1_conversation_proto_goTypes = []any{
 	(*GroupWelcome)(nil),   // 6: hush.v1.GroupWelcome
 	(*GroupApprovals)(nil), // 7: hush.v1.GroupApprovals
 	(*GroupSnapshot)(nil),  // 8: hush.v1.GroupSnapshot
-	(*Subgroup)(nil),       // 9: hush.v1.Subgroup
-	(*GroupChange)(nil),    // 10: hush.v1.GroupChange
+	(*SharedLinks)(nil),    // 9: hush.v1.SharedLinks
+	(*SharedLink)(nil),     // 10: hush.v1.SharedLink
+	(*Subgroup)(nil),       // 11: hush.v1.Subgroup
+	(*GroupChange)(nil),    // 12: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
 	3,  // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
 	5,  // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
 	6,  // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	10, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	12, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
 	4,  // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
 	0,  // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
 	2,  // 6: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
-	9,  // 7: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
-	9,  // 8: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 7: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
+	10, // 8: hush.v1.SharedLinks.links:type_name -> hush.v1.SharedLink
+	11, // 9: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -1526,14 +1729,14 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_MissedPosts)(nil),
 		(*Payload_PinId)(nil),
 	}
-	file_hush_v1_conversation_proto_msgTypes[9].OneofWrappers = []any{}
+	file_hush_v1_conversation_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,7 +103,7 @@ func (a *Applier) importMembership(groupID schema.ID, start membershipStart) {
 		if !slices.ContainsFunc(g.ListJoinings(), func(own *schema.Joining) bool { return own.WelcomeKey == logged.WelcomeKey }) {
 			g.SetJoinings(append(g.ListJoinings(), logged))
 			a.readers.AddConversation(conversation)
-			a.readers.ProbeChannel(a.readers.FindReader(groupID, logged.GetWatch().Key), start.Round, a.Clock.IndexRound)
+			a.readers.ProbeAnswers(conversation, logged, start.Round, a.Clock.IndexRound)
 			if logged.IsWithdrawn { // The other copy may have stopped before it wrote that.
 				a.outbox.SendWithdrawal(conversation, logged)
 			}

@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -21,7 +22,7 @@ import (
 // key belongs to its member key. On every channel, that precedes the posts that a reader needs it for.
 // A text that is written while an announcement is due carries it, and so needs no second record.
 
-// MaxEagerGroupSize is the largest group whose members announce their names without having posted.
+// MaxEagerGroupSize is the largest group whose members announce their names after each addition. See also backoff.go.
 const MaxEagerGroupSize = 16
 
 // Announcer tells groups this member's name and author proof.
@@ -37,11 +38,11 @@ type Announcer struct {
 // sender binding. In a large group the name waits for a post, or each join would cost a read per member.
 func (a *Announcer) InvalidateAnnouncement(conversation *schema.Conversation) {
 	g := conversation.Group
-	g.NextAnnouncementRound, g.AwaitsAnnouncement = 0, true
+	g.NextAnnouncementRound, g.AwaitsAnnouncement, g.IsAnnouncementOwed = 0, true, true
 	a.WithdrawAnnouncements(conversation)
 	a.DB.SaveRecord(conversation)
 	if g.State != nil && (g.IsRenamePending && conversation.State == schema.ConversationActive || a.IsEagerAnnouncer(conversation) ||
-		a.outbox.HasEntry(conversation, schema.RoutePost)) {
+		a.isDelayedAnnouncementDue(conversation) || a.outbox.HasEntry(conversation, schema.RoutePost)) {
 		a.AnnounceName(conversation)
 	}
 }
@@ -78,12 +79,14 @@ func (a *Announcer) AnnounceName(conversation *schema.Conversation) {
 
 // scheduleAnnouncement follows an announcement.
 func (a *Announcer) scheduleAnnouncement(g *schema.Group) {
+	g.IsAnnouncementOwed = false
 	g.NextAnnouncementRound, g.HasSentProof = a.Clock.GetCurrentRound()+a.Network.CountRounds(directory.MessageLifetime/2), true
 }
 
 // AttachAnnouncement adds this member's name and proof to the payload of a text if they are due, and reports whether it did.
 // Each text carries them until one is delivered, so none waits for another, and any can be cancelled.
-func (a *Announcer) AttachAnnouncement(conversation *schema.Conversation, payload *hushpb.Payload) bool {
+// mayAddName allows the optional name. The profile log must then have no newer one.
+func (a *Announcer) AttachAnnouncement(conversation *schema.Conversation, payload *hushpb.Payload, mayAddName bool) bool {
 	g := conversation.Group
 	recordCount := a.countPostRecords(payload)
 	payload.AuthorProof = authentication.ProveAuthor(&a.Profile, conversation)
@@ -91,7 +94,15 @@ func (a *Announcer) AttachAnnouncement(conversation *schema.Conversation, payloa
 		payload.PairedName = a.Profile.NewNamePayload().Content
 		return true
 	}
-	// The proof replaces padding in any other text, for a reader who has the announcement in its backlog.
+	// The proof, and then the name, replace padding in any other text, for a reader who has the announcement in its backlog.
+	// A text that is written offline gets no name, because a rename would then have to seal it again.
+	if mayAddName && !a.Profile.IsNameHeld() && a.Connection.Status.State == session.StateOnline {
+		payload.PairedName, payload.IsNameOptional = a.Profile.NewNamePayload().Content, true
+		if a.countPostRecords(payload) == recordCount {
+			return false
+		}
+		payload.PairedName, payload.IsNameOptional = nil, false
+	}
 	if a.countPostRecords(payload) > recordCount {
 		payload.AuthorProof = nil
 	}
@@ -126,6 +137,8 @@ func (a *Announcer) ReconcileAnnouncement(conversation *schema.Conversation) {
 	switch g := conversation.Group; {
 	case !g.HasSentProof && g.NextAnnouncementRound != 0:
 		a.InvalidateAnnouncement(conversation)
+	case g.IsAnnouncementOwed && a.isDelayedAnnouncementDue(conversation):
+		a.AnnounceName(conversation)
 	case !g.AwaitsAnnouncement || a.outbox.HasEntry(conversation, schema.RouteAnnouncement):
 	case g.NextAnnouncementRound != 0:
 		g.AwaitsAnnouncement = false

@@ -82,21 +82,41 @@ func (w *Welcomer) sendVersion(
 ) {
 	snapshot := w.authors.EncodeSnapshot(conversation, version.State)
 	key := group.DeriveSnapshotKey(snapshot)
-	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: version.Round}
 	// The members of the approvals then read the snapshot while it is written.
-	w.sendApprovals(conversation, slices.DeleteFunc(slices.Clone(intents), skipsVersions), welcome)
+	isWelcomed := w.sendApprovals(conversation, slices.DeleteFunc(slices.Clone(intents), skipsVersions), key, version.Round)
 	w.outbox.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteSnapshot, Key: key}, snapshot, nil)
 	for _, added := range intents {
-		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.Profile.NewAnnouncementPayload())
-		own := &hushpb.GroupWelcome{
-			SnapshotKey: key[:], Round: version.Round, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound,
+		if isWelcomed[added.WelcomeRoute.Key] {
+			continue
 		}
+		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.Profile.NewAnnouncementPayload())
+		if added.WelcomeRoute.IsSharedAnswer { // A former admin may read the channel, so the names go to the group's.
+			payload = new(hushpb.Payload)
+		}
+		own := w.buildWelcome(added, key, version.Round)
+		own.SkipsVersions, own.MissedRound = skipsVersions(added), added.MissedRound
 		if added.MissedRound != 0 {
 			own.AdditionRound = w.findNewestAdditionRound(conversation)
 		}
 		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: own}
 		w.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)
 	}
+}
+
+func (w *Welcomer) buildWelcome(added schema.Intent, snapshotKey channel.Key, round uint64) *hushpb.GroupWelcome {
+	welcome := &hushpb.GroupWelcome{SnapshotKey: snapshotKey[:], Round: round}
+	if added.WelcomeRoute.IsSharedAnswer {
+		authentication.MaskSnapshotKey(&w.Profile, welcome, added.Member.MemberKey, added.WelcomeRoute.Key)
+	}
+	return welcome
+}
+
+// getAnsweringKey returns nil unless the requester lacks this admin's member key.
+func (w *Welcomer) getAnsweringKey(destination schema.Route) []byte {
+	if destination.IsSharedAnswer {
+		return w.Profile.MemberKey[:]
+	}
+	return nil
 }
 
 // findNewestAdditionRound returns a round after which the group has gained no member, or 0 if the history shows no addition.
@@ -109,6 +129,7 @@ func (w *Welcomer) findNewestAdditionRound(conversation *schema.Conversation) ui
 }
 
 func (w *Welcomer) sendAnswer(conversation *schema.Conversation, memberKey [32]byte, destination schema.Route, payload *hushpb.Payload) {
+	payload.AnsweringKey = w.getAnsweringKey(destination)
 	w.outbox.EnqueueEnvelope(conversation, destination,
 		authentication.AppendWelcomeMAC(&w.Profile, w.composer.EncodePayload(conversation, payload), memberKey, destination.Key), payload)
 	w.DB.SaveRecord(conversation)
@@ -124,10 +145,11 @@ func (w *Welcomer) SendRefusal(
 	}
 }
 
-// ReturnRequests tells the unanswered requesters that this member is no longer an admin.
+// ReturnRequests tells the unanswered requesters that this member is no longer an admin. Other admins answer those of a shared link.
 func (w *Welcomer) ReturnRequests(conversation *schema.Conversation) {
 	for _, request := range w.requests.TakeRequests(conversation.ID) {
-		if message := w.messages.FindMessage(request.MessageID); message != nil && !w.Profile.IsBlocked(message.Author) {
+		if message := w.messages.FindMessage(request.MessageID); message != nil && !w.Profile.IsBlocked(message.Author) &&
+			!request.WelcomeRoute.IsSharedAnswer {
 			w.SendRefusal(conversation, message.Author, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 			w.timeline.InsertEvent(conversation, w.Clock.GetCurrentRound(), schema.HistoryEvent{
 				Kind: schema.HistoryRequestReturned, Subject: w.authors.DescribeMember(conversation, message.Author),

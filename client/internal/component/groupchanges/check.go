@@ -78,6 +78,7 @@ func (c *Checks) RecoverGroups(lost schema.RoundRange) {
 			c.changes.retransmitter.InvalidateRenewals(conversation, max(lost.FirstRound, 1)-1)
 			c.announcer.InvalidateAnnouncement(conversation)
 			c.changes.pins.InvalidateCopies(conversation)
+			g.StatusID = schema.ID{}
 			if c.Profile.IsAdmin(conversation) && !g.ProposalID.IsZero() {
 				c.composer.SendChangeMarker(conversation)
 			}
@@ -159,11 +160,12 @@ func (c *Checks) MaintainGroups() {
 		c.intents.RepeatOldChangeMarker(conversation)
 		c.changes.retransmitRenewals(conversation)
 		c.intents.ReconcilePins(conversation)
+		c.intents.SendLinkStatuses(conversation)
 		c.announcer.ReconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
 		c.reconcileConfirmation(conversation)
 		if g := conversation.Group; len(g.Intents) > 0 || c.intents.LacksDeparture(conversation) || c.intents.NeedsSuccession(conversation) ||
-			((len(g.Departed) > 0 || !g.Reproposal.IsEmpty()) && g.ProposalID.IsZero() || !g.State.IsGuarded()) && c.Profile.IsAdmin(conversation) {
+			((len(g.Departed) > 0 || !g.Reproposal.IsEmpty()) && g.ProposalID.IsZero() || g.State.NeedsChange()) && c.Profile.IsAdmin(conversation) {
 			c.intents.ReconcileGroup(conversation)
 		}
 	}

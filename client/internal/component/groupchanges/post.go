@@ -228,7 +228,7 @@ func (p *Posts) applyGroupContent(conversation *schema.Conversation, post receiv
 	if post.author.MemberKey == conversation.Group.WelcomerKey { // A late welcome or snapshot counts only against the member who wrote it.
 		post.AnnouncementRound = max(post.AnnouncementRound, conversation.OpenedRound, conversation.Group.WelcomeRound)
 	}
-	switch message := p.verifier.VerifyContent(post.ReceivedEnvelope, post.payload, post.author.MemberKey); {
+	switch message := p.verifyPost(conversation, post); {
 	case message == nil:
 		if round := post.CompletionRound; round < p.Clock.GetFirstTimelyRound(post.AnnouncementRound) && payloads.IsTextPayload(post.payload) {
 			p.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapLateWelcome, FirstRound: round, LastRound: round})
@@ -267,7 +267,7 @@ func (p *Posts) applyText(conversation *schema.Conversation, message *schema.Mes
 
 // deferBlockedName takes an authenticated post that a block hides.
 func (p *Posts) deferBlockedName(conversation *schema.Conversation, post receivedPost) bool {
-	message := p.verifier.VerifyContent(post.ReceivedEnvelope, post.payload, post.author.MemberKey)
+	message := p.verifyPost(conversation, post)
 	switch {
 	case message == nil:
 	case post.payload.GetPinId() != nil:
@@ -306,4 +306,13 @@ func (p *Posts) applyPinCopy(conversation *schema.Conversation, post receivedPos
 	if isCopy && (slices.Contains(post.state.Pins, pin) || slices.Contains(conversation.Group.State.Pins, pin)) {
 		p.changes.pins.ReceiveCopy(conversation, pin, copied)
 	}
+}
+
+// verifyPost omits an optional name unless this member has none for its author.
+func (p *Posts) verifyPost(conversation *schema.Conversation, post receivedPost) *schema.Message {
+	message := p.verifier.VerifyContent(post.ReceivedEnvelope, post.payload, post.author.MemberKey)
+	if message != nil && post.payload.IsNameOptional && p.authors.LoadAuthor(conversation.ID, message.Author).Name != "" {
+		message.PairedName = nil
+	}
+	return message
 }

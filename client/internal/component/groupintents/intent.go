@@ -47,9 +47,7 @@ type Intents struct {
 // AddIntent replaces any intent or outcome of the same kind and target.
 func (gi *Intents) AddIntent(conversation *schema.Conversation, added schema.Intent) {
 	g := conversation.Group
-	g.Intents = append(slices.DeleteFunc(g.Intents, func(i schema.Intent) bool {
-		return i.Kind == added.Kind && i.GetTarget() == added.GetTarget()
-	}), added)
+	g.Intents = append(slices.DeleteFunc(g.Intents, added.HasSameTarget), added)
 	gi.DB.Delete(buildOutcomeKey(added, conversation))
 	gi.conversations.SaveConversation(conversation)
 	gi.ReplaceProposal(conversation)
@@ -80,10 +78,14 @@ func (gi *Intents) ReconcileGroup(conversation *schema.Conversation) {
 		if gi.NeedsSuccession(conversation) {
 			gi.proposeSuccession(conversation)
 		}
-	} else if g.ProposalID.IsZero() {
-		gi.sendGroupName(conversation)
-		gi.sendRepeatedWelcomes(conversation)
-		gi.proposeChange(conversation)
+	} else {
+		gi.reconcileEpochs(conversation)
+		gi.SendLinkStatuses(conversation)
+		if g.ProposalID.IsZero() {
+			gi.sendGroupName(conversation)
+			gi.sendRepeatedWelcomes(conversation)
+			gi.proposeChange(conversation)
+		}
 	}
 	gi.ReconcilePins(conversation)
 	gi.announcer.ReconcileAnnouncement(conversation)
@@ -130,10 +132,10 @@ func (gi *Intents) RepeatOldChangeMarker(conversation *schema.Conversation) {
 }
 
 // proposeChange sends one change for the departures, the discarded changes, and as many intents as can go together.
-// A version without a guard gets a change in any case.
+// A version without a guard, or with stale links, gets a change in any case.
 func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 	g := conversation.Group
-	if len(g.Intents)+len(g.Departed) == 0 && g.Reproposal.IsEmpty() && g.State.IsGuarded() {
+	if len(g.Intents)+len(g.Departed) == 0 && g.Reproposal.IsEmpty() && !g.State.NeedsChange() {
 		return
 	}
 	if _, ok := g.State.UnwrapSecret(gi.Profile.MemberKey, g.AuthorSeed); !ok && g.State.IsGuarded() {
@@ -166,7 +168,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		i.IsProposed = !isTargeted[i.GetTarget()] &&
 			(!gi.Profile.IsOwnDemotion(*i) || len(g.Intents) == 1 && gi.groupOrder.HasRemainingAdmin(conversation))
 		switch {
-		case !i.IsProposed, i.EditsPins():
+		case !i.IsProposed, i.EditsPins(), i.Kind == schema.IntentSetLink:
 		case i.Kind == schema.IntentSetAnnouncementOnly:
 			isAnnouncementOnly = i.IsAnnouncementOnly
 		case i.Kind == schema.IntentSetAdmin:
@@ -191,7 +193,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 			isTargeted[i.GetTarget()] = true
 		}
 	}
-	if len(isTargeted) == 0 && reproposal.IsEmpty() && g.State.IsGuarded() {
+	if len(isTargeted) == 0 && reproposal.IsEmpty() && !g.State.NeedsChange() {
 		return
 	}
 	change, err := g.State.BuildChange(updated, removedKeys, isAnnouncementOnly)
@@ -200,6 +202,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		return
 	}
 	change.Pins = proposePins(g, reproposal.PinEdits)
+	gi.proposeLinks(g, change)
 	gi.composer.SendChangeMarker(conversation)
 	g.MarkerRound = gi.Clock.GetCurrentRound()
 	g.ProposalID = gi.composer.SendVersionPayload(conversation, schema.RouteChange,
@@ -231,6 +234,7 @@ func (gi *Intents) failImpossibleIntents(conversation *schema.Conversation) {
 		return g.HasMember(i.Member.MemberKey) && !slices.Contains(g.Departed, i.Member.MemberKey)
 	}
 	gi.failExcessPins(conversation)
+	gi.failExcessLinkIntents(conversation)
 	gi.outcomes.FinishIntents(conversation, schema.CauseNotMember, func(i schema.Intent) bool {
 		return i.Kind == schema.IntentSetAdmin && !isMember(i)
 	})
@@ -248,6 +252,9 @@ func (gi *Intents) HandleFinishedEntry(entry *schema.OutboxEntry, state schema.M
 	if conversation := gi.conversations.ByID[entry.ConversationID]; conversation.Group != nil {
 		if entry.IsAnnouncement && state == schema.MessageDelivered {
 			gi.announcer.RecordAnnouncement(conversation)
+		}
+		if entry.Route.Kind == schema.RouteAnnouncement && state == schema.MessageDelivered {
+			gi.announcer.CountAnnouncement(conversation, entry.GetCompletionRound())
 		}
 		if g := conversation.Group; entry.Route.Kind == schema.RouteChangeMarker && g.MarkerRound != 0 {
 			g.MarkerRound = entry.GetCompletionRound()

@@ -47,8 +47,7 @@ func (v *Versions) ReadOpenRequests(conversation *schema.Conversation, previous 
 	}))
 	v.ResumeMembership(conversation)
 	for _, joining := range g.ListJoinings() {
-		r := v.readers.FindReader(conversation.ID, joining.GetWatch().Key)
-		v.readers.ProbeChannel(r, g.LastVersionRound, max(v.Clock.IndexRound, v.Clock.BroadcastRound))
+		v.readers.ProbeAnswers(conversation, joining, g.LastVersionRound, max(v.Clock.IndexRound, v.Clock.BroadcastRound))
 	}
 }
 

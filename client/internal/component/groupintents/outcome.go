@@ -21,6 +21,7 @@ var changeKinds = map[schema.IntentKind]schema.GroupChangeKind{
 	schema.IntentAdd: schema.ChangeAdd, schema.IntentRemove: schema.ChangeRemove, schema.IntentSetAdmin: schema.ChangeSetAdmin,
 	schema.IntentSetAnnouncementOnly: schema.ChangeSetAnnouncementOnly, schema.IntentRename: schema.ChangeRename,
 	schema.IntentLeave: schema.ChangeLeave, schema.IntentPin: schema.ChangePin, schema.IntentSetDescription: schema.ChangeSetDescription,
+	schema.IntentSetLink: schema.ChangeSetLink,
 }
 
 func describeChange(i schema.Intent) schema.GroupChange {
@@ -33,6 +34,9 @@ func describeChange(i schema.Intent) schema.GroupChange {
 	}
 	if i.Kind == schema.IntentPin {
 		change.MessageID, change.IsEnabled = schema.ID(i.PinEdit.Pin.ID).String(), i.PinEdit.IsPinned
+	}
+	if i.Kind == schema.IntentSetLink {
+		change.IsEnabled = !i.Link.IsClosed
 	}
 	return change
 }
@@ -88,7 +92,8 @@ func (o *Outcomes) RecordOutcome(conversation *schema.Conversation, i schema.Int
 		}
 		o.timeline.InsertEvent(conversation, o.Clock.GetCurrentRound(), event)
 		o.notices.AddNotice(schema.NoticeChangeFailed, conversation.ID, change.Time)
-		if i.Kind == schema.IntentAdd {
+		isLeftToOthers := i.WelcomeRoute.IsSharedAnswer && (cause == schema.CauseNotAdmin || cause == schema.CauseSuspended)
+		if i.Kind == schema.IntentAdd && !isLeftToOthers {
 			o.welcomer.SendRefusal(conversation, i.Member.MemberKey, i.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 		}
 	}

@@ -36,20 +36,24 @@ func (gi *Intents) SendChecks(conversation *schema.Conversation) {
 	random.Shuffle(admins)
 	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
 		header := schema.LinkHeader{MemberKey: admin.MemberKey, SealingKey: deniable.ConvertPublicKey(admin.AuthorKey)}
-		destination := schema.Route{Kind: schema.RouteCheck, Key: header.DeriveChannelKey()}
 		// It fails only for a key of small order, which no roster has.
-		_ = gi.SendGroupRequest(conversation, conversation.Group, header, destination, new(hushpb.Payload))
+		_ = gi.SendGroupRequest(conversation, conversation.Group, schema.GroupLink{Header: header}, schema.RouteCheck, new(hushpb.Payload))
 	}
 }
 
 const labelWelcomeKey = "hush/v1/group/welcome-key\x00"
 
-// SendGroupRequest queues payload as a request to the owner of header, and adds it to g. It changes nothing if it fails.
+// SendGroupRequest queues payload as a request to the owner of link, and adds it to g. It changes nothing if it fails.
 func (gi *Intents) SendGroupRequest(
-	conversation *schema.Conversation, g *schema.Group, header schema.LinkHeader, destination schema.Route, payload *hushpb.Payload,
+	conversation *schema.Conversation, g *schema.Group, link schema.GroupLink, kind schema.RouteKind, payload *hushpb.Payload,
 ) error {
+	header, destination := link.Header, link.Header.GetRoute()
+	destination.Kind = kind
 	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
 	joining := &schema.Joining{AdminKey: header.MemberKey, AdminBucketValue: header.BucketValue}
+	if link.Root != nil {
+		joining.ApprovalCommitment, destination.IsBroadcast = link.Root.Commitment, true
+	}
 	joining.WelcomeKey = symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:], g.SettingKeySuffix)
 	joining.RequestRound = gi.Network.RoundAt(gi.Clock.GetNetworkTime())
 	if destination.Kind == schema.RouteRequest { // Each request has its own answer, and its own withdrawal.
@@ -83,7 +87,10 @@ func (gi *Intents) SendGroupRequest(
 	g.SetJoinings(append(slices.Clone(earlier), joining))
 	dropped := slices.DeleteFunc(earlier, func(other *schema.Joining) bool { return slices.Contains(g.ListJoinings(), other) })
 	gi.outbox.SendWithdrawals(conversation, dropped) // Their answers are no longer read.
-	gi.outbox.EnqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
+	entry := gi.outbox.EnqueueEnvelope(conversation, destination, envelope, payload)
+	if entry.SealingKey = header.SealingKey[:]; link.Root != nil {
+		entry.SharedRequest = &schema.SharedRequest{Link: link, WelcomeKey: joining.WelcomeKey}
+	}
 	if destination.Kind == schema.RouteRequest && conversation.Group == g {
 		gi.conversations.SaveConversation(conversation)
 		gi.readers.UpdateReaders(conversation)
@@ -134,7 +141,7 @@ func (v *Versions) SweepAuthorSeed(conversation *schema.Conversation) {
 // SweepWithdrawalKeys stops reading the withdrawals of the links that have no unanswered request or pending addition.
 func (v *Versions) SweepWithdrawalKeys(conversation *schema.Conversation) {
 	g, isNeeded := conversation.Group, map[channel.Key]bool{}
-	if len(g.WithdrawalKeys) == 0 {
+	if len(g.WithdrawalKeys)+len(g.SharedWithdrawalKeys) == 0 {
 		return
 	}
 	for _, request := range database.ListValues[requests.RequestRecord](&v.DB, schema.TableRequests.BuildKey(conversation.ID[:])) {
@@ -143,7 +150,9 @@ func (v *Versions) SweepWithdrawalKeys(conversation *schema.Conversation) {
 	for _, i := range g.Intents {
 		isNeeded[outbox.DeriveWithdrawalKey(i.ApprovalKey)] = true
 	}
-	g.WithdrawalKeys = slices.DeleteFunc(g.WithdrawalKeys, func(key channel.Key) bool { return !isNeeded[key] })
+	isUnused := func(key channel.Key) bool { return !isNeeded[key] }
+	g.WithdrawalKeys = slices.DeleteFunc(g.WithdrawalKeys, isUnused)
+	g.SharedWithdrawalKeys = slices.DeleteFunc(g.SharedWithdrawalKeys, isUnused)
 	v.DB.SaveRecord(conversation)
 	v.readers.UpdateReaders(conversation)
 }

@@ -61,6 +61,7 @@ func (v *Versions) AddGroup(id schema.ID, name string, authorSeed [32]byte, stat
 func (v *Versions) SetGroupState(conversation *schema.Conversation, state *group.State, round uint64) {
 	grouphistory.EraseHistory(v.Environment, conversation)
 	grouphistory.StoreRoot(v.Environment, conversation, state, round)
+	conversation.Group.AdminRound = round
 	v.MoveToVersion(conversation, state, round)
 	v.pins.InvalidateCopies(conversation)
 	v.forks.UpdateRetainedChannels(conversation, nil)
@@ -74,6 +75,9 @@ func (v *Versions) MoveToVersion(conversation *schema.Conversation, state *group
 		return g.State == nil && (joining.HasWelcome() && joining.Round <= round ||
 			joining.RequestRound+v.Network.CountRoundsCeil(schema.MaxGroupLag) < round)
 	}))
+	if self, _ := state.FindMember(v.Profile.MemberKey); g.State == nil || g.State.FindRole(self) != group.RoleAdmin {
+		g.AdminRound = round
+	}
 	g.State, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
 	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = schema.ID{}, nil, nil, nil
 	g.DepartureRound, g.MarkerRound, g.IsChangeExpected, g.PreviousKeyID = 0, 0, false, schema.ID{}
@@ -201,7 +205,7 @@ func (v *Versions) stopWriting(conversation *schema.Conversation) {
 	v.dropAdminState(conversation)
 	for _, entry := range v.outbox.ListEntries(conversation) {
 		if kind := entry.Route.Kind; kind != schema.RouteWelcome && kind != schema.RouteSnapshot && kind != schema.RouteFork &&
-			kind != schema.RouteAbandoned {
+			kind != schema.RouteAbandoned && kind != schema.RouteLinkStatus {
 			v.outbox.AbandonEntry(entry, schema.MessageFailed)
 		}
 	}
@@ -241,6 +245,7 @@ func (v *Versions) dropAdminState(conversation *schema.Conversation) {
 }
 
 // ReleaseGroupLinks revokes the links to groups that this member no longer administers, once their earlier requests are read.
+// It only erases a shared link, whose requests the other admins answer.
 func (v *Versions) ReleaseGroupLinks() {
 	for _, link := range schema.ScanByID(v.links.ByID) {
 		conversation := v.conversations.ByID[link.GroupID]
@@ -248,7 +253,7 @@ func (v *Versions) ReleaseGroupLinks() {
 			continue
 		}
 		r := v.readers.FindLinkReader(link)
-		if conversation == nil || v.readPolicy.IsPaused(r) ||
+		if conversation == nil || link.Shared != nil || v.readPolicy.IsPaused(r) ||
 			v.Clock.IndexRound >= conversation.Group.VersionRound && !r.HasPendingRecord(conversation.Group.VersionRound) {
 			v.links.RevokeLink(link)
 		}

@@ -28,7 +28,6 @@ import (
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 // Joining takes four envelopes: the request on the link's channel, the admin's change on the group's
@@ -61,8 +60,8 @@ type Joins struct {
 }
 
 func (j *Joins) JoinGroup(link, localName, note string) (*schema.Conversation, error) {
-	var groupID schema.ID
-	header, linkErr := j.links.ParseLink(textcode.GroupLink, link, &groupID)
+	parsed, linkErr := j.links.ParseGroupLink(link)
+	groupID, header := parsed.GroupID, parsed.Header
 	localName, nameErr := j.conversations.NormalizeLocalName(localName, groupID)
 	payload, payloadErr := j.composer.NewRequestPayload(note)
 	if err := cmp.Or(linkErr, nameErr, payloadErr); err != nil {
@@ -82,7 +81,7 @@ func (j *Joins) JoinGroup(link, localName, note string) (*schema.Conversation, e
 	case conversation.State != schema.ConversationActive && conversation.State != schema.ConversationPending:
 		g = groupintents.NewMembership(g)
 	}
-	if err := j.intents.SendGroupRequest(conversation, g, header, header.GetRoute(), payload); err != nil {
+	if err := j.intents.SendGroupRequest(conversation, g, parsed, schema.RouteRequest, payload); err != nil {
 		return nil, err
 	}
 	if g != conversation.Group {
@@ -101,9 +100,14 @@ func (j *Joins) JoinGroup(link, localName, note string) (*schema.Conversation, e
 func (j *Joins) ReceiveWelcome(conversation *schema.Conversation, key channel.Key, envelope *schema.ReceivedEnvelope) bool {
 	payload, err := payloads.ParsePayload(envelope.Data)
 	joining, welcome := conversation.Group.FindJoining(key), payload.GetGroupWelcome()
-	if err != nil || !authentication.VerifyWelcomeMAC(&j.Profile, envelope, joining) {
+	answered := *joining
+	if joining.IsShared() { // Only an admin of the link knows the channel's key.
+		copy(answered.AdminKey[:], payload.GetAnsweringKey())
+	}
+	if err != nil || !authentication.VerifyWelcomeMAC(&j.Profile, envelope, &answered) {
 		return false
 	}
+	joining.AdminKey = answered.AdminKey
 	if refusal := payload.GetGroupRefusal(); refusal != hushpb.GroupRefusal_GROUP_REFUSAL_UNSPECIFIED {
 		j.applyRefusal(conversation, joining, refusal, envelope.CompletionRound)
 		return true
@@ -115,6 +119,9 @@ func (j *Joins) ReceiveWelcome(conversation *schema.Conversation, key channel.Ke
 	if g := conversation.Group; conversation.State == schema.ConversationPending && g.LastVersionRound != 0 &&
 		welcome.Round <= g.LastVersionRound {
 		return false // It is to the membership that has ended.
+	}
+	if joining.IsShared() {
+		authentication.MaskSnapshotKey(&j.Profile, welcome, joining.AdminKey, joining.WelcomeKey)
 	}
 	joining.SnapshotKey, joining.Round, joining.SkipsVersions = channel.Key(welcome.SnapshotKey), welcome.Round, welcome.SkipsVersions
 	joining.AdditionRound = min(welcome.AdditionRound, welcome.Round)
@@ -263,7 +270,7 @@ func (j *Joins) ReceiveApprovals(conversation *schema.Conversation, key channel.
 			welcome, snapshotKey := *envelope, make([]byte, len(pad))
 			subtle.XORBytes(snapshotKey, pad[:], entry[groupannounce.ApprovalTagSize:])
 			welcome.Data = slices.Concat(
-				groupannounce.EncodeWelcome(&hushpb.GroupWelcome{SnapshotKey: snapshotKey, Round: approvals.Round}),
+				groupannounce.EncodeWelcome(&hushpb.GroupWelcome{SnapshotKey: snapshotKey, Round: approvals.Round}, approvals.AnsweringKey),
 				hushpb.Marshal(&hushpb.Payload{PairwiseMacs: [][]byte{entry[groupannounce.ApprovalSize-groupannounce.ApprovalMACSize:]}}),
 			)
 			if j.ReceiveWelcome(conversation, joining.WelcomeKey, &welcome) {

@@ -12,8 +12,10 @@ import (
 	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/component/grouprepair"
+	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/component/verifier"
 	"hushmarket.example/hush/client/internal/database"
@@ -31,7 +33,7 @@ type GroupRequest struct {
 	Payload      *hushpb.Payload
 	member       group.Member
 	welcomeRoute schema.Route
-	// IsAuthenticated means that the requester holds both keys of member.
+	// IsAuthenticated means that the requester holds both keys of member, or else that an admin of a shared link forged that.
 	IsAuthenticated bool
 }
 
@@ -44,6 +46,8 @@ type Admissions struct {
 	requests      *requests.Table
 	verifier      *verifier.Verifier
 	readers       *readers.Table
+	links         *links.Table
+	groupOrder    *readpolicy.GroupOrder
 	welcomer      *groupannounce.Welcomer
 	forks         *grouprepair.Forks
 	intents       *groupintents.Intents
@@ -61,12 +65,18 @@ func (a *Admissions) ParseGroupRequest(link *schema.Link, plaintext []byte) *Gro
 	}
 	member := group.Member{MemberKey: [32]byte(request.MemberKey), AuthorKey: [32]byte(request.AuthorKey)}
 	welcomeRoute := schema.Route{Kind: schema.RouteWelcome, Key: channel.Key(request.WelcomeKey), BucketValue: request.BucketValue}
+	welcomeRoute.IsSharedAnswer = link.Shared != nil
 	return &GroupRequest{request, payload, member, welcomeRoute, authentication.VerifyRequestMACs(&a.Profile, plaintext, link, member)}
 }
 
 func (a *Admissions) ReceiveGroupRequest(link *schema.Link, envelope *schema.ReceivedEnvelope, plaintext []byte) bool {
 	conversation, request := a.conversations.ByID[link.GroupID], a.ParseGroupRequest(link, plaintext)
 	if conversation == nil || request == nil || !request.IsAuthenticated && !authentication.PrecedesProofs(&a.Profile, envelope) {
+		return false
+	}
+	// A former admin can forge the MACs to a retired epoch, so the trailer must name the requester before anything changes.
+	if link.Shared != nil && (envelope.CompletionRound < link.Shared.FirstRound ||
+		a.verifier.VerifyContent(envelope, request.Payload, request.member.MemberKey) == nil) {
 		return false
 	}
 	if g := conversation.Group; request.IsAuthenticated && a.Profile.IsAdmin(conversation) {
@@ -77,7 +87,8 @@ func (a *Admissions) ReceiveGroupRequest(link *schema.Link, envelope *schema.Rec
 			func(i schema.Intent) bool { return i.Kind == schema.IntentAdd && i.Member == request.member }); index >= 0 {
 			accepted := &g.Intents[index] // The requester may have withdrawn the earlier request.
 			accepted.WelcomeRoute, accepted.ApprovalKey = request.welcomeRoute, groupannounce.DeriveApprovalKey(link.DeriveChannelKey())
-			a.watchWithdrawals(conversation, accepted.ApprovalKey, envelope.CompletionRound)
+			accepted.ApprovalSecret = link.DeriveApprovalSecret()
+			a.watchWithdrawals(conversation, link, envelope.CompletionRound)
 			a.DB.SaveRecord(conversation)
 			return true
 		}
@@ -102,24 +113,28 @@ func (a *Admissions) ReceiveGroupRequest(link *schema.Link, envelope *schema.Rec
 	if message == nil || request.IsAuthenticated && !a.requests.TakeRequestQuota(message) {
 		return false
 	}
-	if request.IsAuthenticated {
+	if request.IsAuthenticated && link.Shared == nil { // Otherwise the member's announcement proves its key and its name.
 		a.authors.MarkAuthenticated(conversation, request.member)
 	}
-	if request.IsAuthenticated || !conversation.Group.HasMember(message.Author) {
+	if link.Shared == nil && (request.IsAuthenticated || !conversation.Group.HasMember(message.Author)) {
 		a.messages.InsertName(conversation, message)
 	} else {
 		a.messages.InsertMessage(conversation, message)
 	}
-	a.requests.PutRequest(message, requests.RequestRecord{
+	record := requests.RequestRecord{
 		AuthorKey: request.member.AuthorKey, WelcomeRoute: request.welcomeRoute,
-		ApprovalKey: groupannounce.DeriveApprovalKey(link.DeriveChannelKey()),
-	})
+		ApprovalKey: groupannounce.DeriveApprovalKey(link.DeriveChannelKey()), ApprovalSecret: link.DeriveApprovalSecret(),
+	}
+	if link.Shared != nil && link.Shared.AdmissionLimit > 0 {
+		record.AdmissionSeed = link.Shared.Seeds[0]
+	}
+	a.requests.PutRequest(message, record)
 	a.authors.UpdateAuthor(conversation, message.Author, func(author *schema.Author) {
 		author.Request = &schema.Intent{Kind: schema.IntentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute}
 	})
 	a.conversations.SaveConversation(conversation)
 	if a.Profile.IsAdmin(conversation) {
-		a.watchWithdrawals(conversation, groupannounce.DeriveApprovalKey(link.DeriveChannelKey()), envelope.CompletionRound)
+		a.watchWithdrawals(conversation, link, envelope.CompletionRound)
 		a.applyEarlierWithdrawal(conversation, request.member, request.welcomeRoute)
 	} else {
 		a.welcomer.ReturnRequests(conversation)
@@ -146,6 +161,13 @@ func (a *Admissions) recordEndedMembership(conversation *schema.Conversation, re
 }
 
 func (a *Admissions) ApproveGroupRequest(conversation *schema.Conversation, memberKey [32]byte, request requests.RequestRecord) error {
+	return a.approveRequest(conversation, memberKey, request, group.LinkSeed{})
+}
+
+// approveRequest counts the addition against the link with admissionSeed, unless that is zero.
+func (a *Admissions) approveRequest(
+	conversation *schema.Conversation, memberKey [32]byte, request requests.RequestRecord, admissionSeed group.LinkSeed,
+) error {
 	if err := a.Profile.CheckCanAdminister(conversation); err != nil {
 		return err
 	}
@@ -153,8 +175,9 @@ func (a *Admissions) ApproveGroupRequest(conversation *schema.Conversation, memb
 	switch entry, isInRoster := conversation.Group.State.FindMember(memberKey); {
 	case a.welcomer.FinishSupersededRequest(conversation, requester, request.WelcomeRoute, round):
 		a.outcomes.RecordOutcome(conversation, schema.Intent{Kind: schema.IntentAdd, Member: requester}, "")
+		a.requests.TakeRequest(conversation.ID, memberKey)
 		return nil
-	case a.authors.HasProvenKey(conversation, requester):
+	case a.authors.HasProvenKey(conversation, requester), request.WelcomeRoute.IsSharedAnswer:
 	case isInRoster && entry.AuthorKey != request.AuthorKey:
 		return fmt.Errorf("%w: the request would replace a member, and does not prove their key: ask them to upgrade and join again",
 			schema.ErrNotAllowed)
@@ -173,7 +196,7 @@ func (a *Admissions) ApproveGroupRequest(conversation *schema.Conversation, memb
 	})
 	a.intents.AddIntent(conversation, schema.Intent{
 		Kind: schema.IntentAdd, Member: requester, WelcomeRoute: request.WelcomeRoute, ApprovalKey: request.ApprovalKey, RequestRound: round,
-		Sequence: conversation.Sequence + 1,
+		Sequence: conversation.Sequence + 1, AdmissionSeed: admissionSeed, ApprovalSecret: request.ApprovalSecret,
 	})
 	return nil
 }

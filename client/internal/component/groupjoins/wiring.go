@@ -33,7 +33,8 @@ func (c *Components) Wire(
 	c.Admissions = Admissions{
 		Environment: env, conversations: &conversations.Table, authors: &conversations.Authors, messages: messages, requests: requests,
 		verifier: verifier, welcomer: &groupannounce.Welcomer, forks: &grouprepair.Forks, intents: &groupintents.Intents,
-		readers: &readers.Table, timeline: &conversations.Timeline, outcomes: &groupintents.Outcomes,
+		readers: &readers.Table, timeline: &conversations.Timeline, outcomes: &groupintents.Outcomes, links: links,
+		groupOrder: &readpolicy.GroupOrder,
 	}
 	c.Joins = Joins{
 		Environment: env, notices: &conversations.Notices, conversations: &conversations.Table, authors: &conversations.Authors,

@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
@@ -24,13 +25,17 @@ func CheckPendingGroup(conversation *schema.Conversation) error {
 	return nil
 }
 
-// watchWithdrawals precedes the storing of a request of round, which came through the link with approvalKey.
-func (a *Admissions) watchWithdrawals(conversation *schema.Conversation, approvalKey channel.Key, round uint64) {
-	g, key := conversation.Group, outbox.DeriveWithdrawalKey(approvalKey)
-	if !slices.Contains(g.WithdrawalKeys, key) {
-		g.WithdrawalKeys = append(g.WithdrawalKeys, key)
+// watchWithdrawals precedes the storing of a request of round, which came through link.
+func (a *Admissions) watchWithdrawals(conversation *schema.Conversation, link *schema.Link, round uint64) {
+	keys, key := &conversation.Group.WithdrawalKeys, outbox.DeriveWithdrawalKey(groupannounce.DeriveApprovalKey(link.DeriveChannelKey()))
+	if link.Shared != nil {
+		keys = &conversation.Group.SharedWithdrawalKeys
+	}
+	if !slices.Contains(*keys, key) {
+		*keys = append(*keys, key)
 		a.readers.UpdateReaders(conversation)
-		a.readers.ProbeChannel(a.readers.FindReader(conversation.ID, key), round+1, a.Clock.IndexRound)
+		r := a.readers.FindReader(conversation.ID, key)
+		a.readers.ProbeChannel(r, round+1, readers.GetIndexedRound(&a.Clock, r))
 	}
 }
 

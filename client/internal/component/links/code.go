@@ -61,6 +61,9 @@ func (t *Table) EncodeLink(link *schema.Link) []byte {
 
 // FormatCode returns the text that the member gives to others.
 func (t *Table) FormatCode(link *schema.Link) string {
+	if link.Shared != nil {
+		return t.formatSharedCode(link)
+	}
 	if link.GroupID.IsZero() {
 		return textcode.Encode(textcode.ContactLink, LinkVersion, t.EncodeLink(link))
 	}

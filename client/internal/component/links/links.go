@@ -52,15 +52,21 @@ func (t *Table) ListLinks() (links []*schema.Link) {
 	return links
 }
 
+// CheckNewLink returns the normal form of label, which may be empty, if the profile has room for a link.
+func (t *Table) CheckNewLink(label string) (string, error) {
+	if len(t.ListLinks()) >= schema.MaxLinkCount || len(t.ByID) >= 2*schema.MaxLinkCount {
+		return "", fmt.Errorf("%w: the profile has %d links; revoke one first, and go online", schema.ErrLimitExceeded, len(t.ByID))
+	}
+	if label == "" {
+		return "", nil
+	}
+	return schema.NormalizeName(label)
+}
+
 // AddLink makes a contact link if groupID is empty.
 func (t *Table) AddLink(groupID, label string, isSingleUse bool) (_ *schema.Link, err error) {
-	if len(t.ListLinks()) >= schema.MaxLinkCount || len(t.ByID) >= 2*schema.MaxLinkCount {
-		return nil, fmt.Errorf("%w: the profile has %d links; revoke one first, and go online", schema.ErrLimitExceeded, len(t.ByID))
-	}
-	if label != "" {
-		if label, err = schema.NormalizeName(label); err != nil {
-			return nil, err
-		}
+	if label, err = t.CheckNewLink(label); err != nil {
+		return nil, err
 	}
 	if groupID != "" {
 		if _, err := t.conversations.GetAdministeredGroup(groupID); err != nil {
@@ -77,7 +83,9 @@ func (t *Table) AddLink(groupID, label string, isSingleUse bool) (_ *schema.Link
 
 // RecordLink follows the member's choice of a new link, or of a link's offer.
 func (t *Table) RecordLink(link *schema.Link) {
-	t.Account.WriteChoice(link.ID.BuildRegisterKey(account.KindLink), link.ExportLink())
+	if link.Shared == nil {
+		t.Account.WriteChoice(link.ID.BuildRegisterKey(account.KindLink), link.ExportLink())
+	}
 }
 
 // ProbeLink reads the requests from firstRound on, for a link of another copy.
@@ -86,27 +94,22 @@ func (t *Table) ProbeLink(link *schema.Link, firstRound uint64) {
 	t.readers.ProbeChannel(t.readers.FindLinkReader(link), firstRound, t.Clock.IndexRound)
 }
 
-func (t *Table) RequestRevocation(linkID string) error {
-	link := t.ByID[schema.ParseID(linkID)]
-	if link == nil || link.IsRevoked {
-		return fmt.Errorf("link %.16q %w", linkID, schema.ErrNotFound)
-	}
+func (t *Table) RequestRevocation(link *schema.Link) {
 	if link.Offer != nil {
 		t.RevokeLink(link)
 	} else { // The client may have been offline since requests were stored.
 		t.Account.AppendChoice(link.ID.BuildRegisterKey(account.KindRevocation), account.Revocation{KeepsEarlierRequests: true})
 	}
-	return nil
 }
 
 func (t *Table) WatchLink(link *schema.Link) {
 	t.ByID[link.ID] = link
-	t.readers.SetWatches(link.ID, schema.Watch{Kind: schema.ChannelLink, Key: link.DeriveChannelKey()})
+	t.readers.SetWatches(link.ID, schema.Watch{Kind: schema.ChannelLink, Key: link.DeriveChannelKey(), IsShared: link.Shared != nil})
 }
 
 // RevokeLink erases link at once.
 func (t *Table) RevokeLink(link *schema.Link) {
-	if key := link.ID.BuildRegisterKey(account.KindRevocation); len(t.Account.ListSeries(key)) == 0 {
+	if key := link.ID.BuildRegisterKey(account.KindRevocation); len(t.Account.ListSeries(key)) == 0 && link.Shared == nil {
 		t.Account.RecordFact(key, account.Revocation{})
 	}
 	t.Account.Evict(link.ID.BuildRegisterKey(account.KindLink))
@@ -152,7 +155,7 @@ func (t *Table) EraseRevokedLinks() {
 		if !link.IsRevoked {
 			continue
 		}
-		if r := t.readers.FindLinkReader(link); t.Clock.IndexRound < link.RevokedRound ||
+		if r := t.readers.FindLinkReader(link); readers.GetIndexedRound(&t.Clock, r) < link.RevokedRound ||
 			r.HasPendingRecord(cmp.Or(link.RevokedRound, math.MaxUint64)) {
 			t.hasRevokedLinks = true
 		} else {

@@ -53,6 +53,7 @@ func (o *Outbox) SendWithdrawals(conversation *schema.Conversation, joinings []*
 func (o *Outbox) SendWithdrawal(conversation *schema.Conversation, joining *schema.Joining) {
 	destination := schema.Route{
 		Kind: schema.RouteWelcome, Key: DeriveWithdrawalKey(joining.ApprovalKey), BucketValue: joining.AdminBucketValue,
+		IsBroadcast: joining.IsShared(),
 	}
 	o.EnqueueEnvelope(conversation, destination, EncodeWithdrawal(joining.WelcomeKey), nil)
 }

@@ -92,3 +92,11 @@ func (t *Table) matchRetainedIndexes(r *Reader, retained []session.Index, firstR
 		}
 	}
 }
+
+// ProbeAnswers is ProbeChannel for each channel that may hold the answer to joining, from firstRound on.
+func (t *Table) ProbeAnswers(conversation *schema.Conversation, joining *schema.Joining, firstRound, lastRound uint64) {
+	t.ProbeChannel(t.FindReader(conversation.ID, joining.GetWatch().Key), firstRound, lastRound)
+	if joining.IsShared() { // A packed welcome is not repeated.
+		t.ProbeChannel(t.FindReader(conversation.ID, joining.ApprovalKey), firstRound, t.Clock.BroadcastRound)
+	}
+}

@@ -88,7 +88,7 @@ func (t *Table) SetWatches(ownerID schema.ID, watches ...schema.Watch) {
 	for _, w := range watches {
 		if t.FindReader(ownerID, w.Key) == nil {
 			r := &Reader{Watch: w, OwnerID: ownerID}
-			if w.Kind == schema.ChannelGroup || w.Kind == schema.ChannelChange || w.Kind == schema.ChannelFork {
+			if w.Kind == schema.ChannelGroup || w.Kind == schema.ChannelChange || w.Kind == schema.ChannelFork || w.Kind == schema.ChannelApproval {
 				r.Guard = t.conversations.ByID[ownerID].Group.FindGuard(w.Key)
 			}
 			if t.addReader(r); r.IsResponses() { // A live read of one would take the query of a text.
@@ -139,6 +139,9 @@ func (t *Table) ListGroupWatches(conversation *schema.Conversation) (watches []s
 	}
 	for _, key := range g.WithdrawalKeys {
 		watches = append(watches, schema.Watch{Kind: schema.ChannelWithdrawal, Key: key})
+	}
+	for _, key := range g.SharedWithdrawalKeys {
+		watches = append(watches, schema.Watch{Kind: schema.ChannelWithdrawal, Key: key, IsShared: true})
 	}
 	return watches
 }

@@ -7,7 +7,6 @@ import (
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 // An envelope is sealed when it is queued, and an old copy of a profile may then have a display name that the member
@@ -56,8 +55,8 @@ func (p *Recovery) RepeatIntroduction(conversation *schema.Conversation, entry *
 		// The log may show that member as a contact, or as blocked.
 		_, _ = handshake.RequestGroupContact(conversation.ID.String(), entry.Introduction.Member, content.Text)
 	case conversation.Group != nil:
-		if header, err := p.links.ParseLink(textcode.GroupLink, link, new(schema.ID)); err == nil {
-			_ = p.intents.SendGroupRequest(conversation, conversation.Group, header, entry.Route, payload)
+		if parsed, err := p.links.ParseGroupLink(link); err == nil {
+			_ = p.intents.SendGroupRequest(conversation, conversation.Group, parsed, schema.RouteRequest, payload)
 		}
 	default:
 		_, header, body, _ := handshake.ResolveContactLink(link)

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,9 @@ import (
 	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/onion"
 )
 
 // maxEarlierRequestCount bounds RequestRecord.EarlierIDs. ListDismissedRequests returns the older ones.
@@ -31,6 +34,10 @@ type RequestRecord struct {
 	AuthorKey    [32]byte
 	WelcomeRoute schema.Route
 	ApprovalKey  channel.Key `cbor:",omitzero"`
+	// ApprovalSecret is that of a shared link.
+	ApprovalSecret onion.GuardSecret `cbor:",omitzero"`
+	// AdmissionSeed is the first seed of the request's link, if that has an admission limit.
+	AdmissionSeed group.LinkSeed `cbor:",omitzero"`
 }
 
 // HasMessage reports whether r, which may be nil, includes the message with id.
@@ -75,6 +82,18 @@ func (t *Table) GetRequest(requestID string) (*schema.Message, RequestRecord, er
 // ListRequests returns the requests of all conversations.
 func (t *Table) ListRequests() []*RequestRecord {
 	return database.ListValues[RequestRecord](&t.DB, schema.TableRequests.BuildKey())
+}
+
+// ListAdmissibleRequests returns the group's requests with admissionSeed, oldest first.
+func (t *Table) ListAdmissibleRequests(groupID schema.ID, admissionSeed group.LinkSeed) []*RequestRecord {
+	rounds := map[*RequestRecord]uint64{}
+	requests := slices.DeleteFunc(database.ListValues[RequestRecord](&t.DB, schema.TableRequests.BuildKey(groupID[:])),
+		func(request *RequestRecord) bool { return request.AdmissionSeed != admissionSeed })
+	for _, request := range requests {
+		rounds[request] = t.messages.FindMessage(request.MessageID).Round
+	}
+	slices.SortStableFunc(requests, func(a, b *RequestRecord) int { return cmp.Compare(rounds[a], rounds[b]) })
+	return requests
 }
 
 func (t *Table) PutRequest(message *schema.Message, request RequestRecord) {

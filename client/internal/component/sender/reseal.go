@@ -17,7 +17,7 @@ func (s *Sender) ResealText(conversation *schema.Conversation, entry *schema.Out
 	payload := s.buildTextPayload(conversation, &message)
 	if conversation.Group != nil {
 		sealed := entry.ParsePost()
-		payload.AuthorProof = sealed.AuthorProof
+		payload.AuthorProof, payload.IsNameOptional = sealed.AuthorProof, sealed.IsNameOptional
 		if len(sealed.PairedName) > 0 {
 			entry.Name, payload.PairedName = s.Profile.Name, s.Profile.NewNamePayload().Content
 		}

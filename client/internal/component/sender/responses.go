@@ -61,7 +61,7 @@ func (s *Sender) Vote(pollID string, option int) (*schema.Message, error) {
 // who has never posted writes no announcement among the posts.
 func (s *Sender) enqueueResponse(conversation *schema.Conversation, response *schema.Message) *schema.OutboxEntry {
 	payload := s.buildTextPayload(conversation, response)
-	if s.announcer.AttachAnnouncement(conversation, payload); payload.AuthorProof == nil {
+	if s.announcer.AttachAnnouncement(conversation, payload, false); payload.AuthorProof == nil {
 		payload.AuthorProof = authentication.ProveAuthor(&s.Profile, conversation)
 	}
 	if response.Sequence == 0 {

@@ -106,7 +106,7 @@ func (s *Sender) enqueueMessage(conversation *schema.Conversation, message *sche
 	if conversation.Contact != nil {
 		s.log.RecordSentText(conversation)
 	}
-	isAnnouncement := conversation.Group != nil && s.announcer.AttachAnnouncement(conversation, payload)
+	isAnnouncement := conversation.Group != nil && s.announcer.AttachAnnouncement(conversation, payload, !s.log.MayLackSettings())
 	entry, id := s.composer.SendPayload(conversation, payload)
 	message.ID, message.Sequence, message.IsDated = id, payload.Sequence, payload.IsDated
 	entry.MessageID, entry.Message, entry.IsAnnouncement = id, message, isAnnouncement

@@ -142,6 +142,8 @@ func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxE
 		return true
 	}
 	switch entry.Route.Kind {
+	case schema.RouteRequest:
+		return entry.SharedRequest != nil && !entry.SharedRequest.Lookup.IsRecent(g.Network, round)
 	case schema.RouteAnnouncement:
 		return !g.groupOrder.IsVersionRecent(conversation, round)
 	case schema.RouteChange:

@@ -3,6 +3,7 @@ package slots
 import (
 	"hushmarket.example/hush/client/internal/component/accountsync"
 	"hushmarket.example/hush/client/internal/component/groupchanges"
+	"hushmarket.example/hush/client/internal/component/groupjoins"
 	"hushmarket.example/hush/client/internal/component/recovery"
 	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/client/internal/component/rollback"
@@ -20,6 +21,8 @@ type Scheduler struct {
 	recovery     *recovery.Recovery
 	rollback     *rollback.Detector
 	groupChecks  *groupchanges.Checks
+	admissions   *groupjoins.Admissions
+	statuses     *statusReader
 	reads        *readScheduler
 	writes       *WriteScheduler
 	reportSender *reports.Sender
@@ -41,6 +44,8 @@ func (s *Scheduler) FillSlots(offer session.Offer) session.Slots {
 	}
 	flows, deferred := s.reads.appendReadFlows(make([]schedule.Flow, 0, 4))
 	if !s.Connection.IsLogOnly {
+		s.admissions.AdmitRequests()
+		flows = s.statuses.appendStatusFlows(flows, round)
 		flows = s.reportSender.AppendReportFlows(s.writes.appendWriteFlows(flows), round)
 		deferred = s.downloads.AppendDownloadFlow(deferred, round)
 		s.copies.SweepCopies(round)

@@ -5,6 +5,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/groupchanges"
 	"hushmarket.example/hush/client/internal/component/groupintents"
+	"hushmarket.example/hush/client/internal/component/groupjoins"
 	"hushmarket.example/hush/client/internal/component/grouprepair"
 	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/component/outbox"
@@ -25,6 +26,7 @@ import (
 // Components holds one of each component of this package. A component uses only those before it.
 type Components struct {
 	reminders linkReminders
+	statuses  statusReader
 	reads     readScheduler
 	Writes    WriteScheduler
 	Scheduler Scheduler
@@ -37,12 +39,14 @@ func (c *Components) Wire(
 	verifier *verifier.Verifier, readers *readers.Components, links *links.Table, readpolicy *readpolicy.Components, outbox *outbox.Outbox,
 	reports *reports.Components, grouprepair *grouprepair.Components, groupintents *groupintents.Components,
 	groupchanges *groupchanges.Components, accountsync *accountsync.Components, recovery *recovery.Recovery,
-	rollback *rollback.Detector, receive *receive.Components, sendgate *sendgate.Gate, transfers *transfers.Components,
+	rollback *rollback.Detector, receive *receive.Components, sendgate *sendgate.Gate,
+	groupjoins *groupjoins.Components, transfers *transfers.Components,
 ) {
 	c.reminders = linkReminders{
 		Environment: env, requests: requests, verifier: verifier, readers: &readers.Table, links: links,
 		groupOrder: &readpolicy.GroupOrder, readPolicy: &readpolicy.Policy, assembler: &receive.Assembler,
 	}
+	c.statuses = statusReader{Environment: env, outbox: outbox, joins: &groupjoins.Joins}
 	c.reads = readScheduler{
 		Environment: env, conversations: &conversations.Table, live: &readers.Live, readers: &readers.Table,
 		groupOrder: &readpolicy.GroupOrder, readPolicy: &readpolicy.Policy, outbox: outbox, consumer: &receive.Consumer, reminders: &c.reminders,
@@ -53,7 +57,7 @@ func (c *Components) Wire(
 	}
 	c.Scheduler = Scheduler{
 		Environment: env, log: &accountsync.Log, recovery: recovery, rollback: rollback, groupChecks: &groupchanges.Checks,
-		reads: &c.reads, writes: &c.Writes, reportSender: &reports.Sender,
+		admissions: &groupjoins.Admissions, statuses: &c.statuses, reads: &c.reads, writes: &c.Writes, reportSender: &reports.Sender,
 		copies: &transfers.Copies, uploads: &transfers.Uploads, downloads: &transfers.Downloads,
 	}
 	c.Control = SessionControl{

@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/sendgate"
 	"hushmarket.example/hush/client/internal/component/verifier"
 	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/linkstatus"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/client/internal/schema"
@@ -163,6 +164,12 @@ func (s *WriteScheduler) FindMailbox(conversation *schema.Conversation, entry *s
 		mailbox.Guard = conversation.Group.FindGuard(destination.Key)
 		mailbox.Guard.IsGuarded = mailbox.Guard.IsGuarded || destination.Kind == schema.RouteAbandoned || destination.Kind == schema.RouteResponse
 	}
+	if destination.GuardSecret != (onion.GuardSecret{}) {
+		mailbox.Guard = channel.Guard{IsGuarded: true, Commitment: destination.GuardSecret.ComputeCommitment()}
+	}
+	if destination.Kind == schema.RouteLinkStatus {
+		mailbox.Period = linkstatus.FindPeriod(s.Network, round)
+	}
 	return mailbox
 }
 
@@ -218,9 +225,14 @@ func (s *WriteScheduler) startWrite(plan *schedule.Plan, entry *schema.OutboxEnt
 	default:
 		operation.Bucket = directory.BucketOf(entry.Route.BucketValue, plan.Keys.BucketBits)
 	}
+	if entry.Route.IsBroadcast {
+		operation.Bucket = onion.BucketBroadcast
+	}
 	if mailbox := fragment.Mailbox; mailbox.Guard.IsGuarded {
 		secret := mailbox.DeriveSecret()
-		if g := s.conversations.ByID[entry.ConversationID].Group; mailbox.Guard.Commitment != (onion.GuardCommitment{}) {
+		if g := s.conversations.ByID[entry.ConversationID].Group; entry.Route.GuardSecret != (onion.GuardSecret{}) {
+			secret = entry.Route.GuardSecret
+		} else if mailbox.Guard.Commitment != (onion.GuardCommitment{}) {
 			secret, _ = g.State.UnwrapSecret(s.Profile.MemberKey, g.AuthorSeed) // proposeChange has checked it.
 		}
 		operation.Address, operation.Bucket = secret.BuildPreimage(mailbox.DeriveSalt()), onion.BucketGuarded

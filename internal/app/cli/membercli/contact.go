@@ -24,7 +24,7 @@ func newContactCommand() *cobra.Command {
 		action{use: "links", short: "List your contact links and group links", example: "contact links", run: listLinks},
 		action{
 			use: "revoke ID", short: "Revoke a link; existing contacts stay", example: "contact revoke \"$LINK_ID\"",
-			run: func(i *invocation) error { return i.confirmChange(i.RevokeLink(i.arguments[0]), "Revoked.") },
+			addFlags: addWaitFlag, run: revokeLink,
 		},
 		action{
 			use: "add LINK", short: "Send a contact request, or ask again with a new link", example: "contact add \"$LINK\" --name steward --wait", addFlags: addRequestFlags,
@@ -143,9 +143,17 @@ func addRequestFlags(flags *pflag.FlagSet) {
 
 // createLink prints a link to group, or a contact link if group is the zero value.
 func createLink(i *invocation, group client.Conversation) error {
-	link, err := i.CreateLink(client.LinkOptions{GroupID: group.ID, Label: i.getString("label"), IsSingleUse: i.getBool("single-use")})
+	options := client.LinkOptions{GroupID: group.ID, Label: i.getString("label"), IsSingleUse: i.getBool("single-use")}
+	if group.ID != "" {
+		options.IsShared = i.getBool("shared")
+		options.AdmissionLimit, _ = i.command.Flags().GetInt("admit") // addGroupLinkFlags defines it.
+	}
+	link, err := i.CreateLink(options)
 	if err == nil && group.ID != "" {
 		link.Code, err = i.convertToJoinLink(link)
+	}
+	if err == nil && link.IsShared {
+		err = i.awaitSharedLink(link)
 	}
 	if err != nil {
 		return err
@@ -170,6 +178,9 @@ func listLinks(i *invocation) error {
 	return cli.PrintTable(i.command, links, "ID\tCREATED\tFOR GROUP\tSINGLE USE\tREQUESTS\tPAUSED\tLABEL", func(link client.Link) []any {
 		if link.Member != "" {
 			link.Label = "request to " + link.Member
+		}
+		if link.IsShared {
+			link.Label = fmt.Sprintf("(shared; admitted %d of %d) %s", link.AdmittedCount, link.AdmissionLimit, link.Label)
 		}
 		return []any{link.ID, i.caller.Zone.FormatTime(link.CreatedAt), link.GroupID != "", link.IsSingleUse, link.RequestCount, link.IsPaused, link.Label}
 	})

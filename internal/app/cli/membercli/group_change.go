@@ -153,3 +153,31 @@ func (i *invocation) confirmAdditions(group client.Conversation, members []strin
 	}
 	return i.printLine(group, "%s", message)
 }
+
+// awaitSharedLink sends a new shared link to the other admins, and fails if the group refuses it.
+func (i *invocation) awaitSharedLink(link client.Link) error {
+	if err := i.sendQueued(i.Flush); err != nil {
+		return err
+	}
+	links, err := i.ListLinks()
+	if err == nil && !slices.ContainsFunc(links, func(listed client.Link) bool { return listed.ID == link.ID }) {
+		return errors.New("the link was not made; 'hush group log' shows the cause")
+	}
+	return err
+}
+
+// revokeLink goes online only for a shared link, whose revocation is a change of its group.
+func revokeLink(i *invocation) error {
+	links, err := i.ListLinks()
+	if err != nil {
+		return err
+	}
+	id := textfold.FoldIdentifier(i.arguments[0])
+	if index := slices.IndexFunc(links, func(link client.Link) bool { return link.ID == id && link.IsShared }); index >= 0 {
+		if err := i.RevokeLink(id); err != nil {
+			return err
+		}
+		return i.confirmChange(i.sendQueued(i.Flush), "Revoked.")
+	}
+	return i.confirmChange(i.RevokeLink(i.arguments[0]), "Revoked.")
+}

@@ -47,6 +47,7 @@ var changeTemplates = map[client.GroupChangeKind]string{
 	client.ChangeLeave:               "you have not left the group",
 	client.ChangeSetDescription:      "the description was not changed",
 	client.ChangePin:                 "the pinned posts were not changed",
+	client.ChangeSetLink:             "a shared link was not changed",
 }
 
 var causeTexts = map[client.FailureCause]string{
@@ -57,7 +58,8 @@ var causeTexts = map[client.FailureCause]string{
 	client.CauseWithdrawn: "the request was withdrawn",
 	client.CauseSuspended: "your account was suspended",
 
-	client.CauseTooManyPins: "other admins have used every pin; unpin a post first",
+	client.CauseTooManyPins:  "other admins have used every pin; unpin a post first",
+	client.CauseTooManyLinks: "other admins have made too many shared links; revoke one first",
 }
 
 // formatParticipant puts the fingerprint first, where no display name can imitate it.

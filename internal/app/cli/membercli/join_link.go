@@ -13,6 +13,9 @@ import (
 
 func addGroupLinkFlags(flags *pflag.FlagSet) {
 	addLinkFlags(flags)
+	addWaitFlag(flags)
+	flags.Bool("shared", false, "let every admin answer the link's requests")
+	flags.Int("admit", 0, "add this `number` of requesters without approval; implies --shared")
 	flags.String("invite", "", "include this invite `code`, so that a newcomer needs only this link")
 	flags.String("app", "", "with --invite, the web app's `address`, which the link then opens")
 }
