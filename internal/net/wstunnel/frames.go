@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"net"
+	"sync"
 
 	"github.com/gobwas/ws"
 
@@ -25,6 +27,9 @@ type frameStream struct {
 	// header is that of the newest data frame, of whose payload offset bytes have been read.
 	header ws.Header
 	offset int64
+	// writeMutex guards isCloseSent, after which RFC 6455 allows no frame.
+	writeMutex  sync.Mutex
+	isCloseSent bool
 }
 
 func newFrameStream(carrier io.ReadWriter) *frameStream {
@@ -99,6 +104,12 @@ func (s *frameStream) writeFrame(frame ws.Frame) error {
 	if err := ws.WriteFrame(encoded, frame); err != nil {
 		return err
 	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.isCloseSent {
+		return net.ErrClosed
+	}
+	s.isCloseSent = frame.Header.OpCode == ws.OpClose
 	_, err := s.carrier.Write(encoded.Bytes())
 	return err
 }

@@ -127,3 +127,13 @@ func TestPollerServesATunnel(t *testing.T) {
 		t.Errorf("serving ended with %v, expected io.EOF", err)
 	}
 }
+
+// The inner TLS connection writes an alert when it closes. A browser logs an error for any frame after the close frame.
+func TestNoFrameFollowsTheCloseFrame(t *testing.T) {
+	carrier := &stutteringCarrier{input: bytes.NewReader(encodeMasked(ws.NewCloseFrame(nil)))}
+	stream := newFrameStream(carrier)
+	testutil.RequireValue(io.ReadAll(stream))
+	if _, err := stream.Write([]byte("alert")); !errors.Is(err, net.ErrClosed) || !bytes.Equal(carrier.output.Bytes(), ws.CompiledClose) {
+		t.Errorf("the error is %v and the output %q, expected net.ErrClosed and only a close frame", err, carrier.output.Bytes())
+	}
+}
