@@ -31,6 +31,8 @@ func TestOrganizerTools(t *testing.T) {
 	g.emulatePhone()
 	g.openChat("Building 4")
 	g.checkEditAndPin()
+	g.checkReactions()
+	g.checkPoll()
 	g.checkDeletedThreat()
 	g.checkSeveralReports()
 	g.checkAppeal()

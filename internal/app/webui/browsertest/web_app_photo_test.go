@@ -1,12 +1,16 @@
 package browsertest
 
 import (
+	"flag"
+	"os"
 	"testing"
 	"time"
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/testutil"
 )
+
+var photoPath = flag.String("photo", "", "send this `file` in BenchmarkWebAppPhoto, instead of a generated picture")
 
 // BenchmarkWebAppPhoto sends a photo of 12 megapixels and a file of 4 MiB from the web app, on the data setting low, and receives
 // that photo there. Run it with -benchtime 1x.
@@ -18,6 +22,9 @@ func BenchmarkWebAppPhoto(b *testing.B) {
 	p.exchangeMessages(contact, conversationID, "first")
 	time.Sleep(settlingDuration) // The catch-up's pages would speed up the download.
 	source := encodeCameraPhoto(4032, 3024)
+	if *photoPath != "" {
+		source = testutil.RequireValue(os.ReadFile(*photoPath))
+	}
 	startTime := time.Now()
 	reportTime := func(unit, condition string) {
 		p.waitUntil("%s", condition)
@@ -34,6 +41,7 @@ func BenchmarkWebAppPhoto(b *testing.B) {
 	reportTime("photo-delivered-s", isDelivered)
 	photo := waitForAttachment(b, contact, conversationID, client.AttachmentPhoto)
 	b.ReportMetric(float64(len(testutil.RequireValue(contact.WaitFile(b.Context(), photo.ID)))), "photo-B")
+	b.ReportMetric(float64(len(testutil.RequireValue(contact.ReadPreview(photo.ID)))), "preview-B")
 
 	testutil.RequireValue(contact.ForwardFile(photo.ID, conversationID, ""))
 	p.waitUntil("document.querySelector('.message.in .photo canvas')")

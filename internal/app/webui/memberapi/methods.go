@@ -47,6 +47,8 @@ type call struct {
 	ConversationIDs []string             `json:"conversation_ids"`
 	InviteCode      string               `json:"invite_code"`
 	AppURL          string               `json:"app_url"`
+	Options         []string             `json:"options"`
+	Option          int                  `json:"option"`
 	client.LinkOptions
 }
 
@@ -96,6 +98,10 @@ var memberMethods = map[string]func(call) (any, error){
 	"editMessage":         func(c call) (any, error) { return c.EditMessage(c.ID, c.Text) },
 	"deleteForEveryone":   func(c call) (any, error) { return c.DeleteForEveryone(c.ID) },
 	"listMessageVersions": func(c call) (any, error) { return c.ListMessageVersions(c.ID) },
+	"react":               func(c call) (any, error) { return c.React(c.ID, c.Text) },
+	"createPoll":          func(c call) (any, error) { return c.CreatePoll(c.ConversationID, c.Text, c.Options) },
+	"vote":                func(c call) (any, error) { return c.Vote(c.ID, c.Option) },
+	"listResponses":       func(c call) (any, error) { return c.ListResponses(c.ID) },
 
 	"getDetails":         getDetails,
 	"listKnownNames":     listKnownNames,

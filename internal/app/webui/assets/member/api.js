@@ -22,9 +22,10 @@ import { postJSON } from '../shared/rpc.js';
  *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean, is_late?: boolean, reportable_until?: string,
  *   round?: number, attachment?: Attachment, edit_id?: string, is_deleted?: boolean, removed_by?: Participant, mentions_me?: boolean,
  *   reactions?: {emoji: string, count: number, is_own?: boolean}[], poll?: Poll, lacks_responses?: boolean,
- *   unsent_action?: {id: string, kind: MessageKind, state: Message['state']},
+ *   unsent_action?: UnsentAction,
  * }} Message
  */
+/** @typedef {{id: string, kind: MessageKind, state: Message['state']}} UnsentAction */
 /** @typedef {{options: {text: string, vote_count: number}[], own_vote?: number}} Poll */
 /**
  * @typedef {Pick<Message, 'id' | 'sender' | 'sender_name' | 'direction' | 'time'> &

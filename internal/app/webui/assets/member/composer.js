@@ -7,6 +7,7 @@ import { h } from '../shared/vendor/preact.js';
 import { submitDraft, updateDraft } from './drafts.js';
 import { canAttach, listPickerActions, renderFilePickers } from './file_sending.js';
 import { renderQuote } from './message_summary.js';
+import { openPollDialog } from './polls.js';
 import { canRecord, openRecorder } from './recorder.js';
 import { isScrolledToNewest, mayHaveUnreadTimer } from './scroll.js';
 import { findConversation, findMessage, getDraft, state } from './state.js';
@@ -21,8 +22,9 @@ export function renderComposer(conversationId) {
     event.preventDefault();
     void sendDraft(conversationId);
   };
-  const isAttachable = canAttach(conversationId);
-  const openAttachMenu = () => openMenu(strings.attach, () => listPickerActions(touchQuery.matches));
+  const isAttachable = canAttach(conversationId), isGroup = findConversation(conversationId)?.is_group;
+  const openAttachMenu = () => openMenu(strings.attach, () => listPickerActions(touchQuery.matches).concat(
+    isGroup ? { name: 'poll', icon: 'chart', label: strings.createPoll, run: () => openPollDialog(conversationId) } : []));
   return h('form', { class: 'composer', onSubmit },
     renderDraftContext(conversationId),
     h('div', { class: 'composer-row' },

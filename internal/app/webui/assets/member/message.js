@@ -13,13 +13,15 @@ import { canReport, isUnsent, listShortcuts, openMessageMenu } from './message_a
 import { describeDeletion, renderQuote } from './message_summary.js';
 import { getColorClass, getSenderName, renderAuthor } from './names.js';
 import { openPhotoViewer } from './photo_viewer.js';
+import { renderPoll } from './polls.js';
+import { renderReactions } from './reactions.js';
 import { renderSelectionBox } from './selection.js';
 import { state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
 import { findLinkSpans } from './text_links.js';
 import { createLongPressHandlers } from './touch.js';
-/** @import { Message } from './api.js' */
+/** @import { Message, UnsentAction } from './api.js' */
 
 /**
  * All that a row's appearance depends on. A row is rendered again only when one of these changes.
@@ -67,6 +69,7 @@ export const MessageRow = memoizeComponent((/** @type {MessageProps} */ props) =
       ? renderButton(renderQuote(quoted), () => openConversation(message.conversation_id, quoted.id), { class: 'quote', tabIndex })
       : message.reply_to && h('p', { class: 'quote' }, strings.quoteUnavailable),
     renderBody(props, tabIndex),
+    renderReactions(message, tabIndex),
     renderMetadata(props, tabIndex),
     renderUnsentAction(props)),
   isSelecting ? canReport(props) && renderSelectionBox(message, isSelected) : h('div', { class: 'message-actions' },
@@ -79,12 +82,13 @@ export const MessageRow = memoizeComponent((/** @type {MessageProps} */ props) =
  * @param {MessageProps} props
  * @param {number} tabIndex
  */
-function renderBody({ message }, tabIndex) {
-  const { id, text, attachment } = message;
+function renderBody({ message, canRespond }, tabIndex) {
+  const { id, text, attachment, poll } = message;
   if (message.is_deleted) return h('p', { class: 'message-text deleted' }, describeDeletion(message));
   return [
     attachment && renderAttachment({ id, attachment }, tabIndex, () => openPhotoViewer(id)),
     text && h('p', { class: 'message-text' }, renderText(text, findLinkSpans(text, tabIndex))),
+    poll && renderPoll(message, poll, canRespond, tabIndex),
   ];
 }
 
@@ -93,7 +97,7 @@ function renderBody({ message }, tabIndex) {
  * @param {number} tabIndex
  */
 function renderMetadata({ message, canSend, isPinned, isReported, isReportable }, tabIndex) {
-  const { id, direction, state, reportable_until, time, timer_seconds } = message;
+  const { id, direction, state, reportable_until, time, timer_seconds, unsent_action } = message;
   const describeDeadline = isReportable ? strings.reportableUntil : strings.reportWindowEnded;
   return h('p', { class: 'metadata' },
     isReported && h('span', { class: 'reported' }, renderIcon('flag'), strings.reported),
@@ -103,6 +107,8 @@ function renderMetadata({ message, canSend, isPinned, isReported, isReportable }
     message.is_late && reportable_until && h('span', {}, describeDeadline(formatTime(reportable_until, 'date'))),
     message.is_from_other_copy && h('span', {}, strings.fromOtherCopy),
     message.mentions_me && h('span', { class: 'mention' }, strings.mentionsYou),
+    message.lacks_responses && (message.poll || message.reactions) && h('span', { class: 'incomplete' }, strings.incompleteTotals),
+    unsent_action && isResponseOnItsWay(unsent_action) && renderIcon('clock', describeAction(unsent_action)),
     isPinned && renderIcon('pin', strings.pinned),
     message.edit_id && !message.is_deleted &&
       renderButton(strings.edited, () => openVersionsDialog(message), { class: 'link-button', tabIndex }),
@@ -112,12 +118,22 @@ function renderMetadata({ message, canSend, isPinned, isReported, isReportable }
     canSend && isUnsent(state) && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }));
 }
 
+/** @param {UnsentAction} action It gets only an icon, because another line would move a poll's options under the finger. */
+function isResponseOnItsWay({ kind, state }) {
+  return (kind === 'reaction' || kind === 'vote') && (state === 'queued' || state === 'saved');
+}
+
+/** @param {UnsentAction} action */
+function describeAction({ kind, state }) {
+  return `${strings.kinds[kind]}: ${strings.messageStates[state]}`;
+}
+
 /** @param {MessageProps} props The member's newest edit, deletion, reaction or vote for this message, until it is delivered. */
 function renderUnsentAction({ message: { unsent_action }, canRespond }) {
-  if (!unsent_action) return null;
-  const { id, kind, state } = unsent_action;
+  if (!unsent_action || isResponseOnItsWay(unsent_action)) return null;
+  const { id, state } = unsent_action;
   return h('p', { class: `metadata unsent-action ${isUnsent(state) ? 'failure' : ''}` },
-    h('span', {}, renderIcon(stateIcons[state]), `${strings.kinds[kind]}: ${strings.messageStates[state]}`),
+    h('span', {}, renderIcon(stateIcons[state]), describeAction(unsent_action)),
     isUnsent(state) && [
       canRespond && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }),
       renderButton(strings.discard, () => applyChange('deleteMessage', { id }), { class: 'link-button' }),

@@ -10,6 +10,7 @@ import { confirmDeletionForEveryone, openEditDialog, openVersionsDialog, reportD
 import { openForwardDialog } from './forward.js';
 import { renderPreview } from './message_summary.js';
 import { setPinned } from './pins.js';
+import { renderReactionPicker } from './reactions.js';
 import { openReportDialog } from './report_dialog.js';
 import { getReportId, toggleSelection } from './selection.js';
 import { applyChange } from './store.js';
@@ -93,7 +94,8 @@ function confirmDeletion(message) {
 /** @param {MessageProps} props A long press shows no tooltip, so the menu has the state's meaning. */
 export function openMessageMenu(props) {
   const { message } = props;
-  return openMenu(strings.messageActions, () => listMessageActions(props), [
+  return openMenu(strings.messageActions, () => listMessageActions(props), (closeDialog) => [
     renderPreview(message), message.direction === 'out' && h('small', {}, strings.messageStateHints[message.state]),
+    props.canRespond && isPublished(message) && renderReactionPicker(message, closeDialog),
   ]);
 }
