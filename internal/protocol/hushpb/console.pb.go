@@ -1363,8 +1363,10 @@ type ListCasesRequest struct {
 	Overdue bool      `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Part of the text or name, or a prefix of the case ID or fingerprint, ignoring letter case and
 	// accents. A whole case ID, or a member's whole fingerprint, is not looked for in text.
-	Query         string      `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
-	Filter        *CaseFilter `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
+	Query  string      `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
+	Filter *CaseFilter `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
+	// With sender: order by the round of the message instead, oldest first.
+	InSentOrder   bool `protobuf:"varint,7,opt,name=in_sent_order,json=inSentOrder,proto3" json:"in_sent_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1441,13 @@ func (x *ListCasesRequest) GetFilter() *CaseFilter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *ListCasesRequest) GetInSentOrder() bool {
+	if x != nil {
+		return x.InSentOrder
+	}
+	return false
 }
 
 type ListCasesResponse struct {
@@ -1552,7 +1561,9 @@ type CaseDetail struct {
 	// Only a senior moderator can act on the sender without an open case.
 	SeniorRuling bool `protobuf:"varint,7,opt,name=senior_ruling,json=seniorRuling,proto3" json:"senior_ruling,omitempty"`
 	// The claim on the sender.
-	Claim         *Claim `protobuf:"bytes,8,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *Claim `protobuf:"bytes,8,opt,name=claim,proto3" json:"claim,omitempty"`
+	// This case, and up to 12 of the sender's on each side of it, by the round of the message.
+	Context       []*Case `protobuf:"bytes,9,rep,name=context,proto3" json:"context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1650,13 @@ func (x *CaseDetail) GetSeniorRuling() bool {
 func (x *CaseDetail) GetClaim() *Claim {
 	if x != nil {
 		return x.Claim
+	}
+	return nil
+}
+
+func (x *CaseDetail) GetContext() []*Case {
+	if x != nil {
+		return x.Context
 	}
 	return nil
 }
@@ -3401,20 +3419,21 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x10skipped_case_ids\x18\x02 \x03(\tR\x0eskippedCaseIds\"i\n" +
 	"\x11ListQueueResponse\x12,\n" +
 	"\x06groups\x18\x01 \x03(\v2\x14.hush.v1.SenderGroupR\x06groups\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xe4\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x88\x02\n" +
 	"\x10ListCasesRequest\x12!\n" +
 	"\x04page\x18\x01 \x01(\v2\r.hush.v1.PageR\x04page\x12\x1b\n" +
 	"\x06sender\x18\x02 \x01(\tH\x00R\x06sender\x88\x01\x01\x12(\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x12.hush.v1.CaseStateR\x05state\x12\x18\n" +
 	"\aoverdue\x18\x04 \x01(\bR\aoverdue\x12\x14\n" +
 	"\x05query\x18\x05 \x01(\tR\x05query\x12+\n" +
-	"\x06filter\x18\x06 \x01(\v2\x13.hush.v1.CaseFilterR\x06filterB\t\n" +
+	"\x06filter\x18\x06 \x01(\v2\x13.hush.v1.CaseFilterR\x06filter\x12\"\n" +
+	"\rin_sent_order\x18\a \x01(\bR\vinSentOrderB\t\n" +
 	"\a_sender\"`\n" +
 	"\x11ListCasesResponse\x12#\n" +
 	"\x05cases\x18\x01 \x03(\v2\r.hush.v1.CaseR\x05cases\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\" \n" +
 	"\x0eGetCaseRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xd9\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x82\x03\n" +
 	"\n" +
 	"CaseDetail\x12!\n" +
 	"\x04case\x18\x01 \x01(\v2\r.hush.v1.CaseR\x04case\x128\n" +
@@ -3424,7 +3443,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\ahistory\x18\x05 \x03(\v2\x13.hush.v1.AuditEntryR\ahistory\x12'\n" +
 	"\x06invite\x18\x06 \x01(\v2\x0f.hush.v1.InviteR\x06invite\x12#\n" +
 	"\rsenior_ruling\x18\a \x01(\bR\fseniorRuling\x12$\n" +
-	"\x05claim\x18\b \x01(\v2\x0e.hush.v1.ClaimR\x05claim\"^\n" +
+	"\x05claim\x18\b \x01(\v2\x0e.hush.v1.ClaimR\x05claim\x12'\n" +
+	"\acontext\x18\t \x03(\v2\r.hush.v1.CaseR\acontext\"^\n" +
 	"\x14ListSuspendedRequest\x12!\n" +
 	"\x04page\x18\x01 \x01(\v2\r.hush.v1.PageR\x04page\x12#\n" +
 	"\rmember_prefix\x18\x02 \x01(\tR\fmemberPrefix\"\x8a\x02\n" +
@@ -3681,75 +3701,76 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	26, // 21: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
 	33, // 22: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
 	12, // 23: hush.v1.CaseDetail.claim:type_name -> hush.v1.Claim
-	2,  // 24: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
-	46, // 25: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
-	26, // 26: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
-	33, // 27: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
-	47, // 28: hush.v1.SuspendedMember.appeal:type_name -> hush.v1.Appeal
-	22, // 29: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
-	1,  // 30: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
-	25, // 31: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
-	46, // 32: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
-	0,  // 33: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
-	26, // 34: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
-	30, // 35: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
-	4,  // 36: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
-	10, // 37: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
-	33, // 38: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
-	33, // 39: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	39, // 40: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	45, // 41: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
-	48, // 42: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	14, // 43: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.ListQueueRequest
-	15, // 44: hush.v1.ModerationConsole.ClaimCase:input_type -> hush.v1.ClaimCaseRequest
-	19, // 45: hush.v1.ModerationConsole.RenewClaim:input_type -> hush.v1.GetCaseRequest
-	48, // 46: hush.v1.ModerationConsole.ReleaseClaim:input_type -> google.protobuf.Empty
-	17, // 47: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	19, // 48: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	7,  // 49: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
-	24, // 50: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	21, // 51: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 52: hush.v1.ModerationConsole.ListAppeals:input_type -> hush.v1.Page
-	2,  // 53: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	28, // 54: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	31, // 55: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	34, // 56: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	36, // 57: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	37, // 58: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	39, // 59: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	41, // 60: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	43, // 61: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	48, // 62: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	48, // 63: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	44, // 64: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 65: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	16, // 66: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	12, // 67: hush.v1.ModerationConsole.ClaimCase:output_type -> hush.v1.Claim
-	12, // 68: hush.v1.ModerationConsole.RenewClaim:output_type -> hush.v1.Claim
-	48, // 69: hush.v1.ModerationConsole.ReleaseClaim:output_type -> google.protobuf.Empty
-	18, // 70: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	20, // 71: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	8,  // 72: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
-	48, // 73: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	23, // 74: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	23, // 75: hush.v1.ModerationConsole.ListAppeals:output_type -> hush.v1.ListSuspendedResponse
-	27, // 76: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	29, // 77: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	32, // 78: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	35, // 79: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	48, // 80: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	38, // 81: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	40, // 82: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	48, // 83: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	48, // 84: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	42, // 85: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	44, // 86: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	48, // 87: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	65, // [65:88] is the sub-list for method output_type
-	42, // [42:65] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	9,  // 24: hush.v1.CaseDetail.context:type_name -> hush.v1.Case
+	2,  // 25: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
+	46, // 26: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	26, // 27: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
+	33, // 28: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
+	47, // 29: hush.v1.SuspendedMember.appeal:type_name -> hush.v1.Appeal
+	22, // 30: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
+	1,  // 31: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
+	25, // 32: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
+	46, // 33: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
+	0,  // 34: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
+	26, // 35: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
+	30, // 36: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
+	4,  // 37: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
+	10, // 38: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
+	33, // 39: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
+	33, // 40: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
+	39, // 41: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	45, // 42: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
+	48, // 43: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	14, // 44: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.ListQueueRequest
+	15, // 45: hush.v1.ModerationConsole.ClaimCase:input_type -> hush.v1.ClaimCaseRequest
+	19, // 46: hush.v1.ModerationConsole.RenewClaim:input_type -> hush.v1.GetCaseRequest
+	48, // 47: hush.v1.ModerationConsole.ReleaseClaim:input_type -> google.protobuf.Empty
+	17, // 48: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	19, // 49: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	7,  // 50: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
+	24, // 51: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	21, // 52: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 53: hush.v1.ModerationConsole.ListAppeals:input_type -> hush.v1.Page
+	2,  // 54: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	28, // 55: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	31, // 56: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	34, // 57: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	36, // 58: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	37, // 59: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	39, // 60: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	41, // 61: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	43, // 62: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	48, // 63: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	48, // 64: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	44, // 65: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 66: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	16, // 67: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	12, // 68: hush.v1.ModerationConsole.ClaimCase:output_type -> hush.v1.Claim
+	12, // 69: hush.v1.ModerationConsole.RenewClaim:output_type -> hush.v1.Claim
+	48, // 70: hush.v1.ModerationConsole.ReleaseClaim:output_type -> google.protobuf.Empty
+	18, // 71: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	20, // 72: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	8,  // 73: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
+	48, // 74: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	23, // 75: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	23, // 76: hush.v1.ModerationConsole.ListAppeals:output_type -> hush.v1.ListSuspendedResponse
+	27, // 77: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	29, // 78: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	32, // 79: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	35, // 80: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	48, // 81: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	38, // 82: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	40, // 83: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	48, // 84: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	48, // 85: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	42, // 86: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	44, // 87: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	48, // 88: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	66, // [66:89] is the sub-list for method output_type
+	43, // [43:66] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }

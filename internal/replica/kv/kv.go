@@ -126,6 +126,15 @@ func (r *Reader) GetMessage(key []byte, message proto.Message) bool {
 // Scan yields each key in [start, end) and a function that loads its value. Both are valid for one
 // iteration. The scan does not see writes made during it.
 func (r *Reader) Scan(start, end []byte) iter.Seq2[[]byte, func() []byte] {
+	return r.scanRange(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next)
+}
+
+// ScanBackward is Scan in descending order.
+func (r *Reader) ScanBackward(start, end []byte) iter.Seq2[[]byte, func() []byte] {
+	return r.scanRange(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
+}
+
+func (r *Reader) scanRange(start, end []byte, seekFirst, seekNext func(*pebble.Iterator) bool) iter.Seq2[[]byte, func() []byte] {
 	return func(yield func([]byte, func() []byte) bool) {
 		if r.err != nil || bytes.Compare(start, end) >= 0 {
 			return
@@ -140,8 +149,8 @@ func (r *Reader) Scan(start, end []byte) iter.Seq2[[]byte, func() []byte] {
 			r.SetError(err)
 			return value
 		}
-		for isValid := iterator.First(); isValid && r.err == nil && yield(iterator.Key(), loadValue); {
-			isValid = iterator.Next()
+		for isValid := seekFirst(iterator); isValid && r.err == nil && yield(iterator.Key(), loadValue); {
+			isValid = seekNext(iterator)
 		}
 		r.SetError(iterator.Close())
 	}

@@ -43,7 +43,7 @@ func newPreviewView(preview client.ReportPreview) previewView {
 
 func newReportCommand() *cobra.Command {
 	command := action{
-		use:     "report ID",
+		use:     "report ID...",
 		short:   "Report a message, name or request to the moderators, anonymously",
 		example: "report \"$MESSAGE_ID\" --preview\nreport \"$MESSAGE_ID\" --category threat --block --wait",
 		addFlags: func(flags *pflag.FlagSet) {
@@ -65,6 +65,9 @@ func newReportCommand() *cobra.Command {
 }
 
 func reportMessage(i *invocation) error {
+	if len(i.arguments) > 1 {
+		return reportSeveralMessages(i)
+	}
 	messageID, err := i.selectVersion(i.arguments[0])
 	if err != nil {
 		return err
@@ -81,12 +84,7 @@ func reportMessage(i *invocation) error {
 		encoded, err := json.Marshal(proof)
 		return i.writeEvidence(i.getString("proof"), encoded, err)
 	}
-	preview, err := i.PreviewReport(messageID)
-	if errors.Is(err, client.ErrNotFound) && !i.getBool("preview") { // A report outlives its message, and can be repeated.
-		if earlier, reportErr := i.GetReport(messageID); reportErr == nil && earlier.ID == earlier.MessageID {
-			preview, err = earlier.Preview, nil
-		}
-	}
+	preview, err := i.previewReport(messageID)
 	if err != nil {
 		return err
 	}
@@ -95,30 +93,11 @@ func reportMessage(i *invocation) error {
 			preview.Sender, i.caller.Zone.FormatTime(preview.Time), preview.Kind, formatReportedFile(preview), textIndent,
 			safetext.RenderLines(strings.TrimPrefix(preview.Name+"\n"+preview.Text, "\n"), textIndent), i.caller.Zone.FormatTime(preview.ReportableUntil))
 	}
-	report, err := i.SubmitReport(messageID, client.Category(strings.ToLower(strings.TrimSpace(i.getString("category")))))
-	if err == nil && i.getBool("block") {
-		err = i.SetBlocked(preview.Sender, true)
-	}
-	if err == nil && i.getBool("upload-now") {
-		err = i.uploadReportCopy(report)
-	}
-	if err == nil {
-		err = i.sendQueued(func(ctx context.Context) error {
-			_, err := i.WaitVerdict(ctx, report.ID)
-			if err == nil {
-				i.waitIfOneShot(i.FlushContactRepairs) // A restore needs the report's copy.
-			}
-			return err
-		})
-	}
-	if err == nil {
-		report, err = i.GetReport(report.ID)
-	}
+	views, err := i.submitReports([]reportTarget{{messageID, preview.Sender}})
 	if err != nil {
 		return err
 	}
-	return i.printLine(reportView{report, newPreviewView(report.Preview)}, "Report %s. Follow it with 'hush reports'.%s",
-		report.State, copyExplanations[report.CopyState])
+	return i.printLine(views[0], "Report %s. Follow it with 'hush reports'.%s", views[0].State, copyExplanations[views[0].CopyState])
 }
 
 func (i *invocation) writeEvidence(path string, encoded []byte, err error) error {

@@ -60,6 +60,8 @@ func newCasesCommand() *cobra.Command {
 		}
 		if i.command.Flags().Changed("sender") {
 			request.Sender = &sender
+		} else if request.InSentOrder {
+			return errors.New("--in-order needs --sender")
 		}
 		cases, err := collectPages(i, presentCase, func(page *hushpb.Page) ([]*hushpb.Case, []byte, error) {
 			request.Page = page
@@ -69,12 +71,18 @@ func newCasesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if request.InSentOrder {
+			return cli.PrintTable(i.command, cases, "SENT\tID\tSTATE\tCATEGORY\tTEXT", func(view caseView) []any {
+				return []any{cli.FormatTime(view.SentAt), view.ID, cmp.Or(view.Resolution, view.State), view.Category, view.formatExcerpt()}
+			})
+		}
 		return cli.PrintTable(i.command, cases, "ID\tSTATE\tCATEGORY\tDUE\tSENDER\tTEXT", func(view caseView) []any {
 			return []any{view.ID, cmp.Or(view.Resolution, view.State), view.Category, cli.FormatTime(view.DueAt), view.formatSender(), view.formatExcerpt()}
 		})
 	})
 	command.Flags().StringVar(&stateName, "state", "", "open, escalated or closed")
 	command.Flags().StringVar(&sender, "sender", "", "only cases against this `fingerprint`")
+	command.Flags().BoolVar(&request.InSentOrder, "in-order", false, "with --sender, list the cases in the order in which their messages were sent")
 	command.Flags().BoolVar(&request.Overdue, "overdue", false, "only unresolved cases past their due date")
 	command.Flags().StringVar(&request.Query, "search", "", "part of the text, or the start of a case ID or fingerprint")
 	return addFilterFlags(addLimitFlag(command))

@@ -30,8 +30,12 @@ func (b *tab) pressKeys(keys string) {
 // TestModeratorsTools runs its steps on one network, each on the state that the last one left.
 func TestModeratorsTools(t *testing.T) {
 	pair := startReportingPair(t)
-	pair.reportTexts(client.CategorySpam, "First offer", "Second offer", "Third offer")
+	pair.reportTexts(client.CategorySpam, "First offer")
+	pair.reportTexts(client.CategoryHarassment, "Second offer")
+	pair.reportTexts(client.CategorySpam, "Third offer")
 	page := openTab(t, webui.ModeratorPage, modapi.New(pair.addModerator(&hushpb.Moderator{Name: "reviewer", Senior: true})))
+	page.waitUntil("/First offer.*Second offer.*Third offer/.test(document.querySelector('.context')?.textContent)")
+	page.waitForText(".context [aria-current]", "Second offer")
 	checkClaimsAndShortcuts(pair, page)
 	checkTimedSuspensionAndAppeal(pair, page)
 }
@@ -46,7 +50,7 @@ func checkClaimsAndShortcuts(pair *reportingPair, page *tab) {
 
 	page.selectOption("Category", "4")
 	page.waitForText(".case-list", "No case matches")
-	page.selectOption("Category", "2")
+	page.selectOption("Category", "3")
 	page.selectOption("Waiting for", "Over 1 day")
 	page.waitForText(".case-list", "No case matches")
 	page.selectOption("Waiting for", "Under 1 hour")
@@ -57,6 +61,8 @@ func checkClaimsAndShortcuts(pair *reportingPair, page *tab) {
 		pair.t.Errorf("the colleague also got %v", claim)
 	}
 
+	page.selectOption("Category", "0")
+	page.waitForText(".case", "Claimed by you")
 	page.pressKeys("d")
 	page.waitForText("dialog h2", "Dismiss")
 	page.pressKeys("no sense")

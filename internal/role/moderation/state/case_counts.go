@@ -111,10 +111,12 @@ func (v *View) countOverdueCases(nowUnixMs uint64) (overdueCount uint64) {
 	return overdueCount
 }
 
-// indexCases builds the summaries, and adds the category to each row of the queue.
+// indexCases builds the summaries and sentOrderTable, and adds the category to each row of the queue.
 func (t *transaction) indexCases() {
 	for _, value := range t.scanPrefix(caseTable.buildKey()) {
-		t.countCase(decode[hushpb.Case](t.View, value), 1)
+		indexed := decode[hushpb.Case](t.View, value)
+		t.countCase(indexed, 1)
+		t.indexSentOrder(nil, indexed)
 	}
 	for key, caseKey := range t.scanPrefix(queueTable.buildKey()) {
 		t.putQueueRow(key, get[hushpb.Case](t.View, caseKey))

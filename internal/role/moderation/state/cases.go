@@ -147,6 +147,7 @@ func (t *transaction) joinCase(previous *hushpb.Case, report *hushpb.FiledReport
 func (t *transaction) replaceCase(previous, updated *hushpb.Case) {
 	t.countCase(previous, -1)
 	t.countCase(updated, 1)
+	t.indexSentOrder(previous, updated)
 	if previous != nil && updated != nil && previous.Category == updated.Category &&
 		slices.Equal(buildSenderCaseKey(previous), buildSenderCaseKey(updated)) {
 		t.putMessage(buildCaseKey(updated), updated)

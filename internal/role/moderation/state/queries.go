@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -64,6 +65,14 @@ func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequ
 }
 
 func (v *View) listSenderCases(sender string, request *hushpb.ListCasesRequest, isMatch func(*hushpb.Case) bool) ([]*hushpb.Case, []byte) {
+	if request.InSentOrder {
+		return readPage(v, buildSentOrderPrefix(sender), request.Page, func(id []byte) *hushpb.Case {
+			if candidate := v.findCase(string(id)); candidate != nil && isMatch(candidate) && cmp.Or(request.State, candidate.State) == candidate.State {
+				return candidate
+			}
+			return nil
+		})
+	}
 	prefix := buildSenderPrefix(sender)
 	if request.State != hushpb.CaseState_CASE_STATE_UNSPECIFIED {
 		prefix = append(prefix, byte(request.State))
@@ -94,6 +103,7 @@ func (v *View) GetCase(viewer *hushpb.Moderator, id string) (*hushpb.CaseDetail,
 	for _, entry := range detail.History {
 		entry.Sequence = hidden.convertToVisible(entry.Sequence)
 	}
+	detail.Context = v.listContext(found)
 	detail.Case, detail.SeniorRuling = removeAuditSequences(found), v.hasSeniorRuling(detail.Standing, rulings)
 	return detail, nil
 }

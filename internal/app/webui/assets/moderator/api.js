@@ -53,7 +53,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /**
  * @typedef {{
  *   case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[], invite: Invite | null, senior_ruling: boolean,
- *   claim: Claim | null,
+ *   claim: Claim | null, context: Case[],
  * }} CaseDetail
  */
 /**

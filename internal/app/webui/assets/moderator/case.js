@@ -17,18 +17,20 @@ import {
   formatAction, formatCount, formatTerms, formatTimeDistance, getKindLabel, isClosed, renderCaseBadges, renderExcerpt, renderSender,
   renderStanding,
 } from './labels.js';
-import { Pager } from './pager.js';
 import { Resource } from './resource.js';
 import { navigateTo, replaceRoute, state } from './store.js';
 /** @import { Action, Target } from './actions.js' */
 /** @import { AuditEntry, Case, CaseDetail } from './api.js' */
 
+const maxBatchSize = 25;
+
 const selection = new Resource(() => state.route.caseId || undefined, (id) => callMethod('getCase', { id }).catch((error) => {
   if (error instanceof CallError && error.code === 'NotFound') return null; // The case has been erased.
   throw error;
 }));
-const senderCases = new Pager('senderCases', () => (selection.response ? { sender: selection.response.case.message.sender } : undefined),
-  (filter, page) => callMethod('listCases', { ...filter, page }), (response) => response.cases);
+/** The sender's most urgent cases, to which an action can also apply. */
+const senderCases = new Resource(() => selection.response?.case.message.sender,
+  (sender) => callMethod('listCases', { sender, page: { size: maxBatchSize } }));
 
 /** @param {string} caseId */
 export async function selectCase(caseId) {
@@ -59,7 +61,7 @@ export async function loadSelectedCase(listRows) {
   await selection.loadResponse();
   if (selection.response !== undefined && listRows() && !findListedDetail(listRows())) replaceRoute({ caseId: '' });
   selectAttachment(getSelectedCase());
-  await senderCases.loadPage();
+  await senderCases.loadResponse();
 }
 
 /** @param {Case[] | undefined} rows */
@@ -69,8 +71,6 @@ export function renderSelectedCase(rows) {
     h('div', { class: 'empty' }, renderIcon('shield'), 'The selected case and its proof appear here.'));
   const { case: selected, commitments, standing, history, invite } = detail;
   const { message } = selected;
-  const others = senderCases.items?.filter(({ id }) => id !== selected.id) ?? [];
-  const pagerControls = senderCases.renderControls();
   return h('article', { key: selected.id, class: 'card stack case' },
     h('div', { class: 'row wrap' }, h('h2', { class: 'grow', tabIndex: -1 }, `Reported ${getKindLabel(message).toLowerCase()}`),
       renderCaseBadges(selected), renderClaim(detail.claim)),
@@ -86,16 +86,24 @@ export function renderSelectedCase(rows) {
       ['Case', h('code', {}, selected.id)],
       ['Admitted by', message.sender && renderAdmittingInvite(invite)],
     ]),
+    detail.context.length > 1 && renderContext(detail),
     renderCommitments(message, commitments),
     history.length > 0 && h('section', { class: 'stack compact history-entries' },
       h('h3', {}, 'History'),
-      h('ol', { class: 'stack compact' }, history.map((entry) => renderHistoryEntry(entry, selected)))),
-    (others.length > 0 || pagerControls) && h('section', { class: 'stack compact' },
-      h('h3', {}, 'Other cases against this sender'),
-      h('ul', {}, others.map((other) => h('li', { key: other.id },
-        renderButton([h('span', { class: 'grow truncate' }, renderExcerpt(other.message)), renderCaseBadges(other)],
-          () => selectCase(other.id), { class: 'row related-case' })))),
-      pagerControls));
+      h('ol', { class: 'stack compact' }, history.map((entry) => renderHistoryEntry(entry, selected)))));
+}
+
+/** @param {CaseDetail} detail */
+function renderContext({ case: selected, context }) {
+  /** @param {Case} listed */
+  const renderSummary = (listed) => [h('small', {}, formatTime(Number(listed.message.sent_unix_ms))),
+    h('span', { class: 'grow truncate' }, renderExcerpt(listed.message)), renderCaseBadges(listed)];
+  return h('section', { class: 'stack compact context' },
+    h('h3', {}, 'This sender’s cases, in the order sent'),
+    h('small', {}, 'They may come from different chats and reporters, and show no reply.'),
+    h('ol', {}, context.map((listed) => h('li', { key: listed.id }, listed.id === selected.id
+      ? h('div', { class: 'row', 'aria-current': true }, renderSummary(listed))
+      : renderButton(renderSummary(listed), () => selectCase(listed.id), { class: 'row related-case' })))));
 }
 
 /**
@@ -128,7 +136,7 @@ function findTarget(action, caseId, isOnMember) {
   if (isOnMember) return action === getMemberAction(detail) ? { ...target, closedCaseId: caseId } : undefined;
   if (isOthersClaim(detail.claim) && !isSenior()) return undefined;
   // Closing a batch of open cases must not include an escalated one.
-  const otherCases = senderCases.items?.filter(({ id, state }) => id !== caseId &&
+  const otherCases = senderCases.response?.cases.filter(({ id, state }) => id !== caseId &&
     (state === 'CASE_STATE_OPEN' || state === selected.state));
   return canActOnCase(action, selected) ? { ...target, selectedCase: selected, otherCases } : undefined;
 }
