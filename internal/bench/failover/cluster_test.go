@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/net/identitytls"
 	"hushmarket.example/hush/internal/net/transport"
@@ -114,14 +115,11 @@ func (c *cluster) findReplica(operator directory.Operator, group role.Group, isL
 	panic(fmt.Sprintf("group %s of %s has no replica with IsLeader %t", group.Name, operator, isLeader))
 }
 
-// listIsolatedNodes returns the nodes that have found themselves cut off, and so ask to be avoided.
-func (c *cluster) listIsolatedNodes() (names []string) {
-	for name, env := range c.environments.Range {
-		if env.(*role.Environment).Outlier.IsBehind() {
-			names = append(names, name.(string))
-		}
-	}
-	return names
+// isAvoided reports whether the named node has found itself cut off or slow.
+func (c *cluster) isAvoided(name string) bool {
+	env, _ := c.environments.Load(name)
+	detector := env.(*role.Environment).Outlier
+	return detector.IsBehind() || detector.GetLevel() != health.LevelNormal
 }
 
 func (c *cluster) listSiteNodes(site string) (names []string) {

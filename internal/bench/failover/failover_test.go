@@ -128,8 +128,9 @@ func TestDeliveryResumesDuringAFaultThatHeartbeatsPass(t *testing.T) {
 			heal := s.network.startPartition(fault.cut)
 			time.Sleep(4 * settleTime)
 			s.expectDelay(t, fault.name, settleTime, time.Second)
-			if isolated := s.listIsolatedNodes(); !slices.Equal(isolated, fault.cut.hosts) {
-				t.Errorf("%s: nodes %v have found themselves cut off, expected %v", fault.name, isolated, fault.cut.hosts)
+			// If the follower leads another group, its leader lags there, and may give up its leaderships first.
+			if ends := slices.Concat(fault.cut.hosts, fault.cut.peers); !slices.ContainsFunc(ends, s.isAvoided) {
+				t.Errorf("%s: none of %v asks to be avoided", fault.name, ends)
 			}
 			heal()
 			time.Sleep(settleTime)
