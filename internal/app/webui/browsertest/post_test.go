@@ -35,6 +35,7 @@ func TestOrganizerTools(t *testing.T) {
 	g.checkPoll()
 	g.checkDeletedThreat()
 	g.checkSeveralReports()
+	g.checkLinkWithoutApproval()
 	g.checkAppeal()
 }
 
@@ -139,6 +140,34 @@ func (g *openGroup) checkSeveralReports() {
 	g.submitDialog("Send 2 reports")
 	g.waitUntil("document.querySelector('#composer')")
 	g.waitForCases("First insult", "Second insult")
+}
+
+// checkLinkWithoutApproval admits one newcomer. A second one needs approval.
+func (g *openGroup) checkLinkWithoutApproval() {
+	g.clickControls("Invite", "No approval")
+	g.fillField("Number of people", "0")
+	g.clickControls("Create link")
+	g.waitForText(".form-error", "from 1 to 999")
+	g.fillField("Number of people", "1")
+	g.checkPhoneScreen("link-options")
+	g.submitDialog("Create link")
+	link := g.readCode()
+	if links := testutil.RequireValue(g.admin.ListLinks()); len(links) != 1 || !links[0].IsShared || links[0].AdmissionLimit != 1 {
+		g.t.Fatalf("the links are %+v, expected a shared one that admits 1", links)
+	}
+	requestMembership := func(name string) {
+		newcomer := joinMember(g.t, g.console, name)
+		runMember(g.t, func() *client.Client { return newcomer })
+		testutil.RequireValue(newcomer.JoinGroup(link, "", ""))
+	}
+	requestMembership("Priya")
+	g.waitForText(".pane-header", "3 members")
+	requestMembership("Omar")
+	g.waitForText("main .banner", "1 request to join is waiting")
+	g.clickControls("Back", "My links")
+	g.waitForText("main .card", "1 of 1 joined without approval")
+	g.clickControls("Back")
+	g.openChat("Building 4")
 }
 
 // checkAppeal leaves the admin suspended.

@@ -1,7 +1,7 @@
 // Contact links and group links: creating, showing and revoking them.
 
 import {
-  confirmAction, openFormDialog, renderBadge, renderButton, renderCheckbox, renderCopyableCode, renderField,
+  InputError, confirmAction, openFormDialog, renderBadge, renderButton, renderCheckbox, renderCopyableCode, renderField,
 } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
@@ -21,6 +21,9 @@ import { strings } from './strings/index.js';
 /** @import { Link } from './api.js' */
 
 const quietZoneModules = 4;
+const defaultAdmissionLimit = 30;
+/** client.MaxGroupSize. */
+const maxGroupSize = 1000;
 
 export function renderLinks() {
   const { links } = state.overview;
@@ -48,6 +51,8 @@ function renderLink(link) {
       renderBadge(link.is_single_use ? strings.singleUse : strings.reusable)),
     link.label && h('p', {}, renderText(link.label)),
     h('small', {}, `${formatTime(link.created_at)} · ${strings.requestCount(link.request_count)}`),
+    link.is_shared && h('small', {},
+      link.admission_limit ? strings.admittedCount(link.admitted_count ?? 0, link.admission_limit) : strings.linkModes.shared),
     h('div', { class: 'row wrap' }, renderButton(strings.showLink, () => showLink(link)),
       renderButton(strings.revoke, revokeLink, { class: 'button danger' })));
 }
@@ -58,11 +63,28 @@ export async function openNewLinkDialog(groupId) {
     submitLabel: strings.createLink,
     takesFocus: true,
     onSubmit: (values) => applyChange('createLink',
-      { group_id: groupId, label: values.getText('name'), is_single_use: values.has('single') }),
+      { group_id: groupId, label: values.getText('name'), ...readLinkMode(values) }),
   },
   renderField(strings.linkLabel, { ...nameAttributes, autofocus: true }, strings.onlyYouSeeThis),
-  renderCheckbox(strings.singleUse, { name: 'single' }, strings.singleUseHint));
+  groupId ? renderGroupLinkModes() : renderCheckbox(strings.singleUse, { name: 'mode', value: 'single' }, strings.singleUseHint));
   if (link) await showLink(link);
+}
+
+function renderGroupLinkModes() {
+  const modes = /** @type {const} */ (['shared', 'open', 'own', 'single']);
+  const limitAttributes = { name: 'limit', type: 'number', inputMode: 'numeric', defaultValue: String(defaultAdmissionLimit) };
+  return h('fieldset', { class: 'stack compact link-modes' }, h('legend', {}, strings.linkApproval), modes.map((value) => [
+    renderCheckbox(strings.linkModes[value], { type: 'radio', name: 'mode', value, defaultChecked: value === 'shared' },
+      strings.linkModeHints[value]),
+    value === 'open' && renderField(strings.admissionLimit, limitAttributes),
+  ]));
+}
+
+/** @param {FormValues} values */
+function readLinkMode(values) {
+  const mode = values.getText('mode'), admission_limit = mode === 'open' ? Number(values.getText('limit')) : 0;
+  if (mode === 'open' && !(admission_limit >= 1 && admission_limit < maxGroupSize)) throw new InputError(strings.invalidAdmissionLimit);
+  return { is_single_use: mode === 'single', is_shared: mode === 'shared' || mode === 'open', admission_limit };
 }
 
 /** @param {Link} link */

@@ -170,7 +170,7 @@ export const english = {
   useLink: 'Paste a link',
   useLinkHint: 'Add a contact or join a group.',
   createGroup: 'Create a group',
-  createGroupHint: 'Up to 1,000 members. You approve each one.',
+  createGroupHint: 'Up to 1,000 members. Admins decide who joins.',
 
   // Links and requests
   links: 'My links',
@@ -214,7 +214,7 @@ export const english = {
   alreadyMember: 'You are already in this group.',
   askAgain: 'Ask again',
   waitingForAdmin: 'Waiting for an admin',
-  waitingForAdminHint: 'The group opens here once the admin who made your link accepts you.',
+  waitingForAdminHint: 'The group opens here once an admin is online and accepts you.',
   deadLinkHint: 'If no answer comes, the link may be revoked or used up. Ask an admin for a new one.',
   useNewLink: 'Use a new link',
   revoke: 'Revoke',

@@ -168,7 +168,7 @@ export const spanish = {
   useLink: 'Pegar un enlace',
   useLinkHint: 'Agrega un contacto o únete a un grupo.',
   createGroup: 'Crear un grupo',
-  createGroupHint: 'Hasta 1000 miembros. Tú apruebas a cada uno.',
+  createGroupHint: 'Hasta 1000 miembros. Los administradores deciden quién entra.',
 
   // Links and requests
   links: 'Mis enlaces',
@@ -212,7 +212,7 @@ export const spanish = {
   alreadyMember: 'Ya estás en este grupo.',
   askAgain: 'Volver a pedirlo',
   waitingForAdmin: 'Esperando a un administrador',
-  waitingForAdminHint: 'El grupo se abrirá aquí cuando te acepte quien creó tu enlace.',
+  waitingForAdminHint: 'El grupo se abrirá aquí cuando un administrador se conecte y te acepte.',
   deadLinkHint: 'Si no llega respuesta, puede que el enlace esté revocado o agotado. Pide uno nuevo a un administrador.',
   useNewLink: 'Usar un enlace nuevo',
   revoke: 'Revocar',
