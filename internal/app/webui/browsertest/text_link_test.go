@@ -19,7 +19,7 @@ func TestLinks(t *testing.T) {
 	_, console := startNetwork(t)
 	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
 	groupID := testutil.RequireValue(harness.IntroduceGroup("Building 4", steward, []*client.Client{tenant}))
-	groupLink := testutil.RequireValue(steward.CreateLink(client.LinkOptions{GroupID: groupID})).Code
+	groupLink := testutil.RequireValue(steward.CreateLink(client.LinkOptions{GroupID: groupID, IsShared: true})).Code
 	createJoinLink := func() (link, inviteCode string) {
 		inviteCode = testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code
 		return testutil.RequireValue(steward.BuildJoinLink(inviteCode, groupLink, "")), inviteCode

@@ -72,7 +72,7 @@ export async function openNewLinkDialog(groupId) {
 
 function renderGroupLinkModes() {
   const modes = /** @type {const} */ (['shared', 'open', 'own', 'single']);
-  const limitAttributes = { name: 'limit', type: 'number', inputMode: 'numeric', defaultValue: String(defaultAdmissionLimit) };
+  const limitAttributes = { name: 'limit', inputMode: 'numeric', defaultValue: String(defaultAdmissionLimit) };
   return h('fieldset', { class: 'stack compact link-modes' }, h('legend', {}, strings.linkApproval), modes.map((value) => [
     renderCheckbox(strings.linkModes[value], { type: 'radio', name: 'mode', value, defaultChecked: value === 'shared' },
       strings.linkModeHints[value]),
@@ -83,7 +83,8 @@ function renderGroupLinkModes() {
 /** @param {FormValues} values */
 function readLinkMode(values) {
   const mode = values.getText('mode'), admission_limit = mode === 'open' ? Number(values.getText('limit')) : 0;
-  if (mode === 'open' && !(admission_limit >= 1 && admission_limit < maxGroupSize)) throw new InputError(strings.invalidAdmissionLimit);
+  const isValid = Number.isInteger(admission_limit) && admission_limit >= 1 && admission_limit < maxGroupSize;
+  if (mode === 'open' && !isValid) throw new InputError(strings.invalidAdmissionLimit);
   return { is_single_use: mode === 'single', is_shared: mode === 'shared' || mode === 'open', admission_limit };
 }
 
