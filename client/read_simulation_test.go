@@ -14,8 +14,8 @@ func (s *simulation) buildSlotOffer(m *member, round uint64) session.Offer {
 	if offer.SlotCounts[onion.ClassWrite] = m.slotCount; !offer.AcceptsReads {
 		offer.SlotCounts[onion.ClassRead] = m.slotCount
 	}
-	if m.hasLowDataFrames && round%2 == 1 {
-		offer.SlotCounts[onion.ClassRead], offer.AcceptsReads, offer.PrefersWrites = 0, true, true
+	if offer.PrefersWrites = m.hasLowDataFrames; m.hasLowDataFrames && round%2 == 1 {
+		offer.SlotCounts[onion.ClassRead], offer.AcceptsReads = 0, true
 	}
 	return offer
 }

@@ -56,6 +56,8 @@ type Flow struct {
 	IsSpare bool
 	// IsIdle marks a deferred flow that follows even the spare ones, because it carries no text.
 	IsIdle bool
+	// RecordCount is about the number of records that a read of unlimited size would return. 0 stands for 1.
+	RecordCount int
 	// ReadyRound is the round since which the flow has had work. *ServedRound is its last turn.
 	ReadyRound  uint64
 	ServedRound *uint64

@@ -24,6 +24,8 @@ type Scheduler struct {
 	// plans holds the rounds that have tasks and no outcome yet.
 	plans              []*Plan
 	starvedRoundCounts [onion.ClassCount]int
+	// overtakenPageCount counts the consecutive pages that rankFullPagesFirst has not given to the longest waiting flow.
+	overtakenPageCount int
 	// newestAsOf is the greatest Result.AsOf that a task has got.
 	newestAsOf uint64
 }
@@ -46,6 +48,8 @@ func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slot
 		planFlows, planDeferred := plan.selectFlows(flows), plan.selectFlows(deferred)
 		if plan.IsIdleWriteSlot = class == onion.ClassWrite && offer.PrefersWrites; plan.IsIdleWriteSlot {
 			planFlows, planDeferred = rankReadsAfterWrites(planFlows, planDeferred)
+		} else if offer.PrefersWrites && slotCount == 1 {
+			planFlows = s.rankFullPagesFirst(planFlows, plan.CountPageRecords())
 		}
 		s.fillPlan(plan, slotCount, planFlows, planDeferred)
 		if class == onion.ClassWrite && plan.AcceptsReads { // The last slots may be a boost's, which the entry refuses first.

@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -92,6 +93,9 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 			deferred = append(deferred, reads)
 			continue
 		}
+		if r.HasTexts() {
+			reads.RecordCount = countReadableRecords(r)
+		}
 		if r.Kind == schema.ChannelLink {
 			deferred = s.reminders.appendReminderFlows(deferred, r)
 			if s.reminders.yieldsToReminders(r) {
@@ -127,6 +131,17 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 	}
 	random.Shuffle(unpinned)
 	return append(flows, unpinned...), deferred
+}
+
+// countReadableRecords returns the most records that one of r's mailboxes lacks. One of unknown size needs a page, so it has the most.
+func countReadableRecords(r *readers.Reader) (count int) {
+	for _, cursor := range r.Cursors {
+		if cursor.IsSizeUnknown() {
+			return math.MaxInt
+		}
+		count = max(count, int(min(cursor.CountMissing(), math.MaxInt32)))
+	}
+	return count
 }
 
 // isBehindLaterVersion reports whether r reads the posts of a retired version, while a channel of the current one has an unknown size.
