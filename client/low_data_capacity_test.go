@@ -26,6 +26,19 @@ func TestPhoneKeepsUpWithAsManyRecordsAsItsSlotsHold(t *testing.T) {
 	s.expectTexts(bob, groupID, posts...)
 }
 
+func TestFrameWithAPageReadsTwoMailboxes(t *testing.T) {
+	s, alice, bob, chatID := newContactPair(t)
+	groupID := s.createGroup(alice, bob)
+	alice.sendText(groupID, "first")
+	s.useLowDataFrames(bob)
+	s.runRound()
+	alice.sendText(groupID, "post")
+	alice.sendText(chatID, "text")
+	s.runRounds(2)
+	s.expectTexts(bob, chatID, "text")
+	s.expectTexts(bob, groupID, "first", "post")
+}
+
 func TestSinglePostIsNotStarvedByFullPages(t *testing.T) {
 	s, alice, bob, chatID := newContactPair(t)
 	quietID, busyID := s.createGroup(alice, bob), s.createGroup(alice, bob)

@@ -14,8 +14,11 @@ func (s *simulation) buildSlotOffer(m *member, round uint64) session.Offer {
 	if offer.SlotCounts[onion.ClassWrite] = m.slotCount; !offer.AcceptsReads {
 		offer.SlotCounts[onion.ClassRead] = m.slotCount
 	}
-	if offer.PrefersWrites = m.hasLowDataFrames; m.hasLowDataFrames && round%2 == 1 {
-		offer.SlotCounts[onion.ClassRead], offer.AcceptsReads = 0, true
+	if m.hasLowDataFrames {
+		offer.AcceptsReads, offer.PrefersWrites = true, true
+		if offer.OverlaysReply = round%2 == 0; !offer.OverlaysReply {
+			offer.SlotCounts[onion.ClassRead] = 0
+		}
 	}
 	return offer
 }
@@ -49,6 +52,16 @@ func readMailbox(records []onion.Record, startIndex uint64, maxCount int) onion.
 	})
 	return onion.Result{
 		Kind: onion.ResultRecords, RecordCount: getRecordCount(records), Records: records[start:min(len(records), start+maxCount)],
+	}
+}
+
+// expectRoomForOverlay checks that a write slot reads only beside a page that leaves room for its record.
+func (s *simulation) expectRoomForOverlay(offer session.Offer, writeSlots []session.Slot, pages *session.Outcome) {
+	if !offer.OverlaysReply || pages == nil || !slices.ContainsFunc(writeSlots, func(slot session.Slot) bool { return isRead(slot.Operation) }) {
+		return
+	}
+	if page := pages.Results[0]; len(page.Records) == s.keys.GetLayout(onion.ClassRead).RecordsPerReply || page.Data != nil {
+		s.t.Fatalf("a write slot of round %d reads beside a full page", offer.Round)
 	}
 }
 

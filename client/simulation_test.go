@@ -84,7 +84,7 @@ type member struct {
 	device    simulatedDevice
 	// slotCount is the number of slots of each class in a round. A background member has only write slots.
 	slotCount int
-	// hasLowDataFrames replaces the read slots of odd rounds with write slots that accept reads.
+	// hasLowDataFrames omits the read slots of odd rounds, and lets write slots read.
 	hasLowDataFrames bool
 	// isIndexRefused models a session that refuses its bucket's indexes because it lacks their directory.
 	isIndexRefused bool
@@ -180,6 +180,7 @@ func (s *simulation) runRound() {
 			faults[m] = s.chooseFault(m)
 		}
 		pages[m] = s.servePages(m, filled[onion.ClassRead], faults[m])
+		s.expectRoomForOverlay(offer, slots[m], pages[m])
 		for i := range slots[m] {
 			slot := &slots[m][i]
 			if m.operationCount[slot.Operation.Kind]++; s.alterSlot != nil {

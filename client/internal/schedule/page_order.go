@@ -3,6 +3,8 @@ package schedule
 import (
 	"cmp"
 	"slices"
+
+	"hushmarket.example/hush/onion"
 )
 
 // A phone has few pages, and a page holds several records of one mailbox, where an idle write slot holds one. So its page goes to
@@ -10,6 +12,11 @@ import (
 
 // maxOvertakenPages is the most consecutive pages that the longest waiting flow can lose to fuller ones.
 const maxOvertakenPages = 7
+
+// mayFillPage reports whether a read slot of round may need all of its page.
+func (s *Scheduler) mayFillPage(round uint64) bool {
+	return slices.ContainsFunc(s.findPlan(onion.ClassRead, round).tasks, func(task *Task) bool { return !task.IsPartialPage })
+}
 
 // rankFullPagesFirst orders flows, which are in the order of their waits, for a single page of pageSize records. It modifies them.
 func (s *Scheduler) rankFullPagesFirst(flows []Flow, pageSize int) []Flow {

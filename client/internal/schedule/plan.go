@@ -13,6 +13,8 @@ import (
 // Task is the use of one slot.
 type Task struct {
 	Slot session.Slot
+	// IsPartialPage means that a read expects fewer records than its reply holds.
+	IsPartialPage bool
 	// HandleReceipt and HandleOverdue may be nil.
 	HandleReceipt, HandleOverdue func()
 	// HandleResult is called once, unless the process ends. The kind is onion.ResultNone without an authentic reply.

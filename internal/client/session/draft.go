@@ -24,7 +24,7 @@ type draft struct {
 	slotAllowance  uint32
 	scheduledCount int
 	// These are the fields of the Offer.
-	acceptsReads, prefersWrites bool
+	acceptsReads, prefersWrites, overlaysReply bool
 	// isWave means that reads is a wave of the catch-up.
 	isWave bool
 	// output is the memory into which sealSlots writes.
@@ -182,6 +182,7 @@ func (d *draft) sealSlots(tags []franking.SignedTag) *submission {
 	sealed, slots := d.output, resizeSlice(d.output.message.Slots, len(tags)*slotSize)
 	*sealed = submission{round: d.round, sendAt: d.sendAt, slotCount: len(tags), filledCount: len(d.filled), replyKeys: resizeSlice(sealed.replyKeys, len(tags))}
 	sealed.message = hushpb.Submission{Round: d.round, DirectorySerial: d.keys.Serial, Slots: slots, ShortReplies: !d.acceptsReads}
+	sealed.message.OverlaysReply = d.overlaysReply
 	if int(d.slotAllowance) < d.scheduledCount*directory.AllowanceRounds {
 		sealed.message.SlotAllowance, sealed.message.ScheduledSlotCount = d.slotAllowance, uint32(d.scheduledCount)
 	}

@@ -67,6 +67,10 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 		next.prefersWrites = r.schedule.hasLowDataFrames(now)
 	}
 	if writeCount+readCount > 0 && next.keys != nil {
+		if next.prefersWrites && !next.acceptsReads && !next.isWave {
+			next.overlaysReply = r.member.network.OnionLayout.CanOverlayReply(next.keys.GetLayout(onion.ClassRead))
+			next.acceptsReads = next.overlaysReply
+		}
 		if next.slots, next.reads = resizeSlice(spareSlots, writeCount), make([]onion.Request, readCount); writeCount > 0 {
 			next.output = r.submissions.allocateSubmission()
 		}
@@ -134,7 +138,7 @@ func (r *drafter) fillSlots(d *draft) error {
 	if isClosed {
 		return nil
 	}
-	offer := Offer{Round: d.round, Keys: d.keys, AcceptsReads: d.acceptsReads, PrefersWrites: d.prefersWrites}
+	offer := Offer{Round: d.round, Keys: d.keys, AcceptsReads: d.acceptsReads, PrefersWrites: d.prefersWrites, OverlaysReply: d.overlaysReply}
 	offer.SlotCounts[onion.ClassWrite], offer.SlotCounts[onion.ClassRead] = len(d.slots), len(d.reads)
 	slots, err := r.dispatcher.handler.FillSlots(offer)
 	if err != nil || len(slots[onion.ClassWrite])+len(slots[onion.ClassRead]) == 0 {

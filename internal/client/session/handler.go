@@ -51,6 +51,8 @@ type Offer struct {
 	AcceptsReads bool
 	// PrefersWrites means that it may do so only if no write of the same priority needs it.
 	PrefersWrites bool
+	// OverlaysReply means that the write slot's record takes the place of the page's last one. If both return theirs, neither has a result.
+	OverlaysReply bool
 }
 
 // Slots is indexed by onion.Class. The most urgent reads go first, because an overloaded entry answers only a prefix.

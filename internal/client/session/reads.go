@@ -36,6 +36,13 @@ func (t *readTable) addReads(sent *readSubmission, sentAt instant) {
 	}
 }
 
+func (t *readTable) findReads(round uint64) *readSubmission {
+	if index := slices.IndexFunc(t.pending, func(pending *readSubmission) bool { return pending.round == round }); index >= 0 {
+		return t.pending[index]
+	}
+	return nil
+}
+
 // takeReads removes the submissions whose round isFinished, of which the entry has answered answeredCount slots.
 func (t *readTable) takeReads(answeredCount int, isFinished func(round uint64) bool) (taken []*readSubmission) {
 	t.pending = slices.DeleteFunc(t.pending, func(pending *readSubmission) bool {
@@ -61,11 +68,10 @@ func (t *readTable) finishReads(kind OutcomeKind, isFinished func(round uint64) 
 
 // handlePages takes the entry's answer, which may cover only the first slots.
 func (t *readTable) handlePages(pages *hushpb.LaneReplies) {
-	index := slices.IndexFunc(t.pending, func(pending *readSubmission) bool { return pending.round == pages.Round })
-	if index < 0 {
+	answered, isAnswered := t.findReads(pages.Round), func(round uint64) bool { return round == pages.Round }
+	if answered == nil {
 		return
 	}
-	answered, isAnswered := t.pending[index], func(round uint64) bool { return round == pages.Round }
 	pageSize := answered.layout.ReplySize()
 	switch pageCount := len(pages.Data) / pageSize; {
 	case pages.Outcome > hushpb.LaneReplies_OUTCOME_FAILED:

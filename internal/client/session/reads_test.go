@@ -105,8 +105,8 @@ func TestLowDataTrafficIgnoresReadsAndPages(t *testing.T) {
 					waves = append(waves, len(operations))
 					continue
 				}
-				if frameRounds = append(frameRounds, submitted.Round); len(operations) != 1 || entry.countSlots(submitted) != 1 || !submitted.ShortReplies {
-					t.Fatalf("a frame has %d read and %d write slots, expected 1 and 1 with a short reply", len(operations), entry.countSlots(submitted))
+				if frameRounds = append(frameRounds, submitted.Round); len(operations) != 1 || entry.countSlots(submitted) != 1 || !submitted.OverlaysReply {
+					t.Fatalf("a frame has %d read and %d write slots, expected 1 and 1 with an overlaid reply", len(operations), entry.countSlots(submitted))
 				}
 				if submitted.AnswerDelayMs > 0 {
 					lateFrameCount++

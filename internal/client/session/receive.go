@@ -96,6 +96,11 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 	if frame.StalledRound != 0 {
 		r.status.recordStall(frame.StalledRound)
 	}
+	if frame.Replies.GetIsOverlaid() {
+		if err := r.submissions.separateReply(frame.Replies, frame.Pages); err != nil {
+			return err
+		}
+	}
 	if frame.Replies != nil {
 		r.submissions.handleReplies(frame.Replies)
 	}

@@ -116,7 +116,7 @@ func (s *schedule) hasLowDataFrames(now instant) bool {
 	return s.isLowData && !s.isBackground && now >= s.boostEnd
 }
 
-// acceptsReads reports whether the write slots of round may hold reads. Their replies are then as long as a record.
+// acceptsReads reports whether the write slots of round may hold reads without an overlay. Their replies are then as long as a record.
 func (s *schedule) acceptsReads(round uint64, now instant) bool {
 	return s.isBackground || now < s.boostEnd || s.isLowData && s.countReadSlots(round, now) == 0
 }

@@ -48,7 +48,7 @@ func TestLowDataKeepsItsPhaseUnderAnyAllowance(t *testing.T) {
 	})
 }
 
-func TestEachLowDataFrameCanReadExactlyOnce(t *testing.T) {
+func TestEachLowDataFrameHasAPageOrAWholeReply(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		tested := newSchedule(defaultRates, testRoundInterval, false)
 		tested.isLowData, tested.phase = true, rapid.Uint32().Draw(t, "phase")

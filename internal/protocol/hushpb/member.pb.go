@@ -821,6 +821,8 @@ type Submission struct {
 	ShortReplies bool `protobuf:"varint,10,opt,name=short_replies,json=shortReplies,proto3" json:"short_replies,omitempty"`
 	// The entry omits the decision from a frame that has replies, which show that the round committed.
 	OmitsDecision bool `protobuf:"varint,11,opt,name=omits_decision,json=omitsDecision,proto3" json:"omits_decision,omitempty"`
+	// If the only slot's whole reply shares a write with a single page, the entry overlays it on that: see Replies.is_overlaid.
+	OverlaysReply bool `protobuf:"varint,12,opt,name=overlays_reply,json=overlaysReply,proto3" json:"overlays_reply,omitempty"`
 	// A boost's slots are a second Submission of the round, which has is_boost. It gets only the capacity that the other
 	// members will not need, and each answer to it has is_boost too. The first one states their number, as demand.
 	IsBoost        bool   `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
@@ -932,6 +934,13 @@ func (x *Submission) GetShortReplies() bool {
 func (x *Submission) GetOmitsDecision() bool {
 	if x != nil {
 		return x.OmitsDecision
+	}
+	return false
+}
+
+func (x *Submission) GetOverlaysReply() bool {
+	if x != nil {
+		return x.OverlaysReply
 	}
 	return false
 }
@@ -1228,8 +1237,10 @@ type Replies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// One reply for each slot, concatenated. Empty if the round aborted or its reply pass timed out.
-	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	IsBoost       bool   `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// data is a short reply, and onion.OverlayReply has put the rest into the page of the same frame.
+	IsOverlaid    bool `protobuf:"varint,3,opt,name=is_overlaid,json=isOverlaid,proto3" json:"is_overlaid,omitempty"`
+	IsBoost       bool `protobuf:"varint,20,opt,name=is_boost,json=isBoost,proto3" json:"is_boost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,6 +1287,13 @@ func (x *Replies) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Replies) GetIsOverlaid() bool {
+	if x != nil {
+		return x.IsOverlaid
+	}
+	return false
 }
 
 func (x *Replies) GetIsBoost() bool {
@@ -1420,7 +1438,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x19missing_directory_serials\x18\x04 \x03(\x04R\x17missingDirectorySerials\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xe6\x03\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\x8d\x04\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
@@ -1434,7 +1452,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x0fanswer_delay_ms\x18\t \x01(\rR\ranswerDelayMs\x12#\n" +
 	"\rshort_replies\x18\n" +
 	" \x01(\bR\fshortReplies\x12%\n" +
-	"\x0eomits_decision\x18\v \x01(\bR\romitsDecision\x12\x19\n" +
+	"\x0eomits_decision\x18\v \x01(\bR\romitsDecision\x12%\n" +
+	"\x0eoverlays_reply\x18\f \x01(\bR\roverlaysReply\x12\x19\n" +
 	"\bis_boost\x18\x14 \x01(\bR\aisBoost\x12(\n" +
 	"\x10boost_slot_count\x18\x15 \x01(\rR\x0eboostSlotCount\"\x92\x01\n" +
 	"\aReceipt\x12\x14\n" +
@@ -1470,10 +1489,12 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12)\n" +
 	"\acontact\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\acontact\x12 \n" +
 	"\fends_unix_ms\x18\x03 \x01(\x04R\n" +
-	"endsUnixMs\"N\n" +
+	"endsUnixMs\"o\n" +
 	"\aReplies\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1f\n" +
+	"\vis_overlaid\x18\x03 \x01(\bR\n" +
+	"isOverlaid\x12\x19\n" +
 	"\bis_boost\x18\x14 \x01(\bR\aisBoost\"\xaa\x01\n" +
 	"\fIndexRequest\x12#\n" +
 	"\rbucket_prefix\x18\x01 \x01(\rR\fbucketPrefix\x12\x1f\n" +

@@ -51,7 +51,11 @@ func (a *admitter) receiveSlots(ctx context.Context, conn *connection, frame *hu
 	}
 	if write.GetFirstAttempt() && write.AnswerDelayMs > 0 {
 		delay := min(time.Duration(write.AnswerDelayMs)*time.Millisecond, maxAnswerDelayRounds*a.env.Network.RoundInterval)
-		conn.holdAnswers(answerHold{round: write.Round, deadline: time.Now().Add(delay), awaitsPages: reads.GetRound() == write.Round})
+		hold := answerHold{round: write.Round, deadline: time.Now().Add(delay), awaitsPages: reads.GetRound() == write.Round}
+		if write.OverlaysReply {
+			hold.shortReplySize = a.env.Network.OnionLayout.ShortReplySize()
+		}
+		conn.holdAnswers(hold)
 	}
 	if write != nil {
 		a.receiveSubmission(ctx, conn, write)

@@ -136,6 +136,7 @@ func TestReadClass(t *testing.T) {
 	var running sync.WaitGroup
 	for name, check := range map[string]func(*testing.T, *nodetest.Cluster){
 		"pages": checkPages, "merged frame": checkMergedFrame, "refusals": checkReadRefusals, "budget": checkReadBudget,
+		"overlaid reply": checkOverlaidReply,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { check(t, cluster) }) })
 	}
@@ -207,6 +208,28 @@ func checkMergedFrame(t *testing.T, cluster *nodetest.Cluster) {
 			if err != nil || result.Kind != onion.ResultStored || len(result.Trailer) != layout.TrailerSize {
 				t.Fatalf("reply %d has kind %d and error %v, expected an acknowledgement with its trailer", slot, result.Kind, err)
 			}
+		}
+		return true
+	})
+}
+
+func checkOverlaidReply(t *testing.T, cluster *nodetest.Cluster) {
+	link, layout := newMember(t, cluster, 1).connectNode("hop1-3"), cluster.Network.OnionLayout
+	nodetest.WaitUntil(t, "a reply and a page share a frame", func() bool {
+		link.updateClockOffset()
+		round := link.getCurrentRound() + 1
+		write, reads := link.buildSubmission(round, 1), link.buildReads(round, onion.Operation{Kind: onion.OperationRead})
+		write.AnswerDelayMs, write.OverlaysReply = 1000, true
+		link.sendBoth(write, reads)
+		frame := link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Pages.GetRound() == round })
+		if !frame.Replies.GetIsOverlaid() {
+			return false
+		}
+		reply := layout.SeparateReply(write.replyKeys[0], reads.replyKeys[0], frame.Replies.Data, frame.Pages.Data)
+		stored, replyErr := layout.OpenReply(write.replyKeys[0], reply)
+		page, pageErr := reads.layout.OpenReply(reads.replyKeys[0], frame.Pages.Data)
+		if len(frame.Replies.Data) != layout.ShortReplySize() || stored.Kind != onion.ResultStored || page.Kind != onion.ResultRecords {
+			t.Fatalf("got a reply of %d bytes with the error %v, and a page with %v", len(frame.Replies.Data), replyErr, pageErr)
 		}
 		return true
 	})

@@ -170,10 +170,21 @@ func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan) *sched
 	}
 	for _, cursor := range cursors {
 		if read, ok := startRead(cursor, plan.CountPageRecords(), s.live.BuildReadFilter(r, cursor, furtherCount)); ok {
-			return s.newCursorTask(r, cursor, read)
+			task := s.newCursorTask(r, cursor, read)
+			task.IsPartialPage = s.isPartialPage(cursor, read, plan)
+			return task
 		}
 	}
 	return nil
+}
+
+// isPartialPage allows for one further record if the page may be as of a round whose index has not arrived.
+func (s *readScheduler) isPartialPage(cursor *channel.Cursor, read channel.Read, plan *schedule.Plan) bool {
+	endIndex := cursor.NextIndex + cursor.CountPending()
+	if s.Clock.IndexRound+1 < plan.Round {
+		endIndex++
+	}
+	return !read.IsFromEnd && !cursor.IsSizeUnknown() && endIndex < read.StartIndex+uint64(plan.CountPageRecords())
 }
 
 // startNewestRead is startRead for the newest record of r, a reader that ReadsNewestFirst. Each chat shows that before any backlog.
