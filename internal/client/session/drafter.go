@@ -230,8 +230,8 @@ func (r *drafter) setFrameOptions(sealed *submission) {
 	network, message := r.member.network, &sealed.message
 	// The indexes show which rounds committed. An occasional decision bounds the entry's clock.
 	message.OmitsDecision = r.schedule.isLowData && sealed.round < r.feed.lastDecidedRound+network.CountRounds(clockSampleInterval)
-	if r.schedule.catchUp.pageCount > 0 {
-		return // Any round may have the next wave.
+	if catchUp := &r.schedule.catchUp; catchUp.pageCount > 0 && !catchUp.hasSentWave {
+		return // Any round may have the first wave, which needs the indexes. A later one's pages bring the delayed frames.
 	}
 	indexDelay, replyDelay := r.computeFrameDelays(sealed)
 	message.IndexDelayMs, message.ReplyDelayMs = uint32(indexDelay.Milliseconds()), uint32(replyDelay.Milliseconds())

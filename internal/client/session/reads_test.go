@@ -108,7 +108,7 @@ func TestLowDataTrafficIgnoresReadsAndPages(t *testing.T) {
 				if frameRounds = append(frameRounds, submitted.Round); len(operations) != 1 || entry.countSlots(submitted) != 1 || !submitted.OverlaysReply {
 					t.Fatalf("a frame has %d read and %d write slots, expected 1 and 1 with an overlaid reply", len(operations), entry.countSlots(submitted))
 				}
-				if submitted.AnswerDelayMs > 0 {
+				if submitted.AnswerDelayMs > 0 && len(waves) > 1 {
 					lateFrameCount++
 				}
 			}
@@ -117,5 +117,29 @@ func TestLowDataTrafficIgnoresReadsAndPages(t *testing.T) {
 				t.Errorf("the waves are %v and the frames' rounds %v, expected [8 4] and a period of %d", waves, frameRounds, periodRounds)
 			}
 		})
+	}
+}
+
+// An overloaded entry can refuse waves for minutes, and separate answers would then double its packets.
+func TestFramesAreMergedWhileWavesAreRefused(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	entry.isIgnoringHello.Store(true)
+	session, _ := entry.startReader(NewShared(), 1<<40, true)
+	session.SetLowData(true)
+	entry.isIgnoringHello.Store(false)
+	for waveCount := 0; ; {
+		next := testutil.ReceiveValue(t, entry.reads)
+		submitted := next.message.GetSubmission()
+		if submitted == nil {
+			waveCount++
+			refusal := &hushpb.LaneReplies{Round: next.message.Reads.Round, Outcome: hushpb.LaneReplies_OUTCOME_OVERLOADED}
+			next.link.sendFrame(&hushpb.ServerFrame{Pages: refusal})
+		} else if waveCount > 0 {
+			if submitted.AnswerDelayMs == 0 {
+				t.Errorf("AnswerDelayMs is 0 after %d refused waves, expected a delay", waveCount)
+			}
+			return
+		}
 	}
 }
