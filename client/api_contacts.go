@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 )
 
@@ -56,8 +57,8 @@ func (c *Client) SetVerified(conversationID string, isVerified bool) error {
 // New messages disappear only while both sides have set the same timer, and 0 withdraws agreement.
 // An incoming message's timer starts at [Client.MarkRead], so a sender cannot destroy evidence.
 func (c *Client) SetTimer(conversationID string, timer time.Duration) error {
-	if timer != 0 && (timer < MinTimer || timer > MaxTimer) {
-		return fmt.Errorf("%w: the timer is %v, expected 0 or %v to %v", ErrInvalidArgument, timer, MinTimer, MaxTimer)
+	if err := checkTimer(timer); err != nil {
+		return err
 	}
 	return c.updateContact(conversationID, func(conversation *schema.Conversation) error {
 		return c.contacts.Sync.SetTimer(conversation, timer)
@@ -88,6 +89,13 @@ func (c *Client) updateContact(conversationID string, change func(*schema.Conver
 
 // The range of a disappearing-message timer. The minimum leaves time to report a message.
 const (
-	MinTimer = 30 * time.Second
-	MaxTimer = 365 * 24 * time.Hour
+	MinTimer = group.MinTimer
+	MaxTimer = group.MaxTimer
 )
+
+func checkTimer(timer time.Duration) error {
+	if timer != 0 && (timer < MinTimer || timer > MaxTimer) {
+		return fmt.Errorf("%w: the timer is %v, expected 0 or %v to %v", ErrInvalidArgument, timer, MinTimer, MaxTimer)
+	}
+	return nil
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schema"
 )
@@ -35,6 +36,14 @@ func (c *Client) SetPinned(conversationID string, isPinned bool) error {
 	return c.updateConversation(conversationID, func(conversation *schema.Conversation) error {
 		conversation.IsPinned = isPinned
 		c.conversations.Table.SaveConversation(conversation)
+		return nil
+	})
+}
+
+// SetMuted sets [Conversation.IsMuted]. Nobody is told, and a restore keeps the choice.
+func (c *Client) SetMuted(conversationID string, isMuted bool) error {
+	return c.updateConversation(conversationID, func(conversation *schema.Conversation) error {
+		c.env.Account.WriteChoice(conversation.ID.BuildRegisterKey(account.KindMute), isMuted)
 		return nil
 	})
 }

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
 	"hushmarket.example/hush/client/internal/component/groupjoins"
 	"hushmarket.example/hush/client/internal/database"
@@ -87,6 +89,18 @@ func (c *Client) RemoveGroupMember(groupID, member string) error {
 func (c *Client) SetGroupAdmin(groupID, member string, isAdmin bool) error {
 	return c.updateGroupMember(groupID, member, (*schema.Group).GetRoster, func(conversation *schema.Conversation, entry group.Member) error {
 		return c.groupintents.Intents.SetGroupAdmin(conversation, entry, isAdmin)
+	})
+}
+
+// SetGroupTimer makes a group's later posts disappear, or ends that if timer is 0. Only an admin can.
+// An incoming post's timer starts at [Client.MarkRead], so neither its author nor an admin can destroy evidence unseen.
+func (c *Client) SetGroupTimer(groupID string, timer time.Duration) error {
+	return c.env.DB.Run(func() error {
+		conversation, err := c.conversations.Table.GetAdministeredGroup(groupID)
+		if err = cmp.Or(checkTimer(timer), err); err == nil {
+			c.groupintents.Intents.AddIntent(conversation, schema.Intent{Kind: schema.IntentSetTimer, TimerSeconds: uint32(timer / time.Second)})
+		}
+		return err
 	})
 }
 

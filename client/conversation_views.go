@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/component/readers"
@@ -97,6 +98,8 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.CountHeldTexts(stored.ID), IsBehind: stored.IsBehind,
 	}
 	conversation.LacksResponses = v.presenter.lacksResponses(stored)
+	conversation.IsMuted, _ = account.Decode[bool](v.Account.Find(stored.ID.BuildRegisterKey(account.KindMute)))
+	conversation.UnreadMentionCount = v.messages.CountUnreadMentions(stored)
 	if stored.IsBehind {
 		conversation.BacklogEndRound = v.readers.FindBacklogEndRound(stored.ID)
 	}
@@ -108,7 +111,7 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 	} else if g := stored.Group; stored.State == ConversationActive {
 		conversation.MemberCount, conversation.IsAdmin = len(g.State.Roster)-len(g.Departed), v.Profile.IsAdmin(stored)
 		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.State.IsAnnouncementOnly, g.MayBeStale
-		conversation.PendingChangeCount = len(g.Intents)
+		conversation.PendingChangeCount, conversation.TimerSeconds = len(g.Intents), g.State.TimerSeconds
 		conversation.IsNameUnshared = conversation.IsAdmin && v.isGroupNameUnshared(stored)
 	}
 	return conversation

@@ -27,6 +27,7 @@ func (p *presenter) applyActions(message *Message, stored *schema.Message) {
 		}
 	}
 	if !message.IsDeleted {
+		message.MentionsMe = stored.IsMention
 		message.Reactions = presentReactions(stored.Annotations)
 		message.LacksResponses = (message.Poll != nil || message.Reactions != nil) && p.lacksResponses(conversation)
 	}

@@ -83,6 +83,10 @@ type Conversation struct {
 	UpdatedAt     time.Time `json:"updated_at"`
 	IsPinned      bool      `json:"is_pinned"`
 	CanSend       bool      `json:"can_send"`
+	// IsMuted asks a program to announce no message of the conversation, except one that mentions this member.
+	IsMuted bool `json:"is_muted,omitempty"`
+	// UnreadMentionCount is the number of unread posts with [Message.MentionsMe].
+	UnreadMentionCount int `json:"unread_mention_count,omitempty"`
 	// FailedCount is the number of failed messages that have been neither retried nor deleted.
 	FailedCount int `json:"failed_count,omitempty"`
 	// HeldCount is the number of messages in MessageHeld.
@@ -108,6 +112,8 @@ type Conversation struct {
 	MemberCount        int  `json:"member_count,omitempty"`
 	IsAdmin            bool `json:"is_admin,omitempty"`
 	IsAnnouncementOnly bool `json:"is_announcement_only,omitempty"`
+	// TimerSeconds is not 0 if a group's new posts disappear.
+	TimerSeconds uint32 `json:"timer_seconds,omitempty"`
 	// IsNameUnshared tells an admin that new members get no name, because its author is no longer an admin. [Client.RenameGroup] ends that.
 	IsNameUnshared bool `json:"is_name_unshared,omitempty"`
 	// PendingChangeCount is the number of this admin's changes that have not yet taken effect.
@@ -206,6 +212,8 @@ type Message struct {
 	// IsDeleted marks a message that is deleted for everyone, whose Text is empty. RemovedBy is set if an admin did that to another's post.
 	IsDeleted bool        `json:"is_deleted,omitempty"`
 	RemovedBy Participant `json:"removed_by,omitzero"`
+	// MentionsMe marks a post whose text has "@" and this member's display name, or its first word.
+	MentionsMe bool `json:"mentions_me,omitempty"`
 	// Poll is set if Kind is "poll". Text is then the question.
 	Poll *Poll `json:"poll,omitempty"`
 	// Reactions is in descending order of count.

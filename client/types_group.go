@@ -19,6 +19,7 @@ const (
 	ChangeRemove              GroupChangeKind = "remove"
 	ChangeSetAdmin            GroupChangeKind = "set_admin"
 	ChangeSetAnnouncementOnly GroupChangeKind = "set_announcement_only"
+	ChangeSetTimer            GroupChangeKind = "set_timer"
 	ChangeRename              GroupChangeKind = "rename"
 	ChangeLeave               GroupChangeKind = "leave"
 	// ChangeSetLink shares a link with the other admins if GroupChange.IsEnabled, and otherwise revokes it.

@@ -42,6 +42,7 @@ const (
 	KindSuccessor       Kind = 21 // a group's fork channel: the ID of the next version
 	KindSequenceLead    Kind = 22 // none: true, a series whose ChangeID is the lead
 	KindAttempt         Kind = 23 // an own disappearing text that a backup holds unsent: the period of its newest write
+	KindMute            Kind = 30 // conversation: bool
 )
 
 // Key names a register. ChangeID is 0 unless Kind is a series.

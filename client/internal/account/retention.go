@@ -15,7 +15,7 @@ const MaxPermanentDeletionCount = 256
 func (s *State) listPermanent() (permanent []*Record) {
 	for _, kind := range []Kind{
 		KindName, KindBlockList, KindBlock, KindChatDeletion, KindTextDeletion, KindContact, KindVerification, KindTimer,
-		KindMembership, KindMembershipStart, KindMembershipEnd, KindNickname, KindSequenceLead,
+		KindMembership, KindMembershipStart, KindMembershipEnd, KindNickname, KindSequenceLead, KindMute,
 	} {
 		records := slices.DeleteFunc(s.ListKind(kind), func(record *Record) bool {
 			switch key := record.Key; kind {
@@ -50,6 +50,9 @@ func (s *State) ListRefreshes(dueRound uint64) []*Record {
 // from the log. A group's link would let a thief test its deleted texts, for which the end of the membership stands.
 func (s *State) EvictChat(conversationID ID, timestamp Timestamp) {
 	if record := s.Find(NewKey(KindNickname, conversationID[:])); record != nil && !record.IsDeleted() && record.Timestamp <= timestamp {
+		s.Evict(record.Key)
+	}
+	if record := s.Find(NewKey(KindMute, conversationID[:])); record != nil && record.Timestamp <= timestamp {
 		s.Evict(record.Key)
 	}
 	if s.Find(NewKey(KindContact, conversationID[:])) != nil {

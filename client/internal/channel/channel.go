@@ -38,6 +38,7 @@
 //	snapshot       SHA-256("group/snapshot" || snapshot)                    broadcast        GroupSnapshot
 //	posts          the group key                                            broadcast        signed post
 //	changes        HMAC(group key, "group/change-key")                      broadcast        signed post
+//	responses      HMAC(group key, "group/response-key")                    broadcast        signed post
 //	profile log    HMAC(identity private key, "log/channel" || network)     own bucket       log entry
 //
 // A shared link's requests and withdrawals are in the broadcast index.

@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
@@ -68,6 +69,9 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 		}
 	}
 	if !s.applyLinks(next, author, change) {
+		return nil, ErrInvalid
+	}
+	if next.TimerSeconds = *cmp.Or(change.TimerSeconds, &s.TimerSeconds); !isTimerValid(next.TimerSeconds) {
 		return nil, ErrInvalid
 	}
 	next.guard, next.subgroups = change.Guard, subgroups

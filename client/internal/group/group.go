@@ -58,6 +58,8 @@ type State struct {
 	Roster []Member
 	// Pins is in the order of pinning.
 	Pins []Pin
+	// TimerSeconds is 0 unless posts disappear. See FindPostTimer.
+	TimerSeconds uint32
 
 	guard         []byte
 	hasWrongKey   bool
@@ -129,7 +131,7 @@ func encodePostStatement(groupID []byte, memberKey [32]byte, payload []byte) []b
 func (s *State) EncodeSnapshot() []byte {
 	return hushpb.Marshal(&hushpb.GroupSnapshot{
 		Version: s.Version, Key: s.Key[:], IsAnnouncementOnly: s.IsAnnouncementOnly, Roster: encodeRoster(s.Roster), Guard: s.guard,
-		Subgroups: s.subgroups, Pins: EncodePins(s.Pins), SealedLinks: s.sealedLinks, HasStaleLinks: s.hasStaleLinks,
+		Subgroups: s.subgroups, Pins: EncodePins(s.Pins), TimerSeconds: s.TimerSeconds, SealedLinks: s.sealedLinks, HasStaleLinks: s.hasStaleLinks,
 	})
 }
 
@@ -141,7 +143,7 @@ func DeriveSnapshotKey(snapshot []byte) channel.Key {
 // ParseSnapshot is the inverse of State.EncodeSnapshot.
 func ParseSnapshot(encoded []byte) (*State, error) {
 	snapshot, err := hushpb.Unmarshal[hushpb.GroupSnapshot](encoded)
-	if err != nil || len(snapshot.Key) != len(channel.Key{}) {
+	if err != nil || len(snapshot.Key) != len(channel.Key{}) || !isTimerValid(snapshot.TimerSeconds) {
 		return nil, ErrInvalid
 	}
 	roster, err := updateRoster(nil, snapshot.Roster, nil)
@@ -154,7 +156,7 @@ func ParseSnapshot(encoded []byte) (*State, error) {
 	}
 	return &State{
 		Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster,
-		guard: snapshot.Guard, subgroups: snapshot.Subgroups, Pins: pins,
+		guard: snapshot.Guard, subgroups: snapshot.Subgroups, Pins: pins, TimerSeconds: snapshot.TimerSeconds,
 		sealedLinks: snapshot.SealedLinks, hasStaleLinks: snapshot.HasStaleLinks,
 	}, nil
 }

@@ -13,11 +13,12 @@ type Reproposal struct {
 	Updated            []Member   `cbor:",omitempty"`
 	TogglesRestriction bool       `cbor:",omitzero"`
 	PinEdits           []PinEdit  `cbor:",omitempty"`
+	TimerSeconds       *uint32    `cbor:",omitzero"`
 }
 
 // IsEmpty reports whether no effect is pending.
 func (p Reproposal) IsEmpty() bool {
-	return len(p.RemovedKeys)+len(p.Updated)+len(p.PinEdits) == 0 && !p.TogglesRestriction
+	return len(p.RemovedKeys)+len(p.Updated)+len(p.PinEdits) == 0 && !p.TogglesRestriction && p.TimerSeconds == nil
 }
 
 // FindReproposal considers each discarded change whose author is an admin of the tip, or was one of the chain when a mailbox
@@ -29,6 +30,7 @@ func (r *Resolution) FindReproposal() (pending Reproposal) {
 		return pending
 	}
 	var decidedPins []PinEdit
+	isTimerDecided := false
 	discarded := slices.Clone(r.Discarded)
 	slices.SortStableFunc(discarded, func(a, b *Version) int { return cmp.Compare(a.provenRound, b.provenRound) })
 	for _, version := range slices.Backward(discarded) {
@@ -63,6 +65,9 @@ func (r *Resolution) FindReproposal() (pending Reproposal) {
 			}
 			decidedPins = append(decidedPins, ListPinEdits(version.Parent.Pins, version.Pins)...)
 		}
+		if isProven && !isTimerDecided && version.Change.TimerSeconds != nil {
+			isTimerDecided, pending.TimerSeconds = true, findTimerReproposal(version, later)
+		}
 		isToggled := version.IsAnnouncementOnly != version.Parent.IsAnnouncementOnly
 		if isProven && !isRestrictionDecided && (isToggled || hasNoOtherEffect(version.Change)) {
 			isRestrictionDecided = true
@@ -76,7 +81,8 @@ func (r *Resolution) FindReproposal() (pending Reproposal) {
 
 // hasNoOtherEffect reports whether the announcement-only flag is all that change can have been proposed for.
 func hasNoOtherEffect(change *hushpb.GroupChange) bool {
-	return len(change.Roster)+len(change.RemovedMemberKeys) == 0 && change.Pins == nil && len(change.SealedLinks) == 0
+	return len(change.Roster)+len(change.RemovedMemberKeys) == 0 && change.Pins == nil && change.TimerSeconds == nil &&
+		len(change.SealedLinks) == 0
 }
 
 // listTargets returns the parent's entries that the change of v removes, and the entries that it adds or updates.
@@ -115,7 +121,7 @@ func (p Reproposal) restrictTo(tip *State) (valid Reproposal) {
 			pins, valid.PinEdits = edited, append(valid.PinEdits, edit)
 		}
 	}
-	valid.TogglesRestriction = p.TogglesRestriction
+	valid.TogglesRestriction, valid.TimerSeconds = p.TogglesRestriction, p.TimerSeconds
 	applyEffect := func(entries []byte, removedKeys ...[]byte) bool {
 		next, err := updateRoster(roster, entries, removedKeys)
 		if err == nil {

@@ -21,6 +21,6 @@ func (s *State) IsSuccession(author Member, change *hushpb.GroupChange, departed
 	heir, isFound := s.FindHeir(departedKeys)
 	promoted := Member{heir.MemberKey, heir.AuthorKey, true}
 	return isFound && heir == author && change.IsAnnouncementOnly == s.IsAnnouncementOnly && change.Pins == nil &&
-		bytes.Equal(change.Roster, encodeRoster([]Member{promoted})) &&
+		change.TimerSeconds == nil && bytes.Equal(change.Roster, encodeRoster([]Member{promoted})) &&
 		slices.EqualFunc(change.RemovedMemberKeys, departedKeys, func(removed []byte, key [32]byte) bool { return bytes.Equal(removed, key[:]) })
 }

@@ -22,7 +22,8 @@ const (
 	IntentPin            IntentKind = 8
 	IntentSetDescription IntentKind = 9
 	// IntentSetLink adds or closes a shared link.
-	IntentSetLink IntentKind = 10
+	IntentSetLink  IntentKind = 10
+	IntentSetTimer IntentKind = 20
 )
 
 // MaxDescriptionSize is in bytes.
@@ -50,6 +51,8 @@ type Intent struct {
 	// Name is the group's new name, and PostID identifies the envelope that carries it.
 	Name   string `cbor:",omitzero"`
 	PostID ID     `cbor:",omitzero"`
+	// TimerSeconds is that of an IntentSetTimer.
+	TimerSeconds uint32 `cbor:",omitzero"`
 	// PinEdit is that of an IntentPin, or of an IntentSetDescription, whose text is Description.
 	PinEdit     group.PinEdit `cbor:",omitzero"`
 	Description string        `cbor:",omitzero"`
@@ -65,7 +68,7 @@ func (i Intent) HasSameTarget(other Intent) bool {
 
 func (i Intent) EditsPins() bool { return i.Kind == IntentPin || i.Kind == IntentSetDescription }
 
-// GetTarget identifies what i changes: a member, a pinned post, the description, a link, or with zeros any other setting.
+// GetTarget identifies what i changes: a member, a pinned post, the description, a link, the timer, or with zeros any other setting.
 func (i Intent) GetTarget() (target [32]byte) {
 	switch i.Kind {
 	case IntentPin:
@@ -73,7 +76,7 @@ func (i Intent) GetTarget() (target [32]byte) {
 	case IntentSetLink:
 		id := DeriveEpochID(i.Link.Seeds[0])
 		copy(target[:], append(id[:], byte(i.Kind)))
-	case IntentSetDescription:
+	case IntentSetDescription, IntentSetTimer:
 		target[0] = byte(i.Kind)
 	default:
 		target = i.Member.MemberKey

@@ -8,6 +8,7 @@ const (
 	ChangeRemove              GroupChangeKind = "remove"
 	ChangeSetAdmin            GroupChangeKind = "set_admin"
 	ChangeSetAnnouncementOnly GroupChangeKind = "set_announcement_only"
+	ChangeSetTimer            GroupChangeKind = "set_timer"
 	ChangeRename              GroupChangeKind = "rename"
 	ChangeLeave               GroupChangeKind = "leave"
 	ChangeSetDescription      GroupChangeKind = "set_description"

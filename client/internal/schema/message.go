@@ -54,6 +54,8 @@ type Message struct {
 	IsUnsentInBackup bool `cbor:",omitzero"`
 	// IsCollapsed is set on a text that is projection.Collapsed, until the member expands it.
 	IsCollapsed bool `cbor:",omitzero"`
+	// IsMention is client.Message.MentionsMe.
+	IsMention bool `cbor:",omitzero"`
 	// Target and Option are those of an action's update.
 	Target update.Reference `cbor:",omitzero"`
 	Option uint8            `cbor:",omitzero"`

@@ -49,6 +49,7 @@ const (
 	TableHistoryEvents    Table = 64  // the same -> HistoryEvent
 	TableActions          Table = 110 // the same -> Message of an action
 	TableActionReviews    Table = 111 // round, action -> action
+	TableUnreadMentions   Table = 112 // conversation, message -> 1
 	TableExpiredTexts     Table = 90  // conversation, message -> messages.expiredText
 	TableBufferedRecords  Table = 70  // the key in TableCursors, index -> onion.Record
 	TableGroupPins        Table = 120 // conversation, group.Pin -> groupannounce.pinRecord

@@ -1063,6 +1063,8 @@ type GroupSnapshot struct {
 	// SharedLinks, sealed for the admins. With has_stale_links, a former admin knows their seeds.
 	SealedLinks   []byte `protobuf:"bytes,21,opt,name=sealed_links,json=sealedLinks,proto3" json:"sealed_links,omitempty"`
 	HasStaleLinks bool   `protobuf:"varint,22,opt,name=has_stale_links,json=hasStaleLinks,proto3" json:"has_stale_links,omitempty"`
+	// The time after which a post disappears once it has been read, or 0.
+	TimerSeconds  uint32 `protobuf:"varint,30,opt,name=timer_seconds,json=timerSeconds,proto3" json:"timer_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1167,13 @@ func (x *GroupSnapshot) GetHasStaleLinks() bool {
 		return x.HasStaleLinks
 	}
 	return false
+}
+
+func (x *GroupSnapshot) GetTimerSeconds() uint32 {
+	if x != nil {
+		return x.TimerSeconds
+	}
+	return 0
 }
 
 // SharedLinks holds the links whose requests every admin of a group reads.
@@ -1384,8 +1393,10 @@ type GroupChange struct {
 	// If present, replaces the pins of base_version. It is encoded as in GroupSnapshot.
 	Pins []byte `protobuf:"bytes,20,opt,name=pins,proto3,oneof" json:"pins,omitempty"`
 	// As in GroupSnapshot. If it is empty, the links stay unless the admins change. With rotates_links, each has a new epoch.
-	SealedLinks   []byte `protobuf:"bytes,21,opt,name=sealed_links,json=sealedLinks,proto3" json:"sealed_links,omitempty"`
-	RotatesLinks  bool   `protobuf:"varint,22,opt,name=rotates_links,json=rotatesLinks,proto3" json:"rotates_links,omitempty"`
+	SealedLinks  []byte `protobuf:"bytes,21,opt,name=sealed_links,json=sealedLinks,proto3" json:"sealed_links,omitempty"`
+	RotatesLinks bool   `protobuf:"varint,22,opt,name=rotates_links,json=rotatesLinks,proto3" json:"rotates_links,omitempty"`
+	// If set, it replaces the timer of base_version.
+	TimerSeconds  *uint32 `protobuf:"varint,30,opt,name=timer_seconds,json=timerSeconds,proto3,oneof" json:"timer_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1522,13 @@ func (x *GroupChange) GetRotatesLinks() bool {
 	return false
 }
 
+func (x *GroupChange) GetTimerSeconds() uint32 {
+	if x != nil && x.TimerSeconds != nil {
+		return *x.TimerSeconds
+	}
+	return 0
+}
+
 var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
@@ -1604,7 +1622,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\fR\aentries\x12#\n" +
-	"\ranswering_key\x18\x03 \x01(\fR\fansweringKey\"\xce\x02\n" +
+	"\ranswering_key\x18\x03 \x01(\fR\fansweringKey\"\xf3\x02\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
@@ -1616,7 +1634,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fremoval_tags\x18\f \x01(\fR\vremovalTags\x12\x12\n" +
 	"\x04pins\x18\x14 \x01(\fR\x04pins\x12!\n" +
 	"\fsealed_links\x18\x15 \x01(\fR\vsealedLinks\x12&\n" +
-	"\x0fhas_stale_links\x18\x16 \x01(\bR\rhasStaleLinks\"8\n" +
+	"\x0fhas_stale_links\x18\x16 \x01(\bR\rhasStaleLinks\x12#\n" +
+	"\rtimer_seconds\x18\x1e \x01(\rR\ftimerSeconds\"8\n" +
 	"\vSharedLinks\x12)\n" +
 	"\x05links\x18\x01 \x03(\v2\x13.hush.v1.SharedLinkR\x05links\"\xb4\x01\n" +
 	"\n" +
@@ -1632,7 +1651,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\xe2\x03\n" +
+	"creatorKey\"\x9e\x04\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1649,8 +1668,10 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"departures\x12\x17\n" +
 	"\x04pins\x18\x14 \x01(\fH\x00R\x04pins\x88\x01\x01\x12!\n" +
 	"\fsealed_links\x18\x15 \x01(\fR\vsealedLinks\x12#\n" +
-	"\rrotates_links\x18\x16 \x01(\bR\frotatesLinksB\a\n" +
-	"\x05_pins*\x99\x01\n" +
+	"\rrotates_links\x18\x16 \x01(\bR\frotatesLinks\x12(\n" +
+	"\rtimer_seconds\x18\x1e \x01(\rH\x01R\ftimerSeconds\x88\x01\x01B\a\n" +
+	"\x05_pinsB\x10\n" +
+	"\x0e_timer_seconds*\x99\x01\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +

@@ -83,6 +83,10 @@ func (a *Applier) applyRegister(record *account.Record) (isApplied bool) {
 		if !a.Account.IsReplaying { // ApplyForeignRegisters does it once.
 			a.applyNicknames()
 		}
+	case account.KindMute:
+		if conversation := a.conversations.ByID[id]; conversation != nil {
+			a.conversations.EmitConversation(conversation)
+		}
 	case account.KindRequest:
 		a.applyRequest(id)
 	case account.KindLink, account.KindRevocation:

@@ -225,6 +225,7 @@ func (c *Changes) InsertRosterEvents(
 	if g.State.IsAnnouncementOnly != previous.IsAnnouncementOnly {
 		insert(selectKind(g.State.IsAnnouncementOnly, schema.HistoryRestricted, schema.HistoryUnrestricted), schema.Participant{})
 	}
+	c.insertTimerEvent(conversation, actor, round, previous)
 	for _, edit := range group.ListPinEdits(previous.Pins, g.State.Pins) {
 		event := schema.HistoryEvent{Kind: schema.HistoryDescriptionChanged, Actor: actor}
 		if !edit.Pin.IsDescription {

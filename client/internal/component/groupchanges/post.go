@@ -308,9 +308,12 @@ func (p *Posts) applyPinCopy(conversation *schema.Conversation, post receivedPos
 	}
 }
 
-// verifyPost omits an optional name unless this member has none for its author.
+// verifyPost gives a text its timer. It omits an optional name unless this member has none for its author.
 func (p *Posts) verifyPost(conversation *schema.Conversation, post receivedPost) *schema.Message {
 	message := p.verifier.VerifyContent(post.ReceivedEnvelope, post.payload, post.author.MemberKey)
+	if message != nil && message.Content.Kind.IsMessage() {
+		message.TimerSeconds = p.findPostTimer(conversation.Group, post)
+	}
 	if message != nil && post.payload.IsNameOptional && p.authors.LoadAuthor(conversation.ID, message.Author).Name != "" {
 		message.PairedName = nil
 	}

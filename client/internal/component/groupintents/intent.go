@@ -168,7 +168,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		i.IsProposed = !isTargeted[i.GetTarget()] &&
 			(!gi.Profile.IsOwnDemotion(*i) || len(g.Intents) == 1 && gi.groupOrder.HasRemainingAdmin(conversation))
 		switch {
-		case !i.IsProposed, i.EditsPins(), i.Kind == schema.IntentSetLink:
+		case !i.IsProposed, i.Kind == schema.IntentSetTimer, i.EditsPins(), i.Kind == schema.IntentSetLink:
 		case i.Kind == schema.IntentSetAnnouncementOnly:
 			isAnnouncementOnly = i.IsAnnouncementOnly
 		case i.Kind == schema.IntentSetAdmin:
@@ -202,6 +202,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		return
 	}
 	change.Pins = proposePins(g, reproposal.PinEdits)
+	change.TimerSeconds = proposeTimer(g, reproposal.TimerSeconds)
 	gi.proposeLinks(g, change)
 	gi.composer.SendChangeMarker(conversation)
 	g.MarkerRound = gi.Clock.GetCurrentRound()
@@ -222,7 +223,7 @@ func (gi *Intents) selectReproposal(g *schema.Group) group.Reproposal {
 		Updated: slices.DeleteFunc(slices.Clone(g.Reproposal.Updated), func(member group.Member) bool {
 			return isSkipped(member.MemberKey)
 		}),
-		TogglesRestriction: g.Reproposal.TogglesRestriction, PinEdits: g.Reproposal.PinEdits,
+		TogglesRestriction: g.Reproposal.TogglesRestriction, PinEdits: g.Reproposal.PinEdits, TimerSeconds: g.Reproposal.TimerSeconds,
 	}
 }
 

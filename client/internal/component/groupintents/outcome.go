@@ -21,7 +21,8 @@ var changeKinds = map[schema.IntentKind]schema.GroupChangeKind{
 	schema.IntentAdd: schema.ChangeAdd, schema.IntentRemove: schema.ChangeRemove, schema.IntentSetAdmin: schema.ChangeSetAdmin,
 	schema.IntentSetAnnouncementOnly: schema.ChangeSetAnnouncementOnly, schema.IntentRename: schema.ChangeRename,
 	schema.IntentLeave: schema.ChangeLeave, schema.IntentPin: schema.ChangePin, schema.IntentSetDescription: schema.ChangeSetDescription,
-	schema.IntentSetLink: schema.ChangeSetLink,
+	schema.IntentSetTimer: schema.ChangeSetTimer,
+	schema.IntentSetLink:  schema.ChangeSetLink,
 }
 
 func describeChange(i schema.Intent) schema.GroupChange {
@@ -144,6 +145,7 @@ func (o *Outcomes) SettlePosts(conversation *schema.Conversation) {
 		case o.lacksRequiredRole(conversation, entry):
 			o.outbox.FinishEntry(entry, schema.MessageFailed)
 		default:
+			o.settleTimer(conversation, entry)
 			entry.AwaitsRetransmission = entry.IsStoredPrivately(conversation.Group) || o.missesNewMember(conversation, entry)
 			o.outbox.FinishEntry(entry, schema.MessageDelivered)
 		}

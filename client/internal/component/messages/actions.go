@@ -88,6 +88,9 @@ func (t *Table) changeTarget(action *schema.Message, change func(update.Update, 
 		t.DB.Delete(buildExpiryKey(target))
 		t.StartTimer(target)
 	}
+	if !action.IsResponse() {
+		t.updateMention(t.conversations.ByID[target.ConversationID], target)
+	}
 	t.DB.PutValue(target.BuildKey(), target)
 	if target.IsInHistory() {
 		t.EmitMessage(schema.EventMessageChanged, target)

@@ -75,6 +75,9 @@ func (e *expiredText) buildKey() []byte {
 }
 
 func (t *Table) expireText(message *schema.Message) {
+	if t.conversations.ByID[message.ConversationID].Group != nil {
+		t.ErasePostFragments(message)
+	}
 	if minMs := t.Clock.Estimator.GetMinMs(); minMs < message.ExpiryMs {
 		expired := expiredText{message, t.LoadUpdate(message), t.LoadEvidence(message), minMs + ExpiredTextRetention.Milliseconds()}
 		t.DB.PutValue(expired.buildKey(), expired)

@@ -166,6 +166,9 @@ func (t *Table) clearUnread(message *schema.Message) {
 	if t.refreshPosition(message) && message.IsUnread {
 		message.IsUnread = false
 		conversation.UnreadCount--
+		if message.IsMention {
+			t.DB.Delete(buildMentionKey(message))
+		}
 		t.DB.Delete(schema.TableUnread.BuildKey(message.BuildKey()))
 		t.DB.SaveRecord(conversation)
 	}

@@ -16,7 +16,8 @@ func (t *Table) IsDeletedText(conversation *schema.Conversation, message *schema
 
 // recordReadMark follows the start of an incoming text's timer.
 func (t *Table) recordReadMark(message *schema.Message) {
-	if message.TimerSeconds != 0 {
+	// A mark would cover a group's backlog too, which a restore would then drop unread.
+	if conversation := t.conversations.ByID[message.ConversationID]; message.TimerSeconds != 0 && (conversation.Group == nil || !conversation.IsBehind) {
 		t.Account.RaiseMark(message.ConversationID.BuildRegisterKey(account.KindReadMark), message.GetMark())
 	}
 }
@@ -46,6 +47,18 @@ func (t *Table) hasDisappeared(conversation *schema.Conversation, message *schem
 	mark, _ := t.Account.FindMark(conversation.ID.BuildRegisterKey(account.KindReadMark), true)
 	endRound := message.Round + t.Network.CountRounds(time.Duration(timerSeconds)*time.Second)
 	return timerSeconds != 0 && mark.Covers(message.Sequence, message.Round) && endRound <= t.Profile.RestoredRound
+}
+
+// hasPostDisappeared is hasDisappeared for a new post. That of another copy of the profile started its timer when it was stored.
+func (t *Table) hasPostDisappeared(conversation *schema.Conversation, post *schema.Message) bool {
+	if post.Author == t.Profile.MemberKey {
+		return post.TimerSeconds != 0 && getOwnPostExpiryMs(post) <= t.Clock.GetNetworkTime().UnixMilli()
+	}
+	return post.TimerSeconds != 0 && t.hasDisappeared(conversation, post, post.TimerSeconds)
+}
+
+func getOwnPostExpiryMs(post *schema.Message) int64 {
+	return post.TimeMs + 1000*int64(post.TimerSeconds)
 }
 
 // DeleteDisappearedTexts applies the rule of ScreenDisappearedText to the texts that the backup held unread, and

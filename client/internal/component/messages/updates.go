@@ -21,7 +21,8 @@ func (t *Table) InsertText(conversation *schema.Conversation, message *schema.Me
 	if name := message.PairedName; name != nil && !isOwn && conversation.Group != nil {
 		t.InsertName(conversation, name)
 	}
-	if message.Round != 0 && (t.DB.HasKey(buildTombstoneKey(conversation.ID, message.ID)) || t.IsDeletedText(conversation, message)) {
+	if message.Round != 0 && (t.DB.HasKey(buildTombstoneKey(conversation.ID, message.ID)) || t.IsDeletedText(conversation, message) ||
+		conversation.Group != nil && t.hasPostDisappeared(conversation, message)) {
 		message.ConversationID = conversation.ID
 		t.eraseActions(message)
 		if conversation.Group != nil {
@@ -35,19 +36,23 @@ func (t *Table) InsertText(conversation *schema.Conversation, message *schema.Me
 	case visibility == projection.Collapsed && conversation.IsListed():
 		t.collapseText(conversation, message)
 		return false
+	case !isOwn && conversation.Group != nil:
+		t.noteReturnedText(conversation, message, message.TimerSeconds)
 	case !isOwn:
+		message.TimerSeconds = conversation.Contact.SelectTimer(message)
 	case message.Round == 0 && conversation.Group != nil:
-		u.StoredRound = update.PendingRound
+		u.StoredRound, message.TimerSeconds = update.PendingRound, conversation.Group.State.TimerSeconds
 	case message.Round == 0:
 		u.StoredRound, u.TimerSeconds = t.Clock.GetOpenRound(), conversation.Contact.GetAgreedTimer()
 	case conversation.Group != nil:
-		message.IsRecovered = true
+		if message.IsRecovered = true; message.TimerSeconds != 0 {
+			t.setExpiry(message, getOwnPostExpiryMs(message))
+		}
 	default:
 		u.StoredRound = min(u.StoredRound, projection.GetSequenceRound(u.Sequence))
 	}
-	message.TimerSeconds = u.TimerSeconds
-	if conversation.Contact != nil && !isOwn {
-		message.TimerSeconds = conversation.Contact.SelectTimer(message)
+	if conversation.Contact != nil && isOwn {
+		message.TimerSeconds = u.TimerSeconds
 	}
 	t.showText(conversation, message, u)
 	return true
@@ -87,6 +92,8 @@ func (t *Table) storeText(conversation *schema.Conversation, message *schema.Mes
 	if message.IsUnread = message.IsUnread && !message.IsDeleted(); message.IsUnread {
 		conversation.UnreadCount++
 	}
+	message.ConversationID = conversation.ID
+	t.updateMention(conversation, message)
 	changes := log.Merge(u, nil)
 	t.ApplyChanges(conversation, changes[1:])
 	t.insertRow(conversation, message, changes[0].OrderRound)

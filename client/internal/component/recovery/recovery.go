@@ -190,6 +190,7 @@ func (p *Recovery) finishReplay(round uint64) {
 	for _, conversation := range schema.ScanByID(p.conversations.ByID) {
 		contact := conversation.Contact
 		if contact == nil {
+			p.messages.DeleteDisappearedTexts(conversation)
 			continue
 		}
 		if conversation.IsListed() {

@@ -31,11 +31,20 @@ func newChatCommand() *cobra.Command {
 			}),
 		},
 		action{
-			use: "timer NAME DURATION", short: "Propose or agree to disappearing messages", example: "chat timer steward 24h\nchat timer steward off", addFlags: addWaitFlag,
+			use: "mute NAME", short: "Turn off a conversation's notifications, except for mentions", example: "chat mute \"Building 4\"", addFlags: addUndoFlag,
+			run: withConversation(func(i *invocation, conversation client.Conversation) error {
+				return i.confirmChange(i.SetMuted(conversation.ID, !i.getBool("undo")), "Saved.")
+			}),
+		},
+		action{
+			use: "timer NAME DURATION", short: "Propose or agree to disappearing messages, or set them as a group's admin", example: "chat timer steward 24h\nchat timer steward off", addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, conversation client.Conversation) error {
 				timer, err := parseDuration(i.arguments[1])
 				if err != nil {
 					return err
+				}
+				if conversation.IsGroup {
+					return i.confirmGroupChange(func() error { return i.SetGroupTimer(conversation.ID, timer) }, conversation, client.ChangeSetTimer, "", "Saved.")
 				}
 				return i.confirmSent(i.SetTimer(conversation.ID, timer), "Saved. Messages disappear only while both of you have set the same timer.")
 			}),
@@ -138,6 +147,12 @@ func listConversations(i *invocation) error {
 
 func formatState(conversation client.Conversation) string {
 	state := string(conversation.State)
+	if conversation.IsMuted {
+		state += ", muted"
+	}
+	if conversation.UnreadMentionCount > 0 {
+		state += ", mentions you"
+	}
 	if conversation.FailedCount > 0 {
 		state += fmt.Sprintf(", %d failed", conversation.FailedCount)
 	}
@@ -153,6 +168,9 @@ func formatTimer(conversation client.Conversation) string {
 			return "off"
 		}
 		return (time.Duration(seconds) * time.Second).String()
+	}
+	if conversation.IsGroup {
+		return formatSeconds(conversation.TimerSeconds)
 	}
 	own, peer := formatSeconds(conversation.OwnTimerSeconds), formatSeconds(conversation.PeerTimerSeconds)
 	if own == peer {

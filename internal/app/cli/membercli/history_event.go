@@ -42,6 +42,7 @@ var changeTemplates = map[client.GroupChangeKind]string{
 	client.ChangeAdd:                 "{subject} was not added",
 	client.ChangeRemove:              "{subject} was not removed",
 	client.ChangeSetAdmin:            "the role of {subject} was not changed",
+	client.ChangeSetTimer:            "the timer was not changed",
 	client.ChangeSetAnnouncementOnly: "announcement-only was not changed",
 	client.ChangeRename:              "the group was not renamed",
 	client.ChangeLeave:               "you have not left the group",

@@ -87,7 +87,7 @@ import { postJSON } from '../shared/rpc.js';
  *   'removal_delayed' | 'group_without_admin' | 'group_unconfirmed'} GroupNoticeKind */
 /**
  * @typedef {{
- *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'rename' | 'leave' | 'set_description' | 'pin' | 'set_link', is_enabled?: boolean,
+ *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'set_timer' | 'rename' | 'leave' | 'set_description' | 'pin' | 'set_link', is_enabled?: boolean,
  *   state: 'pending' | 'applied' | 'failed',
  *   cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'withdrawn' | 'too_many_pins' | 'too_many_links',
  * }} GroupChange

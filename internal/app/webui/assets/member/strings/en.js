@@ -291,6 +291,7 @@ export const english = {
     add: ({ subject }) => `${subject} was not added.`,
     remove: ({ subject }) => `${subject} was not removed.`,
     set_admin: ({ subject }) => `The role of ${subject} was not changed.`,
+    set_timer: () => 'The timer was not changed.',
     set_announcement_only: () => 'Announcements only was not changed.',
     set_link: () => 'A shared link was not changed.',
     set_description: () => 'The description was not changed.',

@@ -286,6 +286,7 @@ export const spanish = {
     add: ({ subject }) => `No se añadió a ${subject}.`,
     remove: ({ subject }) => `No se quitó a ${subject}.`,
     set_admin: ({ subject }) => `No se cambió el rol de ${subject}.`,
+    set_timer: () => 'No se cambió el temporizador.',
     set_announcement_only: () => 'No se cambió el modo de solo anuncios.',
     set_link: () => 'No se cambió un enlace compartido.',
     set_description: () => 'No se cambió la descripción.',

@@ -1,0 +1,25 @@
+package groupchanges
+
+import (
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/schema"
+)
+
+// findPostTimer takes a post whose earlier changes have been read.
+func (p *Posts) findPostTimer(g *schema.Group, post receivedPost) uint32 {
+	for _, retired := range g.Retired {
+		if retired.State != nil && post.CompletionRound <= p.Clock.GetChangeRound(&retired) {
+			return group.FindPostTimer(post.state, retired.State)
+		}
+	}
+	return group.FindPostTimer(post.state, g.State)
+}
+
+// insertTimerEvent marks where the timer of the current version, which a change of round created, begins to differ from that of previous.
+func (c *Changes) insertTimerEvent(conversation *schema.Conversation, actor schema.Participant, round uint64, previous *group.State) {
+	if seconds := conversation.Group.State.TimerSeconds; seconds != previous.TimerSeconds {
+		c.timeline.InsertEvent(conversation, round, schema.HistoryEvent{
+			Kind: selectKind(seconds != 0, schema.HistoryTimerAgreed, schema.HistoryTimerEnded), Actor: actor, TimerSeconds: seconds,
+		})
+	}
+}
