@@ -63,7 +63,6 @@ func TestDishonestFileIsNeverReturnedAndStaysReportable(t *testing.T) {
 		}
 		expectError(t, getError(bob.ReadFile(sent.ID)), ErrNotFound)
 		expectError(t, getError(bob.ReadPreview(sent.ID)), ErrNotFound)
-		expectError(t, getError(bob.WaitFile(t.Context(), sent.ID)), ErrInvalidFile)
 	}
 	s.expectReportable(bob, id)
 	expectEqual(t, "the number of stored keys", bob.countFileKeys(), 6)

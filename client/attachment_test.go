@@ -122,6 +122,55 @@ func TestDownloadSurvivesLostAndDelayedPages(t *testing.T) {
 	s.expectFile(bob, alice.sendFile(id, photo, ""), photo)
 }
 
+// A page grows with the directory's records_per_reply, and can then cover pages that are still to be requested.
+func TestDownloadWhosePagesAreAllSavedFinishesAfterACrash(t *testing.T) {
+	s, alice, bob, id := newFilePair(t)
+	document := PreparedFile{Data: generateBytes(1, 100)}
+	sent := alice.sendFile(id, document, "")
+	s.runUntilIdle()
+	testutil.PanicOnError(bob.RequestFile(sent.ID))
+	testutil.PanicOnError(bob.env.DB.Run(func() error {
+		fileID := bob.messages.FindMessage(schema.ParseID(sent.ID)).FileID
+		for _, chunk := range s.chunkStore.chunks {
+			bob.env.DB.Put(schema.TableFilePages.BuildKey(fileID[:], []byte{schema.RenditionFile}, schema.EncodeUint64(0)), chunk.data)
+		}
+		return nil
+	}))
+	s.restartMember(bob)
+	s.expectFile(bob, sent, document)
+}
+
+func TestDownloadThatIsWithdrawnWithAPageInFlightCanBeRequestedAgain(t *testing.T) {
+	s, alice, bob, id := newFilePair(t)
+	document := PreparedFile{Data: generateBytes(1, 4*3072)}
+	sent := alice.sendFile(id, document, "")
+	s.runUntilIdle()
+	testutil.PanicOnError(bob.RequestFile(sent.ID))
+	s.chooseFault = func(*member) fault { return faultRepliesDelayed }
+	s.runRound()
+	s.chooseFault = nil
+	testutil.PanicOnError(bob.SetBlocked(alice.GetProfile().Member, true))
+	s.runRound()
+	testutil.PanicOnError(bob.SetBlocked(alice.GetProfile().Member, false))
+	testutil.PanicOnError(bob.RequestFile(sent.ID))
+	s.expectFile(bob, sent, document)
+}
+
+func TestFileThatTheServersAlteredOnceCanBeRequestedAgain(t *testing.T) {
+	s, alice, bob, id := newFilePair(t)
+	document := PreparedFile{Name: "Lease.pdf", Data: generateBytes(1, 100)}
+	sent := alice.sendFile(id, document, "")
+	s.runUntilIdle()
+	for _, expected := range []AttachmentState{AttachmentInvalid, AttachmentComplete} {
+		for _, chunk := range s.chunkStore.chunks {
+			chunk.data[0] ^= 1
+		}
+		testutil.PanicOnError(bob.RequestFile(sent.ID))
+		s.runUntilState(bob, sent, expected)
+	}
+	expectEqual(t, "the number of matches of its name", len(testutil.RequireValue(bob.SearchMessages("", "lease", 0))), 1)
+}
+
 func TestTextsAndThenTheOpenConversationGetTheReadSlots(t *testing.T) {
 	s, alice, bob, directID := newFilePair(t)
 	groupID := s.createGroup(alice, bob)
@@ -359,6 +408,10 @@ func TestWaitFileReturnsTheFileOrTheCause(t *testing.T) {
 	stored, lost := alice.sendFile(id, PreparedFile{Data: []byte("a")}, ""), alice.sendFile(id, PreparedFile{Data: []byte("b")}, "")
 	s.runUntilIdle()
 	expectEqual(t, "the file", string(testutil.RequireValue(waitForFile(stored))), "a")
+	for _, chunk := range s.chunkStore.chunks {
+		chunk.data[0] ^= 1
+	}
+	expectError(t, getError(waitForFile(lost)), ErrInvalidFile)
 	s.chunkStore.loseChunks(0)
 	expectError(t, getError(waitForFile(lost)), ErrFileUnavailable)
 	expectError(t, getError(bob.WaitFile(t.Context(), alice.sendText(id, "text").ID)), ErrNotFound)

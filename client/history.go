@@ -120,7 +120,8 @@ func (h *historyReader) searchMessages(conversationID, query string, limit int) 
 		scannedCount = 0
 		if err := h.DB.Run(func() error {
 			for stored := range database.ScanValues[schema.Message](&h.DB, span) {
-				if shown := h.messages.FindShownVersion(stored); shown != nil && strings.Contains(textfold.FoldPhrase(shown.Content.Text), query) {
+				if shown := h.messages.FindShownVersion(stored); shown != nil && (strings.Contains(textfold.FoldPhrase(shown.Content.Text), query) ||
+					strings.Contains(textfold.FoldPhrase(stored.Content.Attachment.Name), query)) {
 					matches = append(matches, h.presenter.presentMessage(stored))
 				}
 				scannedCount++

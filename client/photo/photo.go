@@ -70,6 +70,9 @@ func prepareWithin(encoded []byte, maxSize int) (client.PreparedFile, error) {
 	if err != nil {
 		return client.PreparedFile{}, fmt.Errorf("%w: decode the %s image: %w", client.ErrInvalidArgument, format, err)
 	}
+	if format == "webp" {
+		expandVideoRange(decoded)
+	}
 	upright := applyOrientation(scaleImage(decoded, fitSize(decoded, maxPhotoPixelCount)), readOrientation(encoded, format))
 	small := scaleImage(upright, fitSize(upright, maxPreviewPixelCount))
 	file := client.PreparedFile{Data: encodeWithin(upright, maxSize), Preview: encodeWithin(small, client.TargetPreviewSize)}
@@ -79,6 +82,24 @@ func prepareWithin(encoded []byte, maxSize int) (client.PreparedFile, error) {
 		}
 	}
 	return file, nil
+}
+
+// expandVideoRange converts a lossy WebP in place. Its samples have the range of ITU-R BT.601, and package image assumes that of JPEG.
+func expandVideoRange(decoded image.Image) {
+	planes, isLossy := decoded.(*image.YCbCr)
+	if withAlpha, hasAlpha := decoded.(*image.NYCbCrA); hasAlpha {
+		planes = &withAlpha.YCbCr
+	} else if !isLossy {
+		return
+	}
+	expandPlane := func(plane []byte, oldZero, newZero, oldRange int) {
+		for index, sample := range plane {
+			plane[index] = byte(min(max((int(sample)-oldZero)*255/oldRange+newZero, 0), 255))
+		}
+	}
+	expandPlane(planes.Y, 16, 0, 219)
+	expandPlane(planes.Cb, 128, 128, 224)
+	expandPlane(planes.Cr, 128, 128, 224)
 }
 
 // fitSize returns the size of source, reduced to maxPixelCount and to client.MaxPhotoSide.

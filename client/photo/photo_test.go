@@ -94,6 +94,13 @@ func TestPrepareDetailedUsesMoreBytes(t *testing.T) {
 	}
 }
 
+func TestPrepareKeepsTheWhiteOfALossyWebP(t *testing.T) {
+	white := testutil.RequireValue(base64.StdEncoding.DecodeString("UklGRiQAAABXRUJQVlA4IBgAAAAwAQCdASoIAAgAAUAmJaQAA3AA/vz0AAA="))
+	if file := testutil.RequireValue(photo.Prepare(white)); slices.Min(file.Placeholder) < 253 {
+		t.Errorf("the placeholder is %v, expected white", file.Placeholder)
+	}
+}
+
 // A transparent pixel keeps its color in a PNG, which may be what its author has erased.
 func TestPrepareShowsTransparentPixelsAsWhite(t *testing.T) {
 	erased := image.NewNRGBA(image.Rect(0, 0, 8, 8))

@@ -45,7 +45,7 @@ func (t *Table) RequestAutomatically(conversation *schema.Conversation, message 
 	return isRequested
 }
 
-// RequestFile requests each rendition of message that is neither held nor invalid.
+// RequestFile requests each rendition of message that is not held. A server may have caused an invalid one.
 func (t *Table) RequestFile(conversation *schema.Conversation, message *schema.Message) error {
 	file := t.FindFile(message.FileID)
 	if file.Renditions[schema.RenditionFile].State == schema.RenditionHeld && !message.IsDeleted() {
@@ -60,7 +60,7 @@ func (t *Table) RequestFile(conversation *schema.Conversation, message *schema.M
 	}
 	file.IsExplicit = true
 	for index := range file.Renditions {
-		if r := &file.Renditions[index]; r.Size != 0 && r.State != schema.RenditionHeld && r.State != schema.RenditionInvalid {
+		if r := &file.Renditions[index]; r.Size != 0 && r.State != schema.RenditionHeld {
 			r.State, r.RetryRound, r.AbsenceCount = schema.RenditionRequested, 0, 0
 		}
 	}

@@ -96,6 +96,10 @@ func (d *Downloads) startRead(id renditionID, plan *schedule.Plan) *schedule.Tas
 		}
 		current = &fetch{locator: locator}
 		current.queue = d.loadAssembly(message, id, locator).ListMissingPages(plan.Keys.GetLayout(onion.ClassRead).CountPageBlocks())
+		if len(current.queue) == 0 {
+			d.finishFetch(file, id, message, locator)
+			return nil
+		}
 		random.Shuffle(current.queue)
 		d.fetches[id], file.Renditions[id.index].State, file.Renditions[id.index].RetryRound = current, schema.RenditionRequested, 0
 	}
@@ -123,7 +127,10 @@ func (d *Downloads) loadAssembly(message *schema.Message, id renditionID, locato
 
 func (d *Downloads) finishRead(id renditionID, current *fetch, blockIndex int, result *onion.Result) {
 	file := d.files.Active[id.fileID]
-	if file == nil || d.fetches[id] != current {
+	if d.fetches[id] != current {
+		return
+	} else if file == nil {
+		delete(d.fetches, id)
 		return
 	}
 	message, state := d.messages.FindMessage(file.MessageID), &file.Renditions[id.index]
@@ -199,12 +206,15 @@ func (d *Downloads) listDueRenditions(round uint64) (ids []renditionID) {
 
 // compareTurns orders the renditions of one rank: the newest preview first, and the file that lacks the fewest bytes.
 func (d *Downloads) compareTurns(a, b renditionID) int {
-	buildKey := func(id renditionID) []int64 {
-		file := d.files.Active[id.fileID]
-		missingSize := (file.Renditions[id.index].Size - file.Renditions[id.index].ReceivedSize) * id.index
-		return []int64{d.rankRendition(file, id.index), int64(missingSize), -file.TimeMs}
+	buildKey := func(id renditionID) [3]int64 {
+		file, missingSize := d.files.Active[id.fileID], 0
+		if id.index == schema.RenditionFile {
+			missingSize = file.Renditions[id.index].Size - file.Renditions[id.index].ReceivedSize
+		}
+		return [...]int64{d.rankRendition(file, id.index), int64(missingSize), -file.TimeMs}
 	}
-	return cmp.Or(slices.Compare(buildKey(a), buildKey(b)), slices.Compare(a.fileID[:], b.fileID[:]))
+	keyA, keyB := buildKey(a), buildKey(b)
+	return cmp.Or(slices.Compare(keyA[:], keyB[:]), slices.Compare(a.fileID[:], b.fileID[:]), cmp.Compare(a.index, b.index))
 }
 
 func (d *Downloads) rankRendition(file *schema.File, index int) int64 {
