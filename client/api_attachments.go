@@ -11,7 +11,7 @@ import (
 )
 
 // SendFile queues a file for an accepted contact or a group. caption and replyToID may be empty. The message and the file
-// are durable when SendFile returns. The message leaves once the file is uploaded, and later texts do not wait for it.
+// are durable when SendFile returns. The message leaves once the file is uploaded, and only a reply to it waits for that.
 func (c *Client) SendFile(conversationID string, file PreparedFile, caption, replyToID string) (Message, error) {
 	attachment, plaintexts, err := describeFile(file)
 	if err != nil {
@@ -60,7 +60,7 @@ func (c *Client) getAttachment(messageID string) (*schema.Message, *schema.File,
 	if err != nil {
 		return nil, nil, err
 	}
-	if file := c.files.FindFile(message.FileID); file != nil && !(message.IsDeleted() && message.Author == c.env.Profile.MemberKey) {
+	if file := c.files.FindFile(message.FileID); file != nil && (!message.IsDeleted() || message.Author != c.env.Profile.MemberKey) {
 		return message, file, nil
 	}
 	return nil, nil, fmt.Errorf("the file of message %.40q %w", messageID, ErrNotFound)
@@ -140,7 +140,7 @@ func (c *Client) SetOpenConversation(conversationID string) {
 }
 
 // UploadReportCopy uploads the copy of a reported file now, and not in place of a cover upload. Call it only at the member's request:
-// the entry sees the upload and moderation sees the copy arrive, so together they can identify the reporter.
+// the entry sees an upload just after the report, and can name the reporter to whoever knows that time or the file's size.
 func (c *Client) UploadReportCopy(reportID string) (Report, error) {
 	return evaluateView(c, c.presenter.presentReport, func() (*schema.Report, error) {
 		report, err := c.reports.Table.GetReport(reportID)

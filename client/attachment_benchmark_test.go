@@ -61,7 +61,8 @@ func waitForAttachment(events <-chan client.Event, condition func(*client.Attach
 // from SendFile, and "preview" and "photo" from the message's arrival. Use -benchtime=3x.
 func BenchmarkNetworkPhoto(b *testing.B) {
 	_, _, inviteCode := startNetwork(b, nodetest.Options{Parameters: directory.NewDefaultParameters()})
-	usages, sender := slices.Repeat([]client.DataUsage{client.DataNormal, client.DataLow}, 4), joinDistantClient(b, inviteCode, client.DataNormal)
+	usages := slices.Repeat([]client.DataUsage{client.DataNormal, client.DataLow}, 4)
+	sender := joinDistantClient(b, inviteCode, client.DataNormal)
 	var recipients []*client.Client
 	for _, usage := range usages {
 		recipients = append(recipients, joinDistantClient(b, inviteCode, usage))

@@ -224,6 +224,22 @@ func TestStaleUploadIsRepeatedUnderANewKey(t *testing.T) {
 	}
 }
 
+func TestReplyWaitsForTheFileThatItQuotes(t *testing.T) {
+	s, alice, bob, id := newFilePair(t)
+	sent := alice.sendFile(id, generatePhoto(1), "photo")
+	s.runRound()
+	s.chunkStore.failure = session.ErrChunkRefused
+	reply := testutil.RequireValue(alice.SendReply(id, "reply", sent.ID))
+	s.runRounds(10)
+	s.chunkStore.failure = nil
+	s.skipTime(2 * 24 * time.Hour) // The photo gets another ID.
+	s.runUntilIdle()
+	received := testutil.RequireValue(bob.GetMessage(testutil.RequireValue(alice.GetMessage(reply.ID)).ID))
+	quoted, err := bob.GetQuotedMessage(received)
+	expectError(t, err, nil)
+	expectEqual(t, "the quoted text", quoted.Text, "photo")
+}
+
 func TestLostChunksAreUploadedAgain(t *testing.T) {
 	t.Run("with records", func(t *testing.T) { testLostChunks(t, false) })
 	t.Run("alone", func(t *testing.T) { testLostChunks(t, true) })
@@ -238,7 +254,9 @@ func testLostChunks(t *testing.T, isChunksOnly bool) {
 	lost := alice.sendFile(id, photo, "")
 	s.runUntilIdle()
 	s.chunkStore.loseChunks(lastKeptRound)
-	s.losses = []*hushpb.AcceptedLoss{{FirstRound: lastKeptRound + 1, LastRound: s.round, AnnouncedRound: s.round + 1, IsChunksOnly: isChunksOnly}}
+	s.losses = []*hushpb.AcceptedLoss{
+		{FirstRound: lastKeptRound + 1, LastRound: s.round, AnnouncedRound: s.round + 1, IsChunksOnly: isChunksOnly},
+	}
 	writeCount := alice.operationCount[onion.OperationWrite]
 	alice.isOffline, bob.isOffline = true, false
 	s.runUntilState(bob, lost, AttachmentUnavailable)

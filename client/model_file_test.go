@@ -60,8 +60,8 @@ func (w *modelWorld) checkFiles() {
 	for _, m := range w.members {
 		for _, message := range m.listFileMessages() {
 			data, _ := m.ReadFile(message.ID)
-			author := w.oracle.messages[slices.IndexFunc(w.oracle.messages, func(sent *modelMessage) bool { return sent.text == message.Text })].author
-			mayBeLost := w.oracle.hasRestored[author] && (w.oracle.hasRolledBack || len(w.losses) > 0)
+			index := slices.IndexFunc(w.oracle.messages, func(sent *modelMessage) bool { return sent.text == message.Text })
+			mayBeLost := w.oracle.hasRestored[w.oracle.messages[index].author] && (w.oracle.hasRolledBack || len(w.losses) > 0)
 			if !bytes.Equal(data[min(len(data), 5):], buildModelFile(message.Text, message.Attachment.Size-5)) &&
 				(message.Attachment.State != AttachmentUnavailable || !mayBeLost) {
 				reportModelViolation("missing_file", "%s shows %s, whose file is %s", getModelName(m), message.Text, message.Attachment.State)

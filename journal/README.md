@@ -47,6 +47,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [early-rows](early-rows.md) | Sending the rows of live reads before their round commits |
 | [mailbox-resharding-and-loss](mailbox-resharding-and-loss.md) | Moving partitions while rounds commit, and losing a whole group |
 | [restore-of-every-server](restore-of-every-server.md) | How clients notice a restore that no server can, and what they send again |
+| [attachments](attachments.md) | Files in the client, and the size of a photo |
 | [uploads](uploads.md) | The upload class, and a chunk store beside the rounds' log |
 
 ## Moderation

@@ -82,7 +82,6 @@ No interval within the target of 3 s gives a small network a useful set. Filler 
 
 ## What is still open
 
-- A loss of only chunks uses the records' announcement, so clients write texts again that were never lost. A flag in `AcceptedLoss` would save that.
 - The limit of 100 ms on the writes' p99 was measured only on a shared machine. The mailbox shards do not yield to a write round, and the test network had one disk.
 
 ## Rounds of only cover

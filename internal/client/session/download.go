@@ -33,6 +33,7 @@ type Download struct {
 
 // DownloadRendition fetches the missing pages in random order, and returns the plaintext once it matches its digest. It uses only
 // the read slots that the Handler leaves idle, so it changes no traffic (I10), and makes no progress while the session is offline.
+// It serves programs without a profile, such as benchmarks: package client schedules its own reads.
 // Among its errors are ErrFileUnavailable and rendition.ErrDigestMismatch.
 func (s *Session) DownloadRendition(ctx context.Context, download Download) ([]byte, error) {
 	table, active := &s.downloads, &activeDownload{Download: download}

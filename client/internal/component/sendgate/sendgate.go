@@ -133,7 +133,7 @@ func (g *Gate) isPostRefused(conversation *schema.Conversation, entry *schema.Ou
 // mustWait reports whether a record that this member has yet to read or to write must precede entry.
 func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxEntry, round uint64) bool {
 	if g.log.MustHoldEntry(conversation, entry) || g.outbox.AwaitsSnapshot(conversation, entry) || g.outbox.QuotesOutdatedText(entry) ||
-		g.files.AwaitsUpload(g.outbox.FindEntryMessage(entry)) {
+		g.awaitsUpload(entry) {
 		return true
 	}
 	// The log may raise the SequenceLead, or show that another copy has resealed an envelope with a name.
@@ -156,6 +156,15 @@ func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxE
 	default:
 		return false
 	}
+}
+
+// awaitsUpload reports whether entry has an unfinished upload, or quotes a queued message that has one, and whose ID may yet change.
+func (g *Gate) awaitsUpload(entry *schema.OutboxEntry) bool {
+	message := g.outbox.FindEntryMessage(entry)
+	return g.files.AwaitsUpload(message) || message != nil && !message.ReplyTo.IsZero() &&
+		slices.ContainsFunc(g.outbox.Entries, func(quoted *schema.OutboxEntry) bool {
+			return quoted.MessageID == message.ReplyTo && g.files.AwaitsUpload(g.outbox.FindEntryMessage(quoted))
+		})
 }
 
 // findOfferedLink returns nil unless entry is an offer whose link is valid.

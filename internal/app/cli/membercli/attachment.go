@@ -192,7 +192,7 @@ func (i *invocation) uploadReportCopy(report client.Report) error {
 var copyExplanations = map[client.CopyState]string{
 	client.CopyMissing: "\nYou have not downloaded the file, so the moderator cannot see it. 'hush message save' changes that.",
 	client.CopyWaiting: "\nYour copy of the file is uploaded in place of a cover upload, which can take days of normal use." +
-		" --upload-now is faster, but lets the entry and moderation together identify you.",
+		" --upload-now is faster, but an upload just after a report makes it easier to identify you.",
 	client.CopyUploading: "\nThe servers have refused your copy of the file for now. It is sent again while this profile is online.",
 	client.CopyUploaded:  "\nYour copy of the file is uploaded.",
 }

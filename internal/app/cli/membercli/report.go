@@ -51,7 +51,7 @@ func newReportCommand() *cobra.Command {
 			flags.String("category", string(client.CategoryOther), "threat, harassment, spam or other")
 			flags.Int("version", 0, "of an edited message, report version `N`, where 1 is the first")
 			flags.Bool("block", false, "also block the sender")
-			flags.Bool("upload-now", false, "upload your copy of a reported file at once, by which two operators together can identify you")
+			flags.Bool("upload-now", false, "upload your copy of a reported file at once, which makes it easier to identify you")
 			flags.Bool("preview", false, "show what a moderator would see, and send nothing")
 			flags.String("export", "", "write the report to `FILE`, and send nothing")
 			flags.String("proof", "", "write the signed proof of an earlier report's submission and answer to `FILE`")
