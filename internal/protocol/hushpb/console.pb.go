@@ -212,9 +212,11 @@ type ConsoleSummary struct {
 	// The caller's.
 	Claim *Claim `protobuf:"bytes,11,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The pending appeals, for a senior moderator.
-	AppealCount   uint64 `protobuf:"varint,12,opt,name=appeal_count,json=appealCount,proto3" json:"appeal_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppealCount uint64 `protobuf:"varint,12,opt,name=appeal_count,json=appealCount,proto3" json:"appeal_count,omitempty"`
+	// For an inviter, who gets only this, moderator and now_unix_ms: the people whom they can still invite.
+	RemainingQuota uint64 `protobuf:"varint,13,opt,name=remaining_quota,json=remainingQuota,proto3" json:"remaining_quota,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConsoleSummary) Reset() {
@@ -327,6 +329,13 @@ func (x *ConsoleSummary) GetClaim() *Claim {
 func (x *ConsoleSummary) GetAppealCount() uint64 {
 	if x != nil {
 		return x.AppealCount
+	}
+	return 0
+}
+
+func (x *ConsoleSummary) GetRemainingQuota() uint64 {
+	if x != nil {
+		return x.RemainingQuota
 	}
 	return 0
 }
@@ -2085,7 +2094,7 @@ type AuditEntry struct {
 	UnixMs    uint64                 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Moderator string                 `protobuf:"bytes,3,opt,name=moderator,proto3" json:"moderator,omitempty"`
 	// dismiss, warn, suspend, reinstate, escalate, uphold, end_suspension, verify_report, create_invite, revoke_invite,
-	// add_moderator, revoke_moderator, set_contact, export_keys or import_keys.
+	// limit_invite, add_moderator, revoke_moderator, set_contact, export_keys or import_keys.
 	Action string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
 	// A case ID, an invite ID or a moderator's name.
 	Target string `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
@@ -2556,8 +2565,12 @@ type Invite struct {
 	CreatedUnixMs uint64                 `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	ExpiresUnixMs uint64                 `protobuf:"varint,7,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
 	Revoked       bool                   `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in LimitInviteRequest.
+	DailyLimit uint32 `protobuf:"varint,9,opt,name=daily_limit,json=dailyLimit,proto3" json:"daily_limit,omitempty"`
+	// When a whole daily_limit of joins is available again.
+	RefilledUnixMs uint64 `protobuf:"varint,10,opt,name=refilled_unix_ms,json=refilledUnixMs,proto3" json:"refilled_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Invite) Reset() {
@@ -2646,6 +2659,82 @@ func (x *Invite) GetRevoked() bool {
 	return false
 }
 
+func (x *Invite) GetDailyLimit() uint32 {
+	if x != nil {
+		return x.DailyLimit
+	}
+	return 0
+}
+
+func (x *Invite) GetRefilledUnixMs() uint64 {
+	if x != nil {
+		return x.RefilledUnixMs
+	}
+	return 0
+}
+
+type LimitInviteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The invite admits this many at once, and as many in each day, evenly spread. 0 removes that limit.
+	DailyLimit uint32 `protobuf:"varint,2,opt,name=daily_limit,json=dailyLimit,proto3" json:"daily_limit,omitempty"`
+	// If not 0, the new use_limit, which replaces the uses that an abuser has taken.
+	UseLimit      uint64 `protobuf:"varint,3,opt,name=use_limit,json=useLimit,proto3" json:"use_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitInviteRequest) Reset() {
+	*x = LimitInviteRequest{}
+	mi := &file_hush_v1_console_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitInviteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitInviteRequest) ProtoMessage() {}
+
+func (x *LimitInviteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitInviteRequest.ProtoReflect.Descriptor instead.
+func (*LimitInviteRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *LimitInviteRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LimitInviteRequest) GetDailyLimit() uint32 {
+	if x != nil {
+		return x.DailyLimit
+	}
+	return 0
+}
+
+func (x *LimitInviteRequest) GetUseLimit() uint64 {
+	if x != nil {
+		return x.UseLimit
+	}
+	return 0
+}
+
 type CreateInviteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1000 bytes.
@@ -2660,7 +2749,7 @@ type CreateInviteRequest struct {
 
 func (x *CreateInviteRequest) Reset() {
 	*x = CreateInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2761,7 @@ func (x *CreateInviteRequest) String() string {
 func (*CreateInviteRequest) ProtoMessage() {}
 
 func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2774,7 @@ func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteRequest.ProtoReflect.Descriptor instead.
 func (*CreateInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateInviteRequest) GetLabel() string {
@@ -2720,7 +2809,7 @@ type CreateInviteResponse struct {
 
 func (x *CreateInviteResponse) Reset() {
 	*x = CreateInviteResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[33]
+	mi := &file_hush_v1_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2821,7 @@ func (x *CreateInviteResponse) String() string {
 func (*CreateInviteResponse) ProtoMessage() {}
 
 func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[33]
+	mi := &file_hush_v1_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2834,7 @@ func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteResponse.ProtoReflect.Descriptor instead.
 func (*CreateInviteResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateInviteResponse) GetInvite() *Invite {
@@ -2771,7 +2860,7 @@ type RevokeInviteRequest struct {
 
 func (x *RevokeInviteRequest) Reset() {
 	*x = RevokeInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[34]
+	mi := &file_hush_v1_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2872,7 @@ func (x *RevokeInviteRequest) String() string {
 func (*RevokeInviteRequest) ProtoMessage() {}
 
 func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[34]
+	mi := &file_hush_v1_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2885,7 @@ func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeInviteRequest.ProtoReflect.Descriptor instead.
 func (*RevokeInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{34}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevokeInviteRequest) GetId() string {
@@ -2821,7 +2910,7 @@ type ListInvitesRequest struct {
 
 func (x *ListInvitesRequest) Reset() {
 	*x = ListInvitesRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[35]
+	mi := &file_hush_v1_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2922,7 @@ func (x *ListInvitesRequest) String() string {
 func (*ListInvitesRequest) ProtoMessage() {}
 
 func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[35]
+	mi := &file_hush_v1_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2935,7 @@ func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvitesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{35}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListInvitesRequest) GetSize() uint32 {
@@ -2887,7 +2976,7 @@ type ListInvitesResponse struct {
 
 func (x *ListInvitesResponse) Reset() {
 	*x = ListInvitesResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[36]
+	mi := &file_hush_v1_console_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2988,7 @@ func (x *ListInvitesResponse) String() string {
 func (*ListInvitesResponse) ProtoMessage() {}
 
 func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[36]
+	mi := &file_hush_v1_console_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3001,7 @@ func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvitesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{36}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListInvitesResponse) GetInvites() []*Invite {
@@ -2938,13 +3027,15 @@ type Moderator struct {
 	Senior bool   `protobuf:"varint,3,opt,name=senior,proto3" json:"senior,omitempty"`
 	// For AddModerator only, as in TakeActionRequest.
 	AllowUnknownMember bool `protobuf:"varint,4,opt,name=allow_unknown_member,json=allowUnknownMember,proto3" json:"allow_unknown_member,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If not 0, the credential is an inviter's, who can invite this many people in 30 days.
+	InviteQuota   uint64 `protobuf:"varint,5,opt,name=invite_quota,json=inviteQuota,proto3" json:"invite_quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Moderator) Reset() {
 	*x = Moderator{}
-	mi := &file_hush_v1_console_proto_msgTypes[37]
+	mi := &file_hush_v1_console_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3047,7 @@ func (x *Moderator) String() string {
 func (*Moderator) ProtoMessage() {}
 
 func (x *Moderator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[37]
+	mi := &file_hush_v1_console_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3060,7 @@ func (x *Moderator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moderator.ProtoReflect.Descriptor instead.
 func (*Moderator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{37}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Moderator) GetName() string {
@@ -3000,6 +3091,13 @@ func (x *Moderator) GetAllowUnknownMember() bool {
 	return false
 }
 
+func (x *Moderator) GetInviteQuota() uint64 {
+	if x != nil {
+		return x.InviteQuota
+	}
+	return 0
+}
+
 type AddModeratorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For modclient.ParseCredential. Moderation does not keep it.
@@ -3010,7 +3108,7 @@ type AddModeratorResponse struct {
 
 func (x *AddModeratorResponse) Reset() {
 	*x = AddModeratorResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[38]
+	mi := &file_hush_v1_console_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3120,7 @@ func (x *AddModeratorResponse) String() string {
 func (*AddModeratorResponse) ProtoMessage() {}
 
 func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[38]
+	mi := &file_hush_v1_console_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3133,7 @@ func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddModeratorResponse.ProtoReflect.Descriptor instead.
 func (*AddModeratorResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{38}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AddModeratorResponse) GetCredential() string {
@@ -3054,7 +3152,7 @@ type RevokeModeratorRequest struct {
 
 func (x *RevokeModeratorRequest) Reset() {
 	*x = RevokeModeratorRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[39]
+	mi := &file_hush_v1_console_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3164,7 @@ func (x *RevokeModeratorRequest) String() string {
 func (*RevokeModeratorRequest) ProtoMessage() {}
 
 func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[39]
+	mi := &file_hush_v1_console_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3177,7 @@ func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeModeratorRequest.ProtoReflect.Descriptor instead.
 func (*RevokeModeratorRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{39}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokeModeratorRequest) GetName() string {
@@ -3098,7 +3196,7 @@ type ListModeratorsResponse struct {
 
 func (x *ListModeratorsResponse) Reset() {
 	*x = ListModeratorsResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[40]
+	mi := &file_hush_v1_console_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3208,7 @@ func (x *ListModeratorsResponse) String() string {
 func (*ListModeratorsResponse) ProtoMessage() {}
 
 func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[40]
+	mi := &file_hush_v1_console_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3221,7 @@ func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModeratorsResponse.ProtoReflect.Descriptor instead.
 func (*ListModeratorsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{40}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListModeratorsResponse) GetModerators() []*Moderator {
@@ -3143,7 +3241,7 @@ type SetContactRequest struct {
 
 func (x *SetContactRequest) Reset() {
 	*x = SetContactRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[41]
+	mi := &file_hush_v1_console_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3253,7 @@ func (x *SetContactRequest) String() string {
 func (*SetContactRequest) ProtoMessage() {}
 
 func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[41]
+	mi := &file_hush_v1_console_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3266,7 @@ func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetContactRequest.ProtoReflect.Descriptor instead.
 func (*SetContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{41}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetContactRequest) GetText() string {
@@ -3193,7 +3291,7 @@ type KeyBackup struct {
 
 func (x *KeyBackup) Reset() {
 	*x = KeyBackup{}
-	mi := &file_hush_v1_console_proto_msgTypes[42]
+	mi := &file_hush_v1_console_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3303,7 @@ func (x *KeyBackup) String() string {
 func (*KeyBackup) ProtoMessage() {}
 
 func (x *KeyBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[42]
+	mi := &file_hush_v1_console_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3316,7 @@ func (x *KeyBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBackup.ProtoReflect.Descriptor instead.
 func (*KeyBackup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{42}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeyBackup) GetCode() string {
@@ -3261,7 +3359,7 @@ type ImportBatch struct {
 
 func (x *ImportBatch) Reset() {
 	*x = ImportBatch{}
-	mi := &file_hush_v1_console_proto_msgTypes[43]
+	mi := &file_hush_v1_console_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3371,7 @@ func (x *ImportBatch) String() string {
 func (*ImportBatch) ProtoMessage() {}
 
 func (x *ImportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[43]
+	mi := &file_hush_v1_console_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3384,7 @@ func (x *ImportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatch.ProtoReflect.Descriptor instead.
 func (*ImportBatch) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{43}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ImportBatch) GetImportId() uint64 {
@@ -3317,7 +3415,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x15hush/v1/console.proto\x12\ahush.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hush/v1/appeal.proto\x1a\x18hush/v1/moderation.proto\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"\xc3\x03\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\xec\x03\n" +
 	"\x0eConsoleSummary\x120\n" +
 	"\tmoderator\x18\x01 \x01(\v2\x12.hush.v1.ModeratorR\tmoderator\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x02 \x01(\x04R\tnowUnixMs\x12'\n" +
@@ -3332,7 +3430,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\rlacks_witness\x18\n" +
 	" \x01(\bR\flacksWitness\x12$\n" +
 	"\x05claim\x18\v \x01(\v2\x0e.hush.v1.ClaimR\x05claim\x12!\n" +
-	"\fappeal_count\x18\f \x01(\x04R\vappealCount\"\xda\x01\n" +
+	"\fappeal_count\x18\f \x01(\x04R\vappealCount\x12'\n" +
+	"\x0fremaining_quota\x18\r \x01(\x04R\x0eremainingQuota\"\xda\x01\n" +
 	"\x0fReportedMessage\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
@@ -3514,7 +3613,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.hush.v1.ReportedMessageR\amessage\x128\n" +
 	"\vcommitments\x18\x03 \x03(\v2\x16.hush.v1.HopCommitmentR\vcommitments\x12*\n" +
-	"\x11is_round_followed\x18\x04 \x01(\bR\x0fisRoundFollowed\"\xec\x01\n" +
+	"\x11is_round_followed\x18\x04 \x01(\bR\x0fisRoundFollowed\"\xb7\x02\n" +
 	"\x06Invite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x18\n" +
@@ -3523,7 +3622,16 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\tuse_count\x18\x05 \x01(\x04R\buseCount\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x06 \x01(\x04R\rcreatedUnixMs\x12&\n" +
 	"\x0fexpires_unix_ms\x18\a \x01(\x04R\rexpiresUnixMs\x12\x18\n" +
-	"\arevoked\x18\b \x01(\bR\arevoked\"s\n" +
+	"\arevoked\x18\b \x01(\bR\arevoked\x12\x1f\n" +
+	"\vdaily_limit\x18\t \x01(\rR\n" +
+	"dailyLimit\x12(\n" +
+	"\x10refilled_unix_ms\x18\n" +
+	" \x01(\x04R\x0erefilledUnixMs\"b\n" +
+	"\x12LimitInviteRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vdaily_limit\x18\x02 \x01(\rR\n" +
+	"dailyLimit\x12\x1b\n" +
+	"\tuse_limit\x18\x03 \x01(\x04R\buseLimit\"s\n" +
 	"\x13CreateInviteRequest\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1b\n" +
 	"\tuse_limit\x18\x02 \x01(\x04R\buseLimit\x12)\n" +
@@ -3540,12 +3648,13 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x06active\x18\x04 \x01(\bR\x06active\"h\n" +
 	"\x13ListInvitesResponse\x12)\n" +
 	"\ainvites\x18\x01 \x03(\v2\x0f.hush.v1.InviteR\ainvites\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x81\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xa4\x01\n" +
 	"\tModerator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +
 	"\x06senior\x18\x03 \x01(\bR\x06senior\x120\n" +
-	"\x14allow_unknown_member\x18\x04 \x01(\bR\x12allowUnknownMember\"6\n" +
+	"\x14allow_unknown_member\x18\x04 \x01(\bR\x12allowUnknownMember\x12!\n" +
+	"\finvite_quota\x18\x05 \x01(\x04R\vinviteQuota\"6\n" +
 	"\x14AddModeratorResponse\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +
@@ -3579,7 +3688,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x0eACTION_SUSPEND\x10\x03\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x04\x12\x13\n" +
 	"\x0fACTION_ESCALATE\x10\x05\x12\x11\n" +
-	"\rACTION_UPHOLD\x10\x062\x8b\f\n" +
+	"\rACTION_UPHOLD\x10\x062\xcf\f\n" +
 	"\x11ModerationConsole\x12=\n" +
 	"\n" +
 	"GetSummary\x12\x16.google.protobuf.Empty\x1a\x17.hush.v1.ConsoleSummary\x12B\n" +
@@ -3599,7 +3708,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x0eGetIntakeChart\x12\x1e.hush.v1.GetIntakeChartRequest\x1a\x14.hush.v1.IntakeChart\x12K\n" +
 	"\fVerifyReport\x12\x1c.hush.v1.VerifyReportRequest\x1a\x1d.hush.v1.VerifyReportResponse\x12K\n" +
 	"\fCreateInvite\x12\x1c.hush.v1.CreateInviteRequest\x1a\x1d.hush.v1.CreateInviteResponse\x12D\n" +
-	"\fRevokeInvite\x12\x1c.hush.v1.RevokeInviteRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
+	"\fRevokeInvite\x12\x1c.hush.v1.RevokeInviteRequest\x1a\x16.google.protobuf.Empty\x12B\n" +
+	"\vLimitInvite\x12\x1b.hush.v1.LimitInviteRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vListInvites\x12\x1b.hush.v1.ListInvitesRequest\x1a\x1c.hush.v1.ListInvitesResponse\x12A\n" +
 	"\fAddModerator\x12\x12.hush.v1.Moderator\x1a\x1d.hush.v1.AddModeratorResponse\x12J\n" +
 	"\x0fRevokeModerator\x12\x1f.hush.v1.RevokeModeratorRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
@@ -3624,7 +3734,7 @@ func file_hush_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_hush_v1_console_proto_goTypes = []any{
 	(CaseState)(0),                 // 0: hush.v1.CaseState
 	(Action)(0),                    // 1: hush.v1.Action
@@ -3660,24 +3770,25 @@ var file_hush_v1_console_proto_goTypes = []any{
 	(*VerifyReportRequest)(nil),    // 31: hush.v1.VerifyReportRequest
 	(*VerifyReportResponse)(nil),   // 32: hush.v1.VerifyReportResponse
 	(*Invite)(nil),                 // 33: hush.v1.Invite
-	(*CreateInviteRequest)(nil),    // 34: hush.v1.CreateInviteRequest
-	(*CreateInviteResponse)(nil),   // 35: hush.v1.CreateInviteResponse
-	(*RevokeInviteRequest)(nil),    // 36: hush.v1.RevokeInviteRequest
-	(*ListInvitesRequest)(nil),     // 37: hush.v1.ListInvitesRequest
-	(*ListInvitesResponse)(nil),    // 38: hush.v1.ListInvitesResponse
-	(*Moderator)(nil),              // 39: hush.v1.Moderator
-	(*AddModeratorResponse)(nil),   // 40: hush.v1.AddModeratorResponse
-	(*RevokeModeratorRequest)(nil), // 41: hush.v1.RevokeModeratorRequest
-	(*ListModeratorsResponse)(nil), // 42: hush.v1.ListModeratorsResponse
-	(*SetContactRequest)(nil),      // 43: hush.v1.SetContactRequest
-	(*KeyBackup)(nil),              // 44: hush.v1.KeyBackup
-	(*ImportBatch)(nil),            // 45: hush.v1.ImportBatch
-	(*MemberStanding)(nil),         // 46: hush.v1.MemberStanding
-	(*Appeal)(nil),                 // 47: hush.v1.Appeal
-	(*emptypb.Empty)(nil),          // 48: google.protobuf.Empty
+	(*LimitInviteRequest)(nil),     // 34: hush.v1.LimitInviteRequest
+	(*CreateInviteRequest)(nil),    // 35: hush.v1.CreateInviteRequest
+	(*CreateInviteResponse)(nil),   // 36: hush.v1.CreateInviteResponse
+	(*RevokeInviteRequest)(nil),    // 37: hush.v1.RevokeInviteRequest
+	(*ListInvitesRequest)(nil),     // 38: hush.v1.ListInvitesRequest
+	(*ListInvitesResponse)(nil),    // 39: hush.v1.ListInvitesResponse
+	(*Moderator)(nil),              // 40: hush.v1.Moderator
+	(*AddModeratorResponse)(nil),   // 41: hush.v1.AddModeratorResponse
+	(*RevokeModeratorRequest)(nil), // 42: hush.v1.RevokeModeratorRequest
+	(*ListModeratorsResponse)(nil), // 43: hush.v1.ListModeratorsResponse
+	(*SetContactRequest)(nil),      // 44: hush.v1.SetContactRequest
+	(*KeyBackup)(nil),              // 45: hush.v1.KeyBackup
+	(*ImportBatch)(nil),            // 46: hush.v1.ImportBatch
+	(*MemberStanding)(nil),         // 47: hush.v1.MemberStanding
+	(*Appeal)(nil),                 // 48: hush.v1.Appeal
+	(*emptypb.Empty)(nil),          // 49: google.protobuf.Empty
 }
 var file_hush_v1_console_proto_depIdxs = []int32{
-	39, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
+	40, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
 	12, // 1: hush.v1.ConsoleSummary.claim:type_name -> hush.v1.Claim
 	5,  // 2: hush.v1.ReportedMessage.attachment:type_name -> hush.v1.ReportedAttachment
 	6,  // 3: hush.v1.ReportedAttachment.file:type_name -> hush.v1.ReportedRendition
@@ -3685,7 +3796,7 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	4,  // 5: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
 	0,  // 6: hush.v1.Case.state:type_name -> hush.v1.CaseState
 	9,  // 7: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
-	46, // 8: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
+	47, // 8: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
 	9,  // 9: hush.v1.SenderGroup.first_open_case:type_name -> hush.v1.Case
 	12, // 10: hush.v1.SenderGroup.claim:type_name -> hush.v1.Claim
 	13, // 11: hush.v1.ListQueueRequest.filter:type_name -> hush.v1.CaseFilter
@@ -3697,20 +3808,20 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	9,  // 17: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
 	9,  // 18: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
 	10, // 19: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
-	46, // 20: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
+	47, // 20: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
 	26, // 21: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
 	33, // 22: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
 	12, // 23: hush.v1.CaseDetail.claim:type_name -> hush.v1.Claim
 	9,  // 24: hush.v1.CaseDetail.context:type_name -> hush.v1.Case
 	2,  // 25: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
-	46, // 26: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	47, // 26: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
 	26, // 27: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
 	33, // 28: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
-	47, // 29: hush.v1.SuspendedMember.appeal:type_name -> hush.v1.Appeal
+	48, // 29: hush.v1.SuspendedMember.appeal:type_name -> hush.v1.Appeal
 	22, // 30: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
 	1,  // 31: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
 	25, // 32: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
-	46, // 33: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
+	47, // 33: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
 	0,  // 34: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
 	26, // 35: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
 	30, // 36: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
@@ -3718,13 +3829,13 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	10, // 38: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
 	33, // 39: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
 	33, // 40: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	39, // 41: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	45, // 42: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
-	48, // 43: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	40, // 41: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	46, // 42: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
+	49, // 43: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
 	14, // 44: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.ListQueueRequest
 	15, // 45: hush.v1.ModerationConsole.ClaimCase:input_type -> hush.v1.ClaimCaseRequest
 	19, // 46: hush.v1.ModerationConsole.RenewClaim:input_type -> hush.v1.GetCaseRequest
-	48, // 47: hush.v1.ModerationConsole.ReleaseClaim:input_type -> google.protobuf.Empty
+	49, // 47: hush.v1.ModerationConsole.ReleaseClaim:input_type -> google.protobuf.Empty
 	17, // 48: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
 	19, // 49: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
 	7,  // 50: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
@@ -3734,40 +3845,42 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	2,  // 54: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
 	28, // 55: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
 	31, // 56: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	34, // 57: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	36, // 58: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	37, // 59: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	39, // 60: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	41, // 61: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	43, // 62: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	48, // 63: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	48, // 64: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	44, // 65: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 66: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	16, // 67: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	12, // 68: hush.v1.ModerationConsole.ClaimCase:output_type -> hush.v1.Claim
-	12, // 69: hush.v1.ModerationConsole.RenewClaim:output_type -> hush.v1.Claim
-	48, // 70: hush.v1.ModerationConsole.ReleaseClaim:output_type -> google.protobuf.Empty
-	18, // 71: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	20, // 72: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	8,  // 73: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
-	48, // 74: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	23, // 75: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	23, // 76: hush.v1.ModerationConsole.ListAppeals:output_type -> hush.v1.ListSuspendedResponse
-	27, // 77: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	29, // 78: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	32, // 79: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	35, // 80: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	48, // 81: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	38, // 82: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	40, // 83: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	48, // 84: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	48, // 85: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	42, // 86: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	44, // 87: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	48, // 88: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	66, // [66:89] is the sub-list for method output_type
-	43, // [43:66] is the sub-list for method input_type
+	35, // 57: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	37, // 58: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	34, // 59: hush.v1.ModerationConsole.LimitInvite:input_type -> hush.v1.LimitInviteRequest
+	38, // 60: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	40, // 61: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	42, // 62: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	44, // 63: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	49, // 64: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	49, // 65: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	45, // 66: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 67: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	16, // 68: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	12, // 69: hush.v1.ModerationConsole.ClaimCase:output_type -> hush.v1.Claim
+	12, // 70: hush.v1.ModerationConsole.RenewClaim:output_type -> hush.v1.Claim
+	49, // 71: hush.v1.ModerationConsole.ReleaseClaim:output_type -> google.protobuf.Empty
+	18, // 72: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	20, // 73: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	8,  // 74: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
+	49, // 75: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	23, // 76: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	23, // 77: hush.v1.ModerationConsole.ListAppeals:output_type -> hush.v1.ListSuspendedResponse
+	27, // 78: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	29, // 79: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	32, // 80: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	36, // 81: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	49, // 82: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	49, // 83: hush.v1.ModerationConsole.LimitInvite:output_type -> google.protobuf.Empty
+	39, // 84: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	41, // 85: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	49, // 86: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	49, // 87: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	43, // 88: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	45, // 89: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	49, // 90: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	67, // [67:91] is the sub-list for method output_type
+	43, // [43:67] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
 	43, // [43:43] is the sub-list for extension extendee
 	0,  // [0:43] is the sub-list for field type_name
@@ -3787,7 +3900,7 @@ func file_hush_v1_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_console_proto_rawDesc), len(file_hush_v1_console_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

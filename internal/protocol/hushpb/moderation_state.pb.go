@@ -59,6 +59,7 @@ type ModerationCommand struct {
 	//	*ModerationCommand_ClaimCase_
 	//	*ModerationCommand_RenewClaim
 	//	*ModerationCommand_FileAppeal
+	//	*ModerationCommand_LimitInvite
 	Command       isModerationCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -341,6 +342,15 @@ func (x *ModerationCommand) GetFileAppeal() *Appeal {
 	return nil
 }
 
+func (x *ModerationCommand) GetLimitInvite() *LimitInviteRequest {
+	if x != nil {
+		if x, ok := x.Command.(*ModerationCommand_LimitInvite); ok {
+			return x.LimitInvite
+		}
+	}
+	return nil
+}
+
 type isModerationCommand_Command interface {
 	isModerationCommand_Command()
 }
@@ -437,6 +447,10 @@ type ModerationCommand_FileAppeal struct {
 	FileAppeal *Appeal `protobuf:"bytes,54,opt,name=file_appeal,json=fileAppeal,proto3,oneof"`
 }
 
+type ModerationCommand_LimitInvite struct {
+	LimitInvite *LimitInviteRequest `protobuf:"bytes,55,opt,name=limit_invite,json=limitInvite,proto3,oneof"`
+}
+
 func (*ModerationCommand_AddRatchets_) isModerationCommand_Command() {}
 
 func (*ModerationCommand_PublishKeys_) isModerationCommand_Command() {}
@@ -480,6 +494,8 @@ func (*ModerationCommand_ClaimCase_) isModerationCommand_Command() {}
 func (*ModerationCommand_RenewClaim) isModerationCommand_Command() {}
 
 func (*ModerationCommand_FileAppeal) isModerationCommand_Command() {}
+
+func (*ModerationCommand_LimitInvite) isModerationCommand_Command() {}
 
 // Ratchet is the state of a hash ratchet at one epoch.
 type Ratchet struct {
@@ -2039,7 +2055,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x14hush/v1/appeal.proto\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xc8\x17\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x14hush/v1/appeal.proto\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\x8a\x18\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -2078,7 +2094,8 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\vrenew_claim\x185 \x01(\tH\x00R\n" +
 	"renewClaim\x122\n" +
 	"\vfile_appeal\x186 \x01(\v2\x0f.hush.v1.AppealH\x00R\n" +
-	"fileAppeal\x1a&\n" +
+	"fileAppeal\x12@\n" +
+	"\flimit_invite\x187 \x01(\v2\x1b.hush.v1.LimitInviteRequestH\x00R\vlimitInvite\x1a&\n" +
 	"\tClaimCase\x12\x19\n" +
 	"\bcase_ids\x18\x01 \x03(\tR\acaseIds\x1a9\n" +
 	"\n" +
@@ -2248,15 +2265,16 @@ var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*Invite)(nil),                          // 28: hush.v1.Invite
 	(*AuditEntry)(nil),                      // 29: hush.v1.AuditEntry
 	(*Appeal)(nil),                          // 30: hush.v1.Appeal
-	(*Signed)(nil),                          // 31: hush.v1.Signed
-	(*Case)(nil),                            // 32: hush.v1.Case
-	(*CaseDetail)(nil),                      // 33: hush.v1.CaseDetail
-	(*ReportAnswer)(nil),                    // 34: hush.v1.ReportAnswer
-	(*SuspensionPage)(nil),                  // 35: hush.v1.SuspensionPage
-	(*ImportBatch)(nil),                     // 36: hush.v1.ImportBatch
-	(Operator)(0),                           // 37: hush.v1.Operator
-	(*Directory)(nil),                       // 38: hush.v1.Directory
-	(*IntakeInterval)(nil),                  // 39: hush.v1.IntakeInterval
+	(*LimitInviteRequest)(nil),              // 31: hush.v1.LimitInviteRequest
+	(*Signed)(nil),                          // 32: hush.v1.Signed
+	(*Case)(nil),                            // 33: hush.v1.Case
+	(*CaseDetail)(nil),                      // 34: hush.v1.CaseDetail
+	(*ReportAnswer)(nil),                    // 35: hush.v1.ReportAnswer
+	(*SuspensionPage)(nil),                  // 36: hush.v1.SuspensionPage
+	(*ImportBatch)(nil),                     // 37: hush.v1.ImportBatch
+	(Operator)(0),                           // 38: hush.v1.Operator
+	(*Directory)(nil),                       // 39: hush.v1.Directory
+	(*IntakeInterval)(nil),                  // 40: hush.v1.IntakeInterval
 }
 var file_hush_v1_moderation_state_proto_depIdxs = []int32{
 	25, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
@@ -2277,35 +2295,36 @@ var file_hush_v1_moderation_state_proto_depIdxs = []int32{
 	13, // 15: hush.v1.ModerationCommand.retain_file:type_name -> hush.v1.ModerationCommand.RetainFile
 	12, // 16: hush.v1.ModerationCommand.claim_case:type_name -> hush.v1.ModerationCommand.ClaimCase
 	30, // 17: hush.v1.ModerationCommand.file_appeal:type_name -> hush.v1.Appeal
-	1,  // 18: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
-	4,  // 19: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
-	4,  // 20: hush.v1.StagedSenders.case_senders:type_name -> hush.v1.CaseSender
-	31, // 21: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
-	31, // 22: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
-	32, // 23: hush.v1.FiledReport.case:type_name -> hush.v1.Case
-	9,  // 24: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
-	33, // 25: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
-	34, // 26: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
-	9,  // 27: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
-	35, // 28: hush.v1.ModerationCommand.MergePages.pages:type_name -> hush.v1.SuspensionPage
-	1,  // 29: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
-	4,  // 30: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
-	36, // 31: hush.v1.ModerationCommand.AddRatchets.batch:type_name -> hush.v1.ImportBatch
-	37, // 32: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
-	31, // 33: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
-	38, // 34: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
-	31, // 35: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
-	20, // 36: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
-	8,  // 37: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
-	7,  // 38: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
-	39, // 39: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
-	10, // 40: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
-	25, // 41: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	31, // 18: hush.v1.ModerationCommand.limit_invite:type_name -> hush.v1.LimitInviteRequest
+	1,  // 19: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
+	4,  // 20: hush.v1.Keyring.case_senders:type_name -> hush.v1.CaseSender
+	4,  // 21: hush.v1.StagedSenders.case_senders:type_name -> hush.v1.CaseSender
+	32, // 22: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
+	32, // 23: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
+	33, // 24: hush.v1.FiledReport.case:type_name -> hush.v1.Case
+	9,  // 25: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
+	34, // 26: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
+	35, // 27: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
+	9,  // 28: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
+	36, // 29: hush.v1.ModerationCommand.MergePages.pages:type_name -> hush.v1.SuspensionPage
+	1,  // 30: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
+	4,  // 31: hush.v1.ModerationCommand.AddRatchets.case_senders:type_name -> hush.v1.CaseSender
+	37, // 32: hush.v1.ModerationCommand.AddRatchets.batch:type_name -> hush.v1.ImportBatch
+	38, // 33: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
+	32, // 34: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
+	39, // 35: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
+	32, // 36: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
+	20, // 37: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
+	8,  // 38: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
+	7,  // 39: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
+	40, // 40: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
+	10, // 41: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
+	25, // 42: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_state_proto_init() }
@@ -2341,6 +2360,7 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_ClaimCase_)(nil),
 		(*ModerationCommand_RenewClaim)(nil),
 		(*ModerationCommand_FileAppeal)(nil),
+		(*ModerationCommand_LimitInvite)(nil),
 	}
 	file_hush_v1_moderation_state_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}

@@ -37,6 +37,7 @@ const (
 	ModerationConsole_VerifyReport_FullMethodName    = "/hush.v1.ModerationConsole/VerifyReport"
 	ModerationConsole_CreateInvite_FullMethodName    = "/hush.v1.ModerationConsole/CreateInvite"
 	ModerationConsole_RevokeInvite_FullMethodName    = "/hush.v1.ModerationConsole/RevokeInvite"
+	ModerationConsole_LimitInvite_FullMethodName     = "/hush.v1.ModerationConsole/LimitInvite"
 	ModerationConsole_ListInvites_FullMethodName     = "/hush.v1.ModerationConsole/ListInvites"
 	ModerationConsole_AddModerator_FullMethodName    = "/hush.v1.ModerationConsole/AddModerator"
 	ModerationConsole_RevokeModerator_FullMethodName = "/hush.v1.ModerationConsole/RevokeModerator"
@@ -52,7 +53,8 @@ const (
 //
 // ModerationConsole is served to moderators on moderation's public listeners. Use it through
 // internal/app/modclient, which adds the credential and makes every retry idempotent. Reads are
-// linearizable. A moderator who is tied to a member sees no case or audit entry about that member.
+// linearizable. A moderator who is tied to a member sees no case or audit entry about that member. An inviter can call
+// only GetSummary, and CreateInvite, RevokeInvite and ListInvites for their own invites.
 type ModerationConsoleClient interface {
 	GetSummary(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ConsoleSummary, error)
 	// Lists each sender with an unresolved case once, in the order of their most urgent cases.
@@ -80,6 +82,8 @@ type ModerationConsoleClient interface {
 	VerifyReport(ctx context.Context, in *VerifyReportRequest, opts ...grpc.CallOption) (*VerifyReportResponse, error)
 	CreateInvite(ctx context.Context, in *CreateInviteRequest, opts ...grpc.CallOption) (*CreateInviteResponse, error)
 	RevokeInvite(ctx context.Context, in *RevokeInviteRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// Slows an abused invite, which then keeps admitting others.
+	LimitInvite(ctx context.Context, in *LimitInviteRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Lists invites, newest first.
 	ListInvites(ctx context.Context, in *ListInvitesRequest, opts ...grpc.CallOption) (*ListInvitesResponse, error)
 	// The remaining methods need the administrator's credential.
@@ -261,6 +265,16 @@ func (c *moderationConsoleClient) RevokeInvite(ctx context.Context, in *RevokeIn
 	return out, nil
 }
 
+func (c *moderationConsoleClient) LimitInvite(ctx context.Context, in *LimitInviteRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, ModerationConsole_LimitInvite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *moderationConsoleClient) ListInvites(ctx context.Context, in *ListInvitesRequest, opts ...grpc.CallOption) (*ListInvitesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListInvitesResponse)
@@ -337,7 +351,8 @@ func (c *moderationConsoleClient) ImportKeys(ctx context.Context, in *KeyBackup,
 //
 // ModerationConsole is served to moderators on moderation's public listeners. Use it through
 // internal/app/modclient, which adds the credential and makes every retry idempotent. Reads are
-// linearizable. A moderator who is tied to a member sees no case or audit entry about that member.
+// linearizable. A moderator who is tied to a member sees no case or audit entry about that member. An inviter can call
+// only GetSummary, and CreateInvite, RevokeInvite and ListInvites for their own invites.
 type ModerationConsoleServer interface {
 	GetSummary(context.Context, *emptypb.Empty) (*ConsoleSummary, error)
 	// Lists each sender with an unresolved case once, in the order of their most urgent cases.
@@ -365,6 +380,8 @@ type ModerationConsoleServer interface {
 	VerifyReport(context.Context, *VerifyReportRequest) (*VerifyReportResponse, error)
 	CreateInvite(context.Context, *CreateInviteRequest) (*CreateInviteResponse, error)
 	RevokeInvite(context.Context, *RevokeInviteRequest) (*emptypb.Empty, error)
+	// Slows an abused invite, which then keeps admitting others.
+	LimitInvite(context.Context, *LimitInviteRequest) (*emptypb.Empty, error)
 	// Lists invites, newest first.
 	ListInvites(context.Context, *ListInvitesRequest) (*ListInvitesResponse, error)
 	// The remaining methods need the administrator's credential.
@@ -433,6 +450,9 @@ func (UnimplementedModerationConsoleServer) CreateInvite(context.Context, *Creat
 }
 func (UnimplementedModerationConsoleServer) RevokeInvite(context.Context, *RevokeInviteRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeInvite not implemented")
+}
+func (UnimplementedModerationConsoleServer) LimitInvite(context.Context, *LimitInviteRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method LimitInvite not implemented")
 }
 func (UnimplementedModerationConsoleServer) ListInvites(context.Context, *ListInvitesRequest) (*ListInvitesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListInvites not implemented")
@@ -764,6 +784,24 @@ func _ModerationConsole_RevokeInvite_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ModerationConsole_LimitInvite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LimitInviteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModerationConsoleServer).LimitInvite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModerationConsole_LimitInvite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModerationConsoleServer).LimitInvite(ctx, req.(*LimitInviteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ModerationConsole_ListInvites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListInvitesRequest)
 	if err := dec(in); err != nil {
@@ -960,6 +998,10 @@ var ModerationConsole_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeInvite",
 			Handler:    _ModerationConsole_RevokeInvite_Handler,
+		},
+		{
+			MethodName: "LimitInvite",
+			Handler:    _ModerationConsole_LimitInvite_Handler,
 		},
 		{
 			MethodName: "ListInvites",

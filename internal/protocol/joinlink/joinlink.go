@@ -37,15 +37,22 @@ type Link struct{ InviteCode, GroupLink string }
 
 // New takes the codes from any texts that contain them.
 func New(inviteText, groupText string) (link Link, err error) {
-	code, err := invite.ParseCode(inviteText)
-	if err != nil {
+	if link, err = NewForInvite(inviteText); err != nil {
 		return Link{}, err
 	}
 	if link.GroupLink, err = textcode.Extract(textcode.GroupLink, groupText); err != nil {
 		return Link{}, err
 	}
-	link.InviteCode = code.Encode()
 	return link, nil
+}
+
+// NewForInvite returns a Link without a group. Its encoding holds the invite code alone, and so is no join link for [Parse].
+func NewForInvite(inviteText string) (Link, error) {
+	code, err := invite.ParseCode(inviteText)
+	if err != nil {
+		return Link{}, err
+	}
+	return Link{InviteCode: code.Encode()}, nil
 }
 
 // Parse finds a join link anywhere in text.
@@ -69,6 +76,9 @@ func Parse(text string) (Link, error) {
 // Encode returns a URL that opens the web app at appURL. If that is empty, the result can only be pasted or scanned in Hush.
 func (l Link) Encode(appURL string) (string, error) {
 	fragment := "hush-join-v" + version + "-" + l.InviteCode + "-" + l.GroupLink
+	if l.GroupLink == "" {
+		fragment = l.InviteCode
+	}
 	if appURL = strings.TrimSpace(appURL); appURL == "" {
 		return fragment, nil
 	}

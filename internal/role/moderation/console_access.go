@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"regexp"
 	"strings"
 
@@ -21,7 +22,9 @@ import (
 
 const (
 	defaultInviteLifetimeSeconds = 7 * 24 * 60 * 60
-	maxContactSize               = 200
+	// maxInviteQuota bounds the invites that one command reads to count a quota.
+	maxInviteQuota = 10_000
+	maxContactSize = 200
 )
 
 var moderatorNamePattern = regexp.MustCompile(`^[\pL\pN._-][\pL\pM\pN._-]{0,63}$`)
@@ -55,12 +58,17 @@ func (c *console) RevokeInvite(ctx context.Context, request *hushpb.RevokeInvite
 	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeInvite{RevokeInvite: normalizeIdentifier(request.Id)}})
 }
 
-func (c *console) ListInvites(_ context.Context, request *hushpb.ListInvitesRequest) (*hushpb.ListInvitesResponse, error) {
+func (c *console) LimitInvite(ctx context.Context, request *hushpb.LimitInviteRequest) (*emptypb.Empty, error) {
+	request.Id = normalizeIdentifier(request.Id)
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_LimitInvite{LimitInvite: request}})
+}
+
+func (c *console) ListInvites(ctx context.Context, request *hushpb.ListInvitesRequest) (*hushpb.ListInvitesResponse, error) {
 	if err := checkLimit("query size in bytes", len(request.Query), maxTextSize); err != nil {
 		return nil, err
 	}
 	return queryPage(c, &hushpb.Page{Size: request.Size, Token: request.Token}, func(view *state.View, page *hushpb.Page) *hushpb.ListInvitesResponse {
-		return view.ListInvites(request, page, c.getNowUnixMs())
+		return view.ListInvites(getCaller(ctx).moderator, request, page, c.getNowUnixMs())
 	})
 }
 
@@ -77,6 +85,12 @@ func normalizeModeratorName(name string) string { return strings.ToLower(strings
 
 func (c *console) AddModerator(ctx context.Context, moderator *hushpb.Moderator) (*hushpb.AddModeratorResponse, error) {
 	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	if state.IsInviter(moderator) && moderator.Senior {
+		return nil, status.Error(codes.InvalidArgument, "an inviter cannot be senior")
+	}
+	if err := checkLimit("the invite quota", int(min(moderator.InviteQuota, math.MaxInt32)), maxInviteQuota); err != nil {
 		return nil, err
 	}
 	hasMember := moderator.Member != ""

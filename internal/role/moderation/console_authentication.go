@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -15,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
 
@@ -26,6 +28,12 @@ type caller struct {
 	// call to avoid that call's audit entry. So a call is identified by nonce and requestDigest together.
 	nonce         []byte
 	requestDigest [32]byte
+}
+
+// inviterMethods are all that an inviter can call, so a new method is refused to them until it is listed.
+var inviterMethods = []string{
+	hushrpc.ModerationConsole_GetSummary_FullMethodName, hushrpc.ModerationConsole_CreateInvite_FullMethodName,
+	hushrpc.ModerationConsole_RevokeInvite_FullMethodName, hushrpc.ModerationConsole_ListInvites_FullMethodName,
 }
 
 type callerKey struct{}
@@ -42,6 +50,9 @@ func (m *Moderation) authenticateCall(ctx context.Context, request any, info *gr
 	origin, err := m.identifyCaller(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if state.IsInviter(origin.moderator) && !slices.Contains(inviterMethods, info.FullMethod) {
+		return nil, status.Error(codes.PermissionDenied, "an inviter can only create, list and revoke their own invites")
 	}
 	origin.requestDigest = sha256.Sum256(append([]byte(info.FullMethod+"\x00"), hushpb.Marshal(request.(proto.Message))...))
 	return handler(context.WithValue(ctx, callerKey{}, origin), request)

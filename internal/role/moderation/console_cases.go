@@ -18,6 +18,10 @@ const (
 )
 
 func (c *console) GetSummary(ctx context.Context, _ *emptypb.Empty) (summary *hushpb.ConsoleSummary, err error) {
+	if viewer := getCaller(ctx).moderator; state.IsInviter(viewer) {
+		summary = &hushpb.ConsoleSummary{Moderator: viewer, NowUnixMs: c.getNowUnixMs()}
+		return summary, c.readState(func(view *state.View) { summary.RemainingQuota = view.CountRemainingQuota(viewer, summary.NowUnixMs) })
+	}
 	cache, err := c.loadKeys()
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ var joinRefusals = map[state.JoinOutcome]string{
 	state.JoinRevokedInvite:   "this invite code was revoked: ask a moderator for a new one",
 	state.JoinExpiredInvite:   "this invite code has expired: ask a moderator for a new one",
 	state.JoinExhaustedInvite: "this invite code has reached its use limit: ask a moderator for a new one",
+	state.JoinLimitedInvite:   "this invite code admits only a few people each day: try again in some hours, or ask for a code of your own",
 }
 
 // Certify implements hushrpc.ModerationMembersServer. A call costs one read barrier and at most one command.

@@ -16,15 +16,16 @@ import (
 )
 
 type inviteView struct {
-	ID        string    `json:"id"`
-	Code      string    `json:"code,omitempty"`
-	Label     string    `json:"label"`
-	Creator   string    `json:"creator"`
-	UseCount  uint64    `json:"use_count"`
-	UseLimit  uint64    `json:"use_limit"`
-	CreatedAt time.Time `json:"created_at"`
-	ExpiresAt time.Time `json:"expires_at"`
-	IsRevoked bool      `json:"is_revoked"`
+	ID         string    `json:"id"`
+	Code       string    `json:"code,omitempty"`
+	Label      string    `json:"label"`
+	Creator    string    `json:"creator"`
+	UseCount   uint64    `json:"use_count"`
+	UseLimit   uint64    `json:"use_limit"`
+	CreatedAt  time.Time `json:"created_at"`
+	ExpiresAt  time.Time `json:"expires_at"`
+	IsRevoked  bool      `json:"is_revoked"`
+	DailyLimit uint32    `json:"daily_limit,omitempty"`
 }
 
 // presentInvite maps nil to nil.
@@ -35,6 +36,7 @@ func presentInvite(invite *hushpb.Invite) *inviteView {
 	return &inviteView{
 		ID: invite.Id, Label: invite.Label, Creator: invite.Creator, UseCount: invite.UseCount, UseLimit: invite.UseLimit,
 		CreatedAt: convertTime(invite.CreatedUnixMs), ExpiresAt: convertTime(invite.ExpiresUnixMs), IsRevoked: invite.Revoked,
+		DailyLimit: invite.DailyLimit,
 	}
 }
 
@@ -46,7 +48,27 @@ func (v *inviteView) formatSummary() string {
 	if v.IsRevoked {
 		validity = "revoked"
 	}
-	return fmt.Sprintf("invite %s (%d of %d used, %s)", strings.TrimSpace(v.ID+" "+safetext.Escape(v.Label)), v.UseCount, v.UseLimit, validity)
+	return fmt.Sprintf("invite %s (%s used, %s)", strings.TrimSpace(v.ID+" "+safetext.Escape(v.Label)), v.formatUses(), validity)
+}
+
+func (v *inviteView) formatUses() string {
+	if v.DailyLimit == 0 {
+		return fmt.Sprintf("%d of %d", v.UseCount, v.UseLimit)
+	}
+	return fmt.Sprintf("%d of %d (%d a day)", v.UseCount, v.UseLimit, v.DailyLimit)
+}
+
+func newInviteLimitCommand() *cobra.Command {
+	request := new(hushpb.LimitInviteRequest)
+	const short = "Slow an abused invite, which keeps admitting others"
+	command := newConsoleCommand("limit ID", short, `invite limit "$INVITE_ID" --daily 3`, func(i invocation) error {
+		request.Id = i.arguments[0]
+		return i.confirmChange(i.LimitInvite(i.ctx, request))
+	})
+	command.Flags().Uint32Var(&request.DailyLimit, "daily", 0, "how many members can join in a day, or 0 for any number")
+	command.Flags().Uint64Var(&request.UseLimit, "uses", 0, "how many can join in all, those who have included (default: unchanged)")
+	command.MarkFlagsOneRequired("daily")
+	return command
 }
 
 func newInviteCommand() *cobra.Command {
@@ -70,7 +92,7 @@ func newInviteCommand() *cobra.Command {
 	command.Flags().DurationVar(&lifetime, "expires", 7*24*time.Hour, "how long the code is valid")
 	command.Flags().StringVar(&request.Label, "label", "", "a description that only moderators see")
 	command.AddCommand(
-		newInviteListCommand(),
+		newInviteListCommand(), newInviteLimitCommand(),
 		newConsoleCommand("revoke ID", "Revoke an invite; members who have joined stay", `invite revoke "$INVITE_ID"`, func(i invocation) error {
 			return i.confirmChange(i.RevokeInvite(i.ctx, &hushpb.RevokeInviteRequest{Id: i.arguments[0]}))
 		}))
@@ -90,7 +112,7 @@ func newInviteListCommand() *cobra.Command {
 		}
 		return cli.PrintTable(i.command, invites, "ID\tUSED\tCREATED\tEXPIRES\tREVOKED\tCREATOR\tLABEL", func(view *inviteView) []any {
 			return []any{
-				view.ID, fmt.Sprintf("%d of %d", view.UseCount, view.UseLimit), cli.FormatTime(view.CreatedAt), cli.FormatTime(view.ExpiresAt),
+				view.ID, view.formatUses(), cli.FormatTime(view.CreatedAt), cli.FormatTime(view.ExpiresAt),
 				view.IsRevoked, view.Creator, view.Label,
 			}
 		})
@@ -109,6 +131,9 @@ func newModeratorCommand() *cobra.Command {
 			if i.command.Flags().Changed("member") && moderator.Member == "" {
 				return errors.New("--member is empty: give the moderator's fingerprint, or omit the flag if they are not a member")
 			}
+			if i.command.Flags().Changed("inviter") && moderator.InviteQuota == 0 {
+				return errors.New("--inviter is 0, expected the number of people whom they can invite in 30 days")
+			}
 			moderator.Name = i.arguments[0]
 			response, err := i.AddModerator(i.ctx, moderator)
 			if err != nil {
@@ -119,6 +144,7 @@ func newModeratorCommand() *cobra.Command {
 	add.Flags().StringVar(&moderator.Member, "member", "", "the moderator's own `fingerprint`, which hides the cases about them")
 	add.Flags().BoolVar(&moderator.AllowUnknownMember, "force", false, forceUsage)
 	add.Flags().BoolVar(&moderator.Senior, "senior", false, "allow closing escalated cases")
+	add.Flags().Uint64Var(&moderator.InviteQuota, "inviter", 0, "add an inviter instead, who sees no case and can invite `N` people in 30 days")
 	command := &cobra.Command{Use: "moderator", Short: "Add, list and revoke moderators, as the administrator", Example: add.Example}
 	command.AddCommand(add,
 		newConsoleCommand("list", "List the moderators", "moderator list --dir network", listModerators),
@@ -135,9 +161,17 @@ func listModerators(i invocation) error {
 	}
 	var rows []map[string]any
 	for _, moderator := range response.Moderators {
-		rows = append(rows, map[string]any{"name": moderator.Name, "is_senior": moderator.Senior, "member": moderator.Member})
+		rows = append(rows, map[string]any{
+			"name": moderator.Name, "is_senior": moderator.Senior, "member": moderator.Member, "invite_quota": moderator.InviteQuota,
+		})
 	}
-	return cli.PrintTable(i.command, rows, "NAME\tSENIOR\tMEMBER", func(row map[string]any) []any { return []any{row["name"], row["is_senior"], row["member"]} })
+	return cli.PrintTable(i.command, rows, "NAME\tSENIOR\tMEMBER\tROLE", func(row map[string]any) []any {
+		role := "moderator"
+		if row["invite_quota"] != uint64(0) {
+			role = fmt.Sprintf("inviter, %d in 30 days", row["invite_quota"])
+		}
+		return []any{row["name"], row["is_senior"], row["member"], role}
+	})
 }
 
 func newContactCommand() *cobra.Command {

@@ -21,6 +21,10 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if quota := summary.Moderator.GetInviteQuota(); quota > 0 {
+			view := map[string]any{"moderator": summary.Moderator.Name, "invite_quota": quota, "remaining_quota": summary.RemainingQuota}
+			return i.printLine(view, fmt.Sprintf("You can invite %d more, of %d in 30 days.", summary.RemainingQuota, quota))
+		}
 		answeredUntil := convertTime(summary.IntakeUnixMs)
 		return cli.Print(i.command, map[string]any{
 			"moderator": summary.Moderator.GetName(), "overdue_count": summary.OverdueCount, "escalated_count": summary.EscalatedCount,

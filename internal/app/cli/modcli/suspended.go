@@ -72,6 +72,7 @@ func (i invocation) suspendMembers(request *hushpb.TakeActionRequest) (err error
 		fmt.Fprintln(output, "Done.")
 		for _, invite := range invites {
 			fmt.Fprintf(output, "They can join again with %s. To prevent that: hush mod invite revoke %s\n", invite.formatSummary(), invite.ID)
+			fmt.Fprintf(output, "To slow it for everyone instead: hush mod invite limit %s --daily 3\n", invite.ID)
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package browsertest
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,8 +12,10 @@ import (
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/app/webui"
 	"hushmarket.example/hush/internal/app/webui/modapi"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/joinlink"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -38,6 +42,7 @@ func TestModeratorsTools(t *testing.T) {
 	page.waitForText(".context [aria-current]", "Second offer")
 	checkClaimsAndShortcuts(pair, page)
 	checkTimedSuspensionAndAppeal(pair, page)
+	checkInviterAndLimit(pair, page)
 }
 
 func checkClaimsAndShortcuts(pair *reportingPair, page *tab) {
@@ -110,4 +115,37 @@ func checkTimedSuspensionAndAppeal(pair *reportingPair, page *tab) {
 	nodetest.WaitUntil(t, "the member is online again", func() bool { return pair.sender.GetStatus().State == "online" })
 	page.clickControls("Audit log")
 	page.waitForText("tbody", "End suspension")
+}
+
+func checkInviterAndLimit(pair *reportingPair, moderator *tab) {
+	t := pair.t
+	group := testutil.RequireValue(pair.recipient.CreateGroup("Building"))
+	groupLink := testutil.RequireValue(pair.recipient.CreateLink(client.LinkOptions{GroupID: group.ID})).Code
+	inviter := openTab(t, webui.ModeratorPage, modapi.New(pair.addModerator(&hushpb.Moderator{Name: "steward", InviteQuota: 50})))
+	inviter.waitUntil("hasText('main', 'You can invite 50 more') && hasText('main', 'Nothing here yet') && " +
+		"document.querySelectorAll('nav button').length === 1")
+	inviter.clickControls("New invite")
+	inviter.fillField("Label", "Lobby")
+	inviter.fillField("Number of people", "30")
+	inviter.clickControls("Create", "Make a flyer")
+	inviter.fillField("Heading", "Tenants of <b>12 Elm Street</b>")
+	inviter.fillField("Address of the web app", "app.example.org")
+	inviter.fillField("Group link", " "+strings.ToUpper(groupLink))
+	inviter.clickControls("Show flyer")
+	inviter.waitUntil("hasText('.flyer h3', '<b>12 Elm') && Boolean(document.querySelector('.flyer svg path'))")
+	inviter.checkScreen("console-flyer")
+	link := evaluateScript[string](inviter, "document.querySelector('.flyer code').textContent")
+	if parsed, err := joinlink.Parse(link); err != nil || parsed.GroupLink != groupLink || !strings.HasPrefix(link, "https://app.example.org/#") {
+		t.Fatalf("the flyer's link is %q: %v", link, err)
+	}
+
+	moderator.clickControls("Invites")
+	moderator.waitUntil("hasText('tbody tr:first-child', 'Lobby') && (document.querySelector('tbody button').click(), true)")
+	moderator.fillField("People a day", "1")
+	moderator.submitDialog("Save")
+	testutil.PanicOnError(testutil.RequireValue(client.Join(t.Context(), client.Options{}, link, "Neighbor")).Close())
+	if _, err := client.Join(t.Context(), client.Options{}, link, "Second"); !errors.Is(err, session.ErrJoinRefused) {
+		t.Errorf("the second join of the day gave %v, expected a refusal", err)
+	}
+	inviter.waitUntil("hasText('tbody', '1 of 30 (1 a day)') && hasText('main', 'You can invite 20 more')")
 }

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"rsc.io/qr/coding"
-
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/webui/apicall"
+	"hushmarket.example/hush/internal/app/webui/qrpath"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/invite"
 	"hushmarket.example/hush/internal/protocol/joinlink"
@@ -59,40 +58,9 @@ func buildJoinLink(c call) (any, error) {
 
 // encodeQRCode returns the dark modules as an SVG path.
 func encodeQRCode(c call) (any, error) {
-	code, err := buildQRCode(c.Link)
+	code, err := qrpath.Encode(c.Link)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrLimitExceeded, err)
 	}
-	var path strings.Builder
-	for y := range code.Size {
-		for x := range code.Size {
-			if code.Black(x, y) {
-				fmt.Fprintf(&path, "M%d %dh1v1h-1z", x, y)
-			}
-		}
-	}
-	return map[string]any{"size": code.Size, "path": path.String()}, nil
-}
-
-// buildQRCode puts the codes, which follow any "#", in upper case. That allows the denser alphanumeric mode, which a URL does not.
-func buildQRCode(link string) (*coding.Code, error) {
-	index := strings.IndexByte(link, '#') + 1
-	segments := []coding.Encoding{coding.Alpha(strings.ToUpper(link[index:]))}
-	if index > 0 {
-		segments = slices.Insert(segments, 0, coding.Encoding(coding.String(link[:index])))
-	}
-	for version := coding.Version(coding.MinVersion); version <= coding.MaxVersion; version++ {
-		bitCount := 0
-		for _, segment := range segments {
-			bitCount += segment.Bits(version)
-		}
-		if bitCount <= 8*version.DataBytes(coding.L) {
-			plan, err := coding.NewPlan(version, coding.L, 0)
-			if err != nil {
-				return nil, err
-			}
-			return plan.Encode(segments...)
-		}
-	}
-	return nil, fmt.Errorf("a link of %d bytes exceeds a QR code", len(link))
+	return code, nil
 }

@@ -49,6 +49,8 @@ func New(console hushrpc.ModerationConsoleClient) http.Handler {
 		}),
 		"createInvite":    forwardCall(console.CreateInvite),
 		"revokeInvite":    forwardCall(console.RevokeInvite),
+		"limitInvite":     forwardCall(console.LimitInvite),
+		"buildFlyerLink":  buildFlyerLink,
 		"listInvites":     forwardCall(console.ListInvites),
 		"addModerator":    forwardCall(console.AddModerator),
 		"revokeModerator": forwardCall(console.RevokeModerator),

@@ -61,7 +61,7 @@ func canClose(moderator *hushpb.Moderator, c *hushpb.Case) bool {
 // ListClaimCandidates returns the IDs of the first cases in the queue that viewer could claim now. They outnumber the
 // moderators, so one remains whatever the others claim meanwhile.
 func (v *View) ListClaimCandidates(viewer *hushpb.Moderator, request *hushpb.ClaimCaseRequest, nowUnixMs uint64) (caseIDs []string) {
-	current, count := v.mapClaims(nowUnixMs), len(v.ListModerators())+1
+	current, count := v.mapClaims(nowUnixMs), len(slices.DeleteFunc(v.ListModerators(), IsInviter))+1
 	for _, group := range v.scanQueue(viewer, newCaseFilter(request.Filter, false, nowUnixMs), nil) {
 		if row := selectRowCase(viewer, group); canClose(viewer, row) && current.findOtherClaim(viewer, row) == nil &&
 			!slices.Contains(request.SkippedCaseIds, row.Id) {

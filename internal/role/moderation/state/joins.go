@@ -13,6 +13,7 @@ const (
 	JoinRevokedInvite
 	JoinExpiredInvite
 	JoinExhaustedInvite
+	JoinLimitedInvite
 )
 
 // IsAccepted reports whether a join with outcome earns a certificate.
@@ -46,6 +47,8 @@ func (v *View) DecideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uin
 			outcomes[index] = JoinExpiredInvite
 		case invite.UseCount >= invite.UseLimit:
 			outcomes[index] = JoinExhaustedInvite
+		case !takeDailyUse(invite, nowUnixMs):
+			outcomes[index] = JoinLimitedInvite
 		default:
 			invite.UseCount++
 			outcomes[index], used[invite.Id], isAdmitted[fingerprint] = JoinAdmitted, invite, true

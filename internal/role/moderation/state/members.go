@@ -3,8 +3,6 @@ package state
 import (
 	"cmp"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/franking"
@@ -14,58 +12,6 @@ import (
 
 func formatFingerprint(memberKey []byte) string {
 	return franking.FormatFingerprint([32]byte(memberKey))
-}
-
-// GetInvite returns an invite, or nil.
-func (v *View) GetInvite(id string) *hushpb.Invite {
-	return get[hushpb.Invite](v, inviteTable.buildKey([]byte(id)))
-}
-
-// ListInvites returns a page of the matching invites, newest first.
-func (v *View) ListInvites(request *hushpb.ListInvitesRequest, page *hushpb.Page, nowUnixMs uint64) *hushpb.ListInvitesResponse {
-	query := parseQuery(request.Query)
-	invites, token := readPage(v, inviteTimeTable.buildKey(), page, func(id []byte) *hushpb.Invite {
-		invite := decode[hushpb.Invite](v, v.getBytes(inviteTable.buildKey(id)))
-		if request.Active && !invite.IsActive(nowUnixMs) || !query.matchInvite(invite) {
-			return nil
-		}
-		return invite
-	})
-	return &hushpb.ListInvitesResponse{Invites: invites, NextPageToken: token}
-}
-
-func (t *transaction) indexInvite(invite *hushpb.Invite) {
-	if t.command.Version >= 2 {
-		t.putBytes(inviteTimeTable.buildKey(encodeUint64(^invite.CreatedUnixMs), []byte(invite.Id)), []byte(invite.Id))
-	}
-}
-
-func (t *transaction) putInvite(invite *hushpb.Invite) {
-	t.putMessage(inviteTable.buildKey([]byte(invite.Id)), invite)
-}
-
-func (t *transaction) createInvite(invite *hushpb.Invite) {
-	t.putInvite(invite)
-	t.indexInvite(invite)
-	t.startHeartbeats(invite)
-	t.recordFallbackExpiry(invite)
-	t.appendAudit(&hushpb.AuditEntry{Action: "create_invite", Target: invite.Id, Note: invite.Label})
-}
-
-func (t *transaction) revokeInvite(id string) error {
-	invite := t.GetInvite(id)
-	if invite == nil {
-		return status.Errorf(codes.NotFound, "no invite has the ID %q", id)
-	}
-	t.markInviteRevoked(invite)
-	t.recordRevocation(inviteTable.buildKey([]byte(id)), invite.ExpiresUnixMs)
-	return nil
-}
-
-func (t *transaction) markInviteRevoked(invite *hushpb.Invite) {
-	invite.Revoked = true
-	t.putInvite(invite)
-	t.appendAudit(&hushpb.AuditEntry{Action: "revoke_invite", Target: invite.Id})
 }
 
 func (v *View) getMemberKey(fingerprint string) []byte {

@@ -44,6 +44,7 @@ func (t *transaction) migrateTables() {
 	if tableVersion < indexedVersion && commandVersion >= indexedVersion {
 		t.indexCases()
 		t.indexStandings()
+		t.indexUsableInvites()
 	}
 	t.putBytes(versionTable.buildKey(), encodeUint64(commandVersion))
 }

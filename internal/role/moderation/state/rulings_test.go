@@ -131,7 +131,9 @@ func TestInvitesAreListedNewestFirst(t *testing.T) {
 	m.expectJoins("c", []int{1}, JoinAdmitted)
 	for request, expected := range map[*hushpb.ListInvitesRequest]string{{}: "acb", {Query: " REUNION"}: "ab", {Active: true}: "a"} {
 		var actual string
-		for _, invite := range queryView(m, func(view *View) []*hushpb.Invite { return view.ListInvites(request, fullPage, m.nowUnixMs).Invites }) {
+		for _, invite := range queryView(m, func(view *View) []*hushpb.Invite {
+			return view.ListInvites(senior, request, fullPage, m.nowUnixMs).Invites
+		}) {
 			actual += invite.Id
 		}
 		if actual != expected {

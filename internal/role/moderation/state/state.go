@@ -112,7 +112,9 @@ func (t *transaction) executeCommand() error {
 	case *hushpb.ModerationCommand_FileAppeal:
 		t.fileAppeal(command.FileAppeal)
 	case *hushpb.ModerationCommand_CreateInvite:
-		t.createInvite(command.CreateInvite)
+		return t.createInvite(command.CreateInvite)
+	case *hushpb.ModerationCommand_LimitInvite:
+		return t.limitInvite(command.LimitInvite)
 	case *hushpb.ModerationCommand_RevokeInvite:
 		return t.revokeInvite(command.RevokeInvite)
 	case *hushpb.ModerationCommand_AddModerator_:

@@ -6,6 +6,7 @@ import {
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
+import { renderQRCode } from '../shared/qr_code.js';
 import { isClientInPage } from '../shared/rpc.js';
 import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
@@ -20,7 +21,6 @@ import { strings } from './strings/index.js';
 /** @import { Content } from '../shared/vendor/preact.js' */
 /** @import { Link } from './api.js' */
 
-const quietZoneModules = 4;
 const defaultAdmissionLimit = 30;
 /** client.MaxGroupSize. */
 const maxGroupSize = 1000;
@@ -115,13 +115,11 @@ async function openJoinLinkDialog(link) {
  * @param {Content} [footer]
  */
 async function showCode(title, hint, code, footer) {
-  const { size, path } = await callMethod('encodeQRCode', { link: code });
-  const width = size + 2 * quietZoneModules;
-  const viewBox = `${-quietZoneModules} ${-quietZoneModules} ${width} ${width}`;
+  const qrCode = await callMethod('encodeQRCode', { link: code });
   const shareCode = () => navigator.share({ text: code }).catch(() => {}); // It rejects if the member cancels.
   await openDialog(title, () => [
     h('p', {}, hint),
-    h('svg', { class: 'qr-code', role: 'img', 'aria-label': strings.qrCode, viewBox }, h('path', { d: path })),
+    renderQRCode(qrCode, strings.qrCode),
     renderCopyableCode(strings.linkText, code, 'share' in navigator && renderButton([renderIcon('share'), strings.share], shareCode)),
     footer,
   ]);

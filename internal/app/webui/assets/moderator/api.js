@@ -6,11 +6,12 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /** @typedef {string} Bytes In base64. */
 /** @typedef {{size: number, token?: Bytes}} Page */
 /** @typedef {{next_page_token: Bytes}} Paged */
-/** @typedef {{name: string, member: string, senior: boolean}} Moderator */
+/** @typedef {{name: string, member: string, senior: boolean, invite_quota: Uint64}} Moderator */
 /**
  * @typedef {{
  *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64, contact: string, lacks_witness: boolean, claim: Claim | null,
  *   escalated_count: Uint64, open_count: Uint64, closed_count: Uint64, overdue_count: Uint64, member_count: Uint64, appeal_count: Uint64,
+ *   remaining_quota: Uint64,
  * }} Summary
  */
 /** @typedef {{type: number, size: number, digest: Bytes}} ReportedRendition */
@@ -70,7 +71,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /**
  * @typedef {{
  *   id: string, label: string, creator: string, use_limit: Uint64, use_count: Uint64,
- *   created_unix_ms: Uint64, expires_unix_ms: Uint64, revoked: boolean,
+ *   created_unix_ms: Uint64, expires_unix_ms: Uint64, revoked: boolean, daily_limit: number,
  * }} Invite
  */
 
@@ -92,7 +93,9 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   listAppeals: [Page, Paged & {members: SuspendedMember[]}],
  *   listAudit: [Page, Paged & {entries: AuditEntry[]}],
  *   getIntakeChart: [{interval_minutes: number, interval_count: number}, {intervals: IntakeInterval[]}],
- *   createInvite: [{label: string, use_limit: number, lifetime_seconds: number}, {code: string}],
+ *   createInvite: [{label: string, use_limit: number, lifetime_seconds: number}, {code: string, invite: Invite}],
+ *   limitInvite: [{id: string, daily_limit: number, use_limit: number}, {}],
+ *   buildFlyerLink: [{invite: string, group_link: string, app_url: string}, {link: string, qr_code: {size: number, path: string}}],
  *   revokeInvite: [{id: string}, {}],
  *   listInvites: [Page & {query?: string, active: boolean}, Paged & {invites: Invite[]}],
  *   addModerator: [Moderator, {credential: string}],

@@ -6,9 +6,11 @@ import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { showSecret } from './access.js';
 import { callMethod } from './api.js';
+import { createFlyer } from './flyer.js';
 import { formatCount, secondsPerDay } from './labels.js';
 import { Pager, renderFilters, renderTable } from './pager.js';
-import { applyChange, getCurrentTime, state } from './store.js';
+import { applyChange, getCurrentTime, isInviter, state } from './store.js';
+/** @import { FormValues } from '../shared/controls.js' */
 /** @import { Invite } from './api.js' */
 /** @import { View } from './store.js' */
 
@@ -19,9 +21,12 @@ const invites = new Pager('invites', () => ({ query: state.route.query, active: 
 export const invitesView = {
   title: 'Invites',
   icon: 'link',
+  isAllowed: () => true,
   pollData: () => invites.loadPage(),
-  renderControls: () => [h('small', {}, formatCount(state.summary?.member_count ?? 0, 'member')),
-    renderButton('New invite', createInvite, { class: 'button primary' })],
+  renderControls: () => [
+    h('small', {}, isInviter() ? `You can invite ${state.summary?.remaining_quota} more` : formatCount(state.summary?.member_count ?? 0, 'member')),
+    renderButton('New invite', createInvite, { class: 'button primary' }),
+  ],
   renderContent: () => [
     renderFilters('Label, creator or invite ID', ['All', 'Active']),
     renderTable('Invite codes', ['Invite', 'State', 'Used', 'Created', 'Expires', 'Action'], invites.items?.map((invite) => [
@@ -31,7 +36,7 @@ export const invitesView = {
       formatUses(invite),
       [formatTime(Number(invite.created_unix_ms)), h('small', {}, invite.creator)],
       formatTime(Number(invite.expires_unix_ms)),
-      renderRevokeButton(invite, 'Revoke'),
+      h('span', { class: 'row' }, renderLimitButton(invite, 'Limit'), renderRevokeButton(invite, 'Revoke')),
     ])),
     invites.renderControls(),
   ],
@@ -50,8 +55,8 @@ export function isInviteActive(invite) {
 }
 
 /** @param {Invite} invite */
-export function formatUses({ use_count, use_limit }) {
-  return `${use_count} of ${use_limit}`;
+export function formatUses({ use_count, use_limit, daily_limit }) {
+  return `${use_count} of ${use_limit}${daily_limit > 0 ? ` (${daily_limit} a day)` : ''}`;
 }
 
 /** @param {Invite} invite */
@@ -68,7 +73,26 @@ function renderInviteState(invite) {
 export function renderAdmittingInvite(invite) {
   if (!invite) return h('small', {}, 'Not on record');
   return [renderInviteName(invite), h('span', { class: 'row wrap' }, renderInviteState(invite), `${formatUses(invite)} used`,
-    renderRevokeButton(invite, 'Revoke invite'))];
+    renderLimitButton(invite, 'Limit invite'), renderRevokeButton(invite, 'Revoke invite'))];
+}
+
+/**
+ * @param {Invite} invite
+ * @param {string} label
+ */
+function renderLimitButton(invite, label) {
+  /** @param {FormValues} values */
+  const onSubmit = (values) => applyChange('limitInvite',
+    { id: invite.id, daily_limit: Number(values.getText('daily')), use_limit: Number(values.getText('uses')) });
+  const openLimitDialog = () => void openFormDialog('Limit invite', { submitLabel: 'Save', onSubmit },
+    h('p', {}, 'The code keeps working, so neighbors can still join, while someone who abuses it gets few new member IDs.'),
+    renderDefinitions([['Invite', renderInviteName(invite)], ['Used', formatUses(invite)]]),
+    renderField('People a day', { name: 'daily', type: 'number', min: 0, max: 1_000_000, defaultValue: invite.daily_limit || 3, required: true },
+      '0 removes this limit.'),
+    renderField('People in all', { name: 'uses', type: 'number', min: 1, max: 1_000_000, defaultValue: invite.use_limit, required: true },
+      'Raise it to replace the uses that were abused.'));
+  const canLimit = !isInviter() && !invite.revoked && Number(invite.expires_unix_ms) > getCurrentTime() && Number(invite.use_limit) > 1;
+  return canLimit && renderButton(label, openLimitDialog, { class: 'button small' });
 }
 
 /**
@@ -88,6 +112,7 @@ function renderRevokeButton(invite, label) {
 }
 
 async function createInvite() {
+  const maxDayCount = isInviter() ? 30 : 365;
   const created = await openFormDialog('New invite', {
     submitLabel: 'Create',
     onSubmit: (values) => applyChange('createInvite', {
@@ -95,9 +120,10 @@ async function createInvite() {
       lifetime_seconds: Number(values.getText('days')) * secondsPerDay,
     }),
   },
-  renderField('Label (optional)', { name: 'label', autofocus: true }, 'Only moderators see it.'),
+  renderField('Label (optional)', { name: 'label', autofocus: true }, 'Members never see it.'),
   renderField('Number of people', { name: 'uses', type: 'number', min: 1, max: 1_000_000, defaultValue: 1, required: true }),
-  renderField('Days until it expires', { name: 'days', type: 'number', min: 1, max: 365, defaultValue: 7, required: true },
-    'From 1 to 365.'));
-  if (created) await showSecret('Invite code', 'A new member runs “hush ui” and pastes it.', created.code);
+  renderField('Days until it expires', { name: 'days', type: 'number', min: 1, max: maxDayCount, defaultValue: 7, required: true },
+    `From 1 to ${maxDayCount}.`));
+  if (created) await showSecret('Invite code', 'A new member runs “hush ui” and pastes it.', created.code,
+    renderButton('Make a flyer', () => createFlyer(created.code, created.invite.expires_unix_ms)));
 }

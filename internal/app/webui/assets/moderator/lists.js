@@ -41,12 +41,11 @@ export const queueView = {
   title: 'Queue',
   icon: 'inbox',
   pollData: () => queue.loadPage().then(() => loadSelectedCase(listQueueRows)),
-  renderControls: renderClaimControls,
+  renderControls: () => [h('small', {}, 'One row for each sender, most urgent first.'), renderClaimControls()],
   renderContent: () => [
     renderTotals(),
-    h('div', { class: 'filters' }, h('small', {}, 'One row for each sender, most urgent first.'), renderCaseFilters()),
     renderColumns(listQueueRows(), hasCaseFilter() ? 'No case matches.' : 'No case is waiting.',
-      queue.renderControls({ caseId: undefined }), queue.items),
+      queue.renderControls({ caseId: undefined }), queue.items, h('div', { class: 'filters queue-filters' }, renderCaseFilters())),
   ],
 };
 
@@ -99,10 +98,12 @@ function renderTotals() {
  * @param {string} emptyText
  * @param {Content} pagerControls
  * @param {SenderGroup[]} [groups] Those of rows, in the queue.
+ * @param {Content} [filterControls] Above the list only, so that they do not push the case down.
  */
-function renderColumns(rows, emptyText, pagerControls, groups) {
+function renderColumns(rows, emptyText, pagerControls, groups, filterControls) {
   return h('div', { class: 'case-columns' },
     h('div', { class: 'stack compact' },
+      filterControls,
       h('div', { class: 'card case-list' }, rows?.length
         ? h('ul', {}, rows.map((listed, index) => renderRow(listed, groups?.[index])))
         : h('div', { class: 'empty' }, renderIcon('inbox'), rows ? emptyText : describeLoading())),

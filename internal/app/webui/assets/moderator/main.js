@@ -13,7 +13,7 @@ import { invitesView } from './invites.js';
 import { formatCount, formatTimeDistance } from './labels.js';
 import { casesView, openFilteredCases, queueView } from './lists.js';
 import { handleShortcut, renderShortcutsButton } from './shortcuts.js';
-import { getCurrentTime, getView, openView, pollState, state } from './store.js';
+import { getCurrentTime, getView, isInviter, listViews, openView, pollState, state } from './store.js';
 import { suspendedView } from './suspended.js';
 import { verifyView } from './verify.js';
 /** @import { CallError } from '../shared/rpc.js' */
@@ -25,7 +25,7 @@ const intakeLagAlertMs = 5 * 60_000;
 function renderContent() {
   const { summary, failure } = state;
   const view = getView();
-  const views = state.views.filter((item) => item.isAllowed?.() ?? true);
+  const views = listViews();
   document.title = Number(summary?.overdue_count) > 0 ? `(${summary?.overdue_count} overdue) Hush moderation` : 'Hush moderation';
   return h('div', { class: 'console' },
     h('header', {},
@@ -33,7 +33,7 @@ function renderContent() {
       h('nav', { 'aria-label': 'Console' },
         views.map((item) => renderButton([renderIcon(item.icon), item.title, renderWaitingCount(item.countWaiting?.())],
           () => openView({ viewTitle: item.title }), { class: 'row', 'aria-current': item === view || undefined }))),
-      renderShortcutsButton(),
+      !isInviter() && renderShortcutsButton(),
       summary && h('small', {}, 'Signed in as ', h('strong', {}, summary.moderator.name))),
     view && h('main', { key: state.visitCount, class: 'stack' },
       h('div', { class: 'row wrap title-row' }, h('h1', { class: 'grow', tabIndex: -1 }, view.title), summary && view.renderControls?.()),

@@ -4,6 +4,7 @@ import { renderButton, renderDefinitions, renderSwitch } from '../shared/control
 import { focusElement, openDialog, renderPage } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { claimNextCase, releaseClaim } from './claims.js';
+import { isInviter } from './store.js';
 
 /** @type {Record<string, [description: string, run: () => unknown]>} By KeyboardEvent.key, in lower case. */
 const shortcuts = {
@@ -61,7 +62,8 @@ export async function handleShortcut(event) {
   if (event.repeat || event.isComposing) return;
   if (event.key === 'Enter' && hasModifier) return target.closest('dialog')?.querySelector('form')?.requestSubmit();
   const shortcut = shortcuts[event.key?.toLowerCase()];
-  if (!shortcut || !areLettersEnabled || isBusy || hasModifier || event.altKey || document.querySelector('dialog') ||
+  if (!shortcut || !areLettersEnabled || isBusy || isInviter() ||
+    hasModifier || event.altKey || document.querySelector('dialog') ||
     target.matches('input, textarea, select')) return;
   event.preventDefault();
   isBusy = true;

@@ -11,7 +11,7 @@ import { callMethod } from './api.js';
  * @typedef {object} View
  * @property {string} title
  * @property {IconName} icon
- * @property {() => boolean} [isAllowed] Without it, every moderator has the view.
+ * @property {() => boolean} [isAllowed] Without it, every moderator has the view, and no inviter.
  * @property {() => number} [countWaiting] Appears in the navigation.
  * @property {() => Promise<unknown>} [loadData] Runs after navigation and after a change.
  * @property {() => Promise<unknown>} [pollData] Runs after loadData, and periodically.
@@ -48,8 +48,18 @@ export const state = {
 /** Whether the next poll includes loadData. */
 let isViewStale = true;
 
+export function isInviter() {
+  return Number(state.summary?.moderator.invite_quota) > 0;
+}
+
+/** Returns the views that the credential allows. */
+export function listViews() {
+  return state.views.filter((view) => view.isAllowed?.() ?? !isInviter());
+}
+
 export function getView() {
-  return state.views.find(({ title }) => title === state.route.viewTitle);
+  const views = state.summary ? listViews() : state.views;
+  return views.find(({ title }) => title === state.route.viewTitle) ?? views[0];
 }
 
 export const pollState = coalesceCalls(async () => {

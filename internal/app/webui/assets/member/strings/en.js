@@ -661,7 +661,7 @@ export const english = {
     malformed_invite: 'That is not a complete invite code, or there are several. Copy all of one, starting with “hush-invite-”.',
     malformed_join_link: 'That link is incomplete, or needs a newer Hush. Open or copy all of it again.',
     malformed_app_url: 'The address must be like https://app.example.org.',
-    invite_refused: 'This invite code is used up, expired or revoked. Ask for a new one.',
+    invite_refused: 'This invite code is used up, expired, revoked or limited for now. Ask for a new one, or try later.',
     malformed_link: 'That is not a complete link, or there are several. Copy all of one, starting with “hush-contact-” or “hush-group-”.',
     own_link: 'That is your own link. Give it to the other person, or ask for theirs.',
     other_network: 'That link belongs to another Hush network.',

@@ -657,7 +657,7 @@ export const spanish = {
     malformed_invite: 'Ese código de invitación no está completo, o hay varios. Copia uno entero, desde «hush-invite-».',
     malformed_join_link: 'Ese enlace está incompleto o necesita un Hush más reciente. Vuelve a abrirlo o a copiarlo entero.',
     malformed_app_url: 'La dirección debe ser como https://app.example.org.',
-    invite_refused: 'Este código de invitación se agotó, caducó o fue revocado. Pide uno nuevo.',
+    invite_refused: 'Este código de invitación se agotó, caducó, fue revocado o está limitado por ahora. Pide uno nuevo o inténtalo más tarde.',
     malformed_link: 'Ese enlace no está completo, o hay varios. Copia uno entero, desde «hush-contact-» o «hush-group-».',
     own_link: 'Ese enlace es tuyo. Dáselo a la otra persona o pídele el suyo.',
     other_network: 'Ese enlace pertenece a otra red de Hush.',
