@@ -52,11 +52,6 @@ func Fold(text string) string {
 	}, cases.Fold().String(unaccented)))
 }
 
-// FoldPhrase is Fold with exactly one space between words.
-func FoldPhrase(text string) string {
-	return strings.Join(strings.Fields(Fold(text)), " ")
-}
-
 // FoldIdentifier is Fold without white space, which displaying or pasting adds to an ID or a fingerprint.
 func FoldIdentifier(text string) string {
 	return strings.Join(strings.Fields(Fold(text)), "")

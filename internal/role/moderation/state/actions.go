@@ -114,7 +114,9 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 	isSanctioned := map[string]bool{}
 	for _, previous := range cases {
 		updated, sender := proto.CloneOf(previous), previous.Message.GetSender()
-		updated.AuditSequences = append(updated.AuditSequences, t.auditAction(request, updated.Id, sender))
+		sequence := t.auditAction(request, updated.Id, sender)
+		updated.AuditSequences = append(updated.AuditSequences, sequence)
+		t.markRuling(request.Action, sender, sequence, isSanctioned[sender])
 		updated.State = stateEscalated
 		if resolution, isClosing := resolutions[request.Action]; isClosing {
 			updated.State, updated.Resolution = stateClosed, uint32(resolution)

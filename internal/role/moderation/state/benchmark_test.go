@@ -116,7 +116,9 @@ func BenchmarkConsole(b *testing.B) {
 		{"cases-closed", 25, listCases(&hushpb.ListCasesRequest{State: stateClosed})},
 		{"cases-of-top-sender", 25, listCases(&hushpb.ListCasesRequest{Sender: new(buildFingerprint(0))})},
 		{"cases-search", 1, listCases(&hushpb.ListCasesRequest{Query: "mensaje 599999:"})},
-		{"suspended", 25, func(view *View) int { return len(view.ListSuspended(viewer, &hushpb.ListSuspendedRequest{Page: page}).Members) }},
+		{"suspended", 25, func(view *View) int {
+			return len(view.ListSuspended(viewer, &hushpb.ListSuspendedRequest{Page: page}).Members)
+		}},
 		{"intake", 30, func(view *View) int { return len(view.BuildIntakeChart(viewer, m.nowUnixMs, 24*60, 30).Intervals) }},
 		{"audit", 25, func(view *View) int { return len(view.ListAudit(viewer, page).Entries) }},
 		{"invites", 25, listInvites(&hushpb.ListInvitesRequest{})},

@@ -72,14 +72,17 @@ func (f caseFilter) listRanges(selectedState hushpb.CaseState, firstKey []byte) 
 	return ranges
 }
 
+// caseSelector returns the decoded case if it matches, and otherwise nil. It may run concurrently, on different views.
+type caseSelector func(reader *View, encoded []byte) *hushpb.Case
+
 // findCases returns the first count cases in ranges that match, or more. It skips the buckets that have no case of category.
 // If the first task finds too few, it uses every core.
-func (v *View) findCases(ranges []keyRange, category uint32, count int, isMatch func(*hushpb.Case) bool) (found []*hushpb.Case) {
+func (v *View) findCases(ranges []keyRange, category uint32, count int, selectCase caseSelector) (found []*hushpb.Case) {
 	var tasks []keyRange
 	runTasks := func() {
 		results, failures := make([][]*hushpb.Case, len(tasks)), make([]error, len(tasks))
 		parallel.RunTasks(len(tasks), func(index int) {
-			failures[index] = Read(v.source, func(own *View) { results[index] = own.scanCases(tasks[index], count-len(found), isMatch) })
+			failures[index] = Read(v.source, func(own *View) { results[index] = own.scanCases(tasks[index], count-len(found), selectCase) })
 		})
 		for index, result := range results {
 			found = append(found, result...)
@@ -113,9 +116,9 @@ func (v *View) findCases(ranges []keyRange, category uint32, count int, isMatch 
 	return found
 }
 
-func (v *View) scanCases(bounds keyRange, count int, isMatch func(*hushpb.Case) bool) (found []*hushpb.Case) {
+func (v *View) scanCases(bounds keyRange, count int, selectCase caseSelector) (found []*hushpb.Case) {
 	for _, value := range v.scanRange(bounds.start, bounds.end) {
-		if candidate := decode[hushpb.Case](v, value); isMatch(candidate) {
+		if candidate := selectCase(v, value); candidate != nil {
 			if found = append(found, candidate); len(found) == count {
 				break
 			}

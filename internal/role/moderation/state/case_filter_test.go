@@ -45,7 +45,7 @@ func TestFiltersMatchAFullScan(t *testing.T) {
 	m.fileRandomCases(random, Version)
 	m.expectCode(codes.OK, buildExpireCommand(1, m.nowUnixMs-reviewMs/2))
 	all := queryView(m, func(view *View) []*hushpb.Case {
-		return view.scanCases(keyRange{caseTable.buildKey(), computePrefixEnd(caseTable.buildKey())}, -1, func(*hushpb.Case) bool { return true })
+		return view.scanCases(keyRange{caseTable.buildKey(), computePrefixEnd(caseTable.buildKey())}, -1, decode[hushpb.Case])
 	})
 	allRows := queryView(m, func(view *View) []*hushpb.SenderGroup {
 		return view.ListQueue(senior, fullPage, nil, m.nowUnixMs).Groups

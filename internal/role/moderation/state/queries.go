@@ -39,22 +39,28 @@ func (v *View) Summarize(viewer *hushpb.Moderator, nowUnixMs uint64) *hushpb.Con
 // ListCases returns a page of matching cases as viewer sees them.
 func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequest, nowUnixMs uint64) *hushpb.ListCasesResponse {
 	query, sender := parseQuery(request.Query), request.Sender
-	isCaseID := caseIDPattern.MatchString(query.identifier)
 	if sender == nil && v.getMemberKey(query.identifier) != nil {
 		sender = &query.identifier // Not the cases of others who quote this fingerprint.
 	} else if found := v.findCase(query.identifier); sender == nil && found != nil && !isSelf(viewer, found.Message.GetSender()) {
 		sender = new(found.Message.GetSender()) // It spares a scan of all cases.
 	}
 	filter := newCaseFilter(request.Filter, request.Overdue, nowUnixMs)
-	isMatch := func(candidate *hushpb.Case) bool {
-		return !isSelf(viewer, candidate.Message.GetSender()) && filter.matchCase(candidate) && query.matchCase(candidate, isCaseID)
+	selectCase := func(reader *View, encoded []byte) *hushpb.Case {
+		if !query.matchCase(encoded) {
+			return nil
+		}
+		candidate := decode[hushpb.Case](reader, encoded)
+		if isSelf(viewer, candidate.Message.GetSender()) || !filter.matchCase(candidate) || cmp.Or(request.State, candidate.State) != candidate.State {
+			return nil
+		}
+		return candidate
 	}
 	response := new(hushpb.ListCasesResponse)
 	if sender != nil {
-		response.Cases, response.NextPageToken = v.listSenderCases(*sender, request, isMatch)
-	} else if size := int(request.Page.Size); !isCaseID || FingerprintPattern.MatchString(query.identifier) {
+		response.Cases, response.NextPageToken = v.listSenderCases(*sender, request, selectCase)
+	} else if size := int(request.Page.Size); !query.isCaseID || FingerprintPattern.MatchString(query.identifier) {
 		ranges := filter.listRanges(request.State, caseTable.buildKey(request.Page.Token))
-		if response.Cases = v.findCases(ranges, filter.category, size+1, isMatch); len(response.Cases) > size {
+		if response.Cases = v.findCases(ranges, filter.category, size+1, selectCase); len(response.Cases) > size {
 			response.Cases, response.NextPageToken = response.Cases[:size], buildCaseKey(response.Cases[size])[1:]
 		}
 	}
@@ -64,11 +70,11 @@ func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequ
 	return response
 }
 
-func (v *View) listSenderCases(sender string, request *hushpb.ListCasesRequest, isMatch func(*hushpb.Case) bool) ([]*hushpb.Case, []byte) {
+func (v *View) listSenderCases(sender string, request *hushpb.ListCasesRequest, selectCase caseSelector) ([]*hushpb.Case, []byte) {
 	if request.InSentOrder {
 		return readPage(v, buildSentOrderPrefix(sender), request.Page, func(id []byte) *hushpb.Case {
-			if candidate := v.findCase(string(id)); candidate != nil && isMatch(candidate) && cmp.Or(request.State, candidate.State) == candidate.State {
-				return candidate
+			if caseKey := v.getBytes(caseIDTable.buildKey(id)); caseKey != nil {
+				return selectCase(v, v.getBytes(caseKey))
 			}
 			return nil
 		})
@@ -77,12 +83,7 @@ func (v *View) listSenderCases(sender string, request *hushpb.ListCasesRequest, 
 	if request.State != hushpb.CaseState_CASE_STATE_UNSPECIFIED {
 		prefix = append(prefix, byte(request.State))
 	}
-	return readPage(v, prefix, request.Page, func(caseKey []byte) *hushpb.Case {
-		if candidate := decode[hushpb.Case](v, v.getBytes(caseKey)); isMatch(candidate) {
-			return candidate
-		}
-		return nil
-	})
+	return readPage(v, prefix, request.Page, func(caseKey []byte) *hushpb.Case { return selectCase(v, v.getBytes(caseKey)) })
 }
 
 // FindClaim returns the current claim on sender, or nil.

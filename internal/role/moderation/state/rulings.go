@@ -24,10 +24,39 @@ var (
 	auditUphold    = formatAction(hushpb.Action_ACTION_UPHOLD)
 )
 
-// listRulings returns the dismissals, sanctions, answers to appeals and ends of suspensions of member, oldest first.
+// rulingMark spares listRulings from reading an entry, of which a flooding member can have tens of thousands.
+type rulingMark string
+
+const (
+	// markRedundant is for a junior's dismissal, an escalation, and an action's later cases against one member.
+	markRedundant rulingMark = "r"
+	// Of the entries with markSeniorDismissal, the first shows that a senior has ruled.
+	markSeniorDismissal rulingMark = "s"
+)
+
+// markRuling follows the audit entry of an action on a case against member.
+func (t *transaction) markRuling(action hushpb.Action, member string, sequence uint64, isRepeated bool) {
+	key, isDismissal := append(buildMemberAuditPrefix(member), encodeUint64(sequence)...), action == hushpb.Action_ACTION_DISMISS
+	switch {
+	case !t.hasIndexes || member == "":
+	case isDismissal && t.command.Moderator.GetSenior():
+		t.putBytes(key, []byte(markSeniorDismissal))
+	case isDismissal || isRepeated || action == hushpb.Action_ACTION_ESCALATE:
+		t.putBytes(key, []byte(markRedundant))
+	}
+}
+
+// listRulings returns the sanctions, answers to appeals and ends of suspensions of member, and a senior's dismissal if there is
+// one, oldest first. It may include other dismissals.
 func (v *View) listRulings(member string) (rulings []*hushpb.AuditEntry) {
 	prefix := buildMemberAuditPrefix(member)
-	for key := range v.scanPrefix(prefix) {
+	hasSeniorDismissal := false
+	for key, value := range v.scanPrefix(prefix) {
+		mark := rulingMark(value)
+		if mark == markRedundant || mark == markSeniorDismissal && hasSeniorDismissal {
+			continue
+		}
+		hasSeniorDismissal = hasSeniorDismissal || mark == markSeniorDismissal
 		entry := v.getAuditEntry(binary.BigEndian.Uint64(key[len(prefix):]))
 		if isRuling(entry) {
 			rulings = append(rulings, entry)

@@ -36,7 +36,7 @@ const (
 	contactTable     table = 'C' // () -> signed ModerationContact
 	revocationTable  table = 'X' // digest -> Revocation
 	auditTable       table = 'L' // ^sequence -> AuditEntry
-	memberAuditTable table = 'N' // fingerprint, 0, sequence -> ()
+	memberAuditTable table = 'N' // fingerprint, 0, sequence -> a rulingMark or nothing
 	cursorTable      table = 'U' // shard number -> IntakeCursor
 	followedTable    table = 'F' // shard number, last round -> first round of a range that the intake has followed
 	chartTable       table = 'H' // start of a minute -> IntakeInterval
