@@ -17,7 +17,8 @@
 //
 // # Guards
 //
-// The salt of a guarded mailbox is the first 16 bytes of its unguarded address. The secret for a group's posts is
+// The salt of a guarded mailbox is the first 16 bytes of its unguarded address, under Guard.AddressKey if that is set.
+// The secret for a group's posts is
 // HMAC(key, "channel/guard-secret" || first || last)[:16]. That for its changes is random, and only admins have it.
 //
 // # The channels of package client

@@ -35,7 +35,10 @@ func (s *State) BuildChange(updated []Member, removedKeys [][32]byte, isAnnounce
 		return nil, err
 	}
 	plan := s.planSubgroups(roster, change.RemovedMemberKeys)
-	if change.Guard, change.Subgroups = generateGuard(roster), createSubgroups(plan); len(removedKeys) > 0 {
+	if change.KeepsGuard = s.canKeepGuard(roster, change.RemovedMemberKeys); !change.KeepsGuard {
+		change.Guard = generateGuard(roster)
+	}
+	if change.Subgroups = createSubgroups(plan); len(removedKeys) > 0 {
 		subgroups, _ := mergeSubgroups(plan, change.Subgroups, [32]byte{})
 		secret := make([]byte, secretSize)
 		rand.Read(secret)
@@ -59,22 +62,19 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 	if !ok || hasRemoval && (len(change.EphemeralKey) != 32 || len(change.WrappedSecrets) != len(recipients)*secretSize) {
 		return nil, ErrInvalid
 	}
-	if (s.IsGuarded() || len(change.Guard) > 0) && !isGuardValid(change.Guard, roster) {
-		return nil, ErrInvalid
-	}
 	next := &State{Version: s.Version + 1, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster, Pins: s.Pins}
 	if change.Pins != nil {
 		if next.Pins, ok = parsePins(change.Pins); !ok {
 			return nil, ErrInvalid
 		}
 	}
-	if !s.applyLinks(next, author, change) {
+	if !s.applyGuard(next, change) || !s.applyLinks(next, author, change) {
 		return nil, ErrInvalid
 	}
 	if next.TimerSeconds = *cmp.Or(change.TimerSeconds, &s.TimerSeconds); !isTimerValid(next.TimerSeconds) {
 		return nil, ErrInvalid
 	}
-	next.guard, next.subgroups = change.Guard, subgroups
+	next.subgroups = subgroups
 	ownIndex := findIndex(roster, memberKey)
 	if ownIndex < 0 || roster[ownIndex].AuthorKey != franking.DerivePublicKey(authorSeed) {
 		return next, ErrRemoved

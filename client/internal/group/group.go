@@ -62,6 +62,7 @@ type State struct {
 	TimerSeconds uint32
 
 	guard         []byte
+	addressKey    channel.Key
 	hasWrongKey   bool
 	sealedLinks   []byte
 	hasStaleLinks bool
@@ -129,9 +130,14 @@ func encodePostStatement(groupID []byte, memberKey [32]byte, payload []byte) []b
 
 // EncodeSnapshot returns the encoding of s for new members.
 func (s *State) EncodeSnapshot() []byte {
+	var addressKey []byte
+	if s.addressKey != (channel.Key{}) {
+		addressKey = s.addressKey[:]
+	}
 	return hushpb.Marshal(&hushpb.GroupSnapshot{
 		Version: s.Version, Key: s.Key[:], IsAnnouncementOnly: s.IsAnnouncementOnly, Roster: encodeRoster(s.Roster), Guard: s.guard,
-		Subgroups: s.subgroups, Pins: EncodePins(s.Pins), TimerSeconds: s.TimerSeconds, SealedLinks: s.sealedLinks, HasStaleLinks: s.hasStaleLinks,
+		Subgroups: s.subgroups, Pins: EncodePins(s.Pins), TimerSeconds: s.TimerSeconds, SealedLinks: s.sealedLinks,
+		HasStaleLinks: s.hasStaleLinks, AddressKey: addressKey,
 	})
 }
 
@@ -154,10 +160,12 @@ func ParseSnapshot(encoded []byte) (*State, error) {
 	if !ok || !areSealedLinksValid(snapshot.SealedLinks, roster) {
 		return nil, ErrInvalid
 	}
+	var addressKey channel.Key
+	copy(addressKey[:], snapshot.AddressKey)
 	return &State{
 		Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster,
 		guard: snapshot.Guard, subgroups: snapshot.Subgroups, Pins: pins, TimerSeconds: snapshot.TimerSeconds,
-		sealedLinks: snapshot.SealedLinks, hasStaleLinks: snapshot.HasStaleLinks,
+		sealedLinks: snapshot.SealedLinks, hasStaleLinks: snapshot.HasStaleLinks, addressKey: addressKey,
 	}, nil
 }
 

@@ -6,11 +6,13 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
 )
 
 // A version's changes have a channel that only its admins can write, so no member can put records ahead of a
 // change. The guard is the commitment to that channel's secret || an X25519 key || the secret, wrapped for each admin.
+// A change that keeps the admins and removes nobody keeps the guard, and the next addresses follow from the previous ones.
 // A version from profile format 1 has no guard, and its changes are among its posts.
 
 const (
@@ -52,7 +54,22 @@ func (s *State) FindGuard(key channel.Key) channel.Guard {
 	if !s.IsGuarded() || key == s.Key {
 		return channel.Guard{IsGuarded: s.IsGuarded()}
 	}
-	return channel.Guard{IsGuarded: true, Commitment: onion.GuardCommitment(s.guard)}
+	return channel.Guard{IsGuarded: true, Commitment: onion.GuardCommitment(s.guard), AddressKey: s.addressKey}
+}
+
+// canKeepGuard reports whether everyone who knows the addresses of the version's changes, or their secret, may know the next one's.
+func (s *State) canKeepGuard(nextRoster []Member, removedKeys [][]byte) bool {
+	return s.IsGuarded() && len(removedKeys) == 0 && slices.Equal(listAdmins(s.Roster), listAdmins(nextRoster))
+}
+
+// applyGuard gives next, which change makes of s, its guard.
+func (s *State) applyGuard(next *State, change *hushpb.GroupChange) (ok bool) {
+	if next.guard = change.Guard; !change.KeepsGuard {
+		return !s.IsGuarded() && len(change.Guard) == 0 || isGuardValid(change.Guard, next.Roster)
+	}
+	changes := channel.Mailbox{Key: s.GetChangeKey(), Guard: s.FindGuard(s.GetChangeKey())}
+	next.guard, next.addressKey = s.guard, changes.DeriveNextGuard().AddressKey
+	return s.canKeepGuard(next.Roster, change.RemovedMemberKeys)
 }
 
 // UnwrapSecret returns the secret of a guarded version's change channel. It fails unless the member is an admin

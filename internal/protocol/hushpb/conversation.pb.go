@@ -1063,6 +1063,8 @@ type GroupSnapshot struct {
 	// SharedLinks, sealed for the admins. With has_stale_links, a former admin knows their seeds.
 	SealedLinks   []byte `protobuf:"bytes,21,opt,name=sealed_links,json=sealedLinks,proto3" json:"sealed_links,omitempty"`
 	HasStaleLinks bool   `protobuf:"varint,22,opt,name=has_stale_links,json=hasStaleLinks,proto3" json:"has_stale_links,omitempty"`
+	// If set, it replaces the key of the change channel in the addresses of that.
+	AddressKey []byte `protobuf:"bytes,23,opt,name=address_key,json=addressKey,proto3" json:"address_key,omitempty"`
 	// The time after which a post disappears once it has been read, or 0.
 	TimerSeconds  uint32 `protobuf:"varint,30,opt,name=timer_seconds,json=timerSeconds,proto3" json:"timer_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1167,6 +1169,13 @@ func (x *GroupSnapshot) GetHasStaleLinks() bool {
 		return x.HasStaleLinks
 	}
 	return false
+}
+
+func (x *GroupSnapshot) GetAddressKey() []byte {
+	if x != nil {
+		return x.AddressKey
+	}
+	return nil
 }
 
 func (x *GroupSnapshot) GetTimerSeconds() uint32 {
@@ -1382,7 +1391,7 @@ type GroupChange struct {
 	// Set if a member is removed: an X25519 key, and a new secret wrapped for each subgroup of the new roster, and each member without one.
 	EphemeralKey   []byte `protobuf:"bytes,5,opt,name=ephemeral_key,json=ephemeralKey,proto3" json:"ephemeral_key,omitempty"`
 	WrappedSecrets []byte `protobuf:"bytes,6,opt,name=wrapped_secrets,json=wrappedSecrets,proto3" json:"wrapped_secrets,omitempty"`
-	// The guard of the next version. Required if base_version has one.
+	// The guard of the next version. Required if base_version has one, unless keeps_guard is set.
 	Guard []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Those of the next version that base_version lacks.
 	Subgroups []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
@@ -1395,6 +1404,8 @@ type GroupChange struct {
 	// As in GroupSnapshot. If it is empty, the links stay unless the admins change. With rotates_links, each has a new epoch.
 	SealedLinks  []byte `protobuf:"bytes,21,opt,name=sealed_links,json=sealedLinks,proto3" json:"sealed_links,omitempty"`
 	RotatesLinks bool   `protobuf:"varint,22,opt,name=rotates_links,json=rotatesLinks,proto3" json:"rotates_links,omitempty"`
+	// In place of guard, if no member is removed and the admins stay: the next version's address_key follows from that of base_version.
+	KeepsGuard bool `protobuf:"varint,23,opt,name=keeps_guard,json=keepsGuard,proto3" json:"keeps_guard,omitempty"`
 	// If set, it replaces the timer of base_version.
 	TimerSeconds  *uint32 `protobuf:"varint,30,opt,name=timer_seconds,json=timerSeconds,proto3,oneof" json:"timer_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1522,6 +1533,13 @@ func (x *GroupChange) GetRotatesLinks() bool {
 	return false
 }
 
+func (x *GroupChange) GetKeepsGuard() bool {
+	if x != nil {
+		return x.KeepsGuard
+	}
+	return false
+}
+
 func (x *GroupChange) GetTimerSeconds() uint32 {
 	if x != nil && x.TimerSeconds != nil {
 		return *x.TimerSeconds
@@ -1622,7 +1640,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\fR\aentries\x12#\n" +
-	"\ranswering_key\x18\x03 \x01(\fR\fansweringKey\"\xf3\x02\n" +
+	"\ranswering_key\x18\x03 \x01(\fR\fansweringKey\"\x94\x03\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
@@ -1634,7 +1652,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fremoval_tags\x18\f \x01(\fR\vremovalTags\x12\x12\n" +
 	"\x04pins\x18\x14 \x01(\fR\x04pins\x12!\n" +
 	"\fsealed_links\x18\x15 \x01(\fR\vsealedLinks\x12&\n" +
-	"\x0fhas_stale_links\x18\x16 \x01(\bR\rhasStaleLinks\x12#\n" +
+	"\x0fhas_stale_links\x18\x16 \x01(\bR\rhasStaleLinks\x12\x1f\n" +
+	"\vaddress_key\x18\x17 \x01(\fR\n" +
+	"addressKey\x12#\n" +
 	"\rtimer_seconds\x18\x1e \x01(\rR\ftimerSeconds\"8\n" +
 	"\vSharedLinks\x12)\n" +
 	"\x05links\x18\x01 \x03(\v2\x13.hush.v1.SharedLinkR\x05links\"\xb4\x01\n" +
@@ -1651,7 +1671,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\x9e\x04\n" +
+	"creatorKey\"\xbf\x04\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1668,7 +1688,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"departures\x12\x17\n" +
 	"\x04pins\x18\x14 \x01(\fH\x00R\x04pins\x88\x01\x01\x12!\n" +
 	"\fsealed_links\x18\x15 \x01(\fR\vsealedLinks\x12#\n" +
-	"\rrotates_links\x18\x16 \x01(\bR\frotatesLinks\x12(\n" +
+	"\rrotates_links\x18\x16 \x01(\bR\frotatesLinks\x12\x1f\n" +
+	"\vkeeps_guard\x18\x17 \x01(\bR\n" +
+	"keepsGuard\x12(\n" +
 	"\rtimer_seconds\x18\x1e \x01(\rH\x01R\ftimerSeconds\x88\x01\x01B\a\n" +
 	"\x05_pinsB\x10\n" +
 	"\x0e_timer_seconds*\x99\x01\n" +

@@ -32,7 +32,7 @@ func (t *Table) RetainIndex(index session.Index) {
 }
 
 func (t *Table) ReleaseIndexes() {
-	t.bucket.retained, t.Broadcast.retained, t.LastDigestRound = nil, nil, 0
+	t.bucket.retained, t.Broadcast.retained, t.LastDigestRound, t.prefetches = nil, nil, 0, nil
 }
 
 // MatchDigest gives r a probe of each mailbox that index, a digest of r's kind, lists from firstRound to lastRound.

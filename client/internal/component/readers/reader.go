@@ -21,6 +21,9 @@ type Reader struct {
 	ServedRound uint64
 	// IsBehind is the last result of readpolicy.Policy.IsBehind.
 	IsBehind bool
+	// prefetches is the result of ListPrefetches for the digests up to prefetchRound.
+	prefetches    []*Prefetch
+	prefetchRound uint64
 }
 
 func (r *Reader) BuildMailbox(period channel.Period) channel.Mailbox {

@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/onion"
 )
 
 // Table holds a client's readers, so that a round without messages visits none of them.
@@ -26,6 +27,8 @@ type Table struct {
 	Pending []*Reader
 	// LastDigestRound ends the newest retained digest, or is 0.
 	LastDigestRound uint64
+	// prefetches is by address, and lasts as long as the retained digests.
+	prefetches map[[onion.AddressSize]byte]*Prefetch
 }
 
 type IndexReaders struct {

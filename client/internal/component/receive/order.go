@@ -42,6 +42,7 @@ func (c *RecordConsumer) ConsumeChannel(r *readers.Reader) {
 		previousCount := c.ReadCount
 		for _, other := range slices.Clone(c.readers.Pending) { // A record can change the table.
 			if other.OwnerID == r.OwnerID {
+				c.readers.ApplyPrefetches(other)
 				c.consumeRecords(other)
 			}
 		}

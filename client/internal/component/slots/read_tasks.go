@@ -102,7 +102,8 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 				continue
 			}
 		}
-		if isCatchingUp && s.isBehindLaterVersion(r) {
+		if laterCount := s.countLaterVersions(r, isCatchingUp); laterCount > 0 {
+			reads.ReadyRound, reads.ServedRound = uint64(laterCount), new(uint64) // The newest version goes first.
 			deferred = append(deferred, reads)
 			continue
 		}
@@ -144,18 +145,6 @@ func countReadableRecords(r *readers.Reader) (count int) {
 	return count
 }
 
-// isBehindLaterVersion reports whether r reads the posts of a retired version, while a channel of the current one has an unknown size.
-// Each version reveals the next, so the newest posts wait for all of those reads in turn.
-func (s *readScheduler) isBehindLaterVersion(r *readers.Reader) bool {
-	if r.Kind != schema.ChannelGroup {
-		return false
-	}
-	g := s.conversations.ByID[r.OwnerID].Group
-	return g.FindRetired(r.Key) != nil && slices.ContainsFunc(s.readers.Pending, func(other *readers.Reader) bool {
-		return other.OwnerID == r.OwnerID && g.IsCurrentChannel(other.Key) && slices.ContainsFunc(other.Cursors, (*channel.Cursor).IsSizeUnknown)
-	})
-}
-
 // startRead returns the next read that r needs, or nil.
 func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
 	cursors, startRead, furtherCount := slices.Clone(r.Cursors), (*channel.Cursor).StartRead, plan.CountPageRecords()-1
@@ -169,13 +158,16 @@ func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan) *sched
 		cursors = slices.Insert(cursors, 0, overtaking)
 	}
 	for _, cursor := range cursors {
+		if s.readers.IsPrefetching(r, cursor) {
+			continue
+		}
 		if read, ok := startRead(cursor, plan.CountPageRecords(), s.live.BuildReadFilter(r, cursor, furtherCount)); ok {
 			task := s.newCursorTask(r, cursor, read)
 			task.IsPartialPage = s.isPartialPage(cursor, read, plan)
 			return task
 		}
 	}
-	return nil
+	return s.startPrefetch(r, plan)
 }
 
 // isPartialPage allows for one further record if the page may be as of a round whose index has not arrived.
@@ -223,12 +215,7 @@ func (s *readScheduler) newCursorTask(r *readers.Reader, cursor *channel.Cursor,
 		if !slices.Contains(r.Cursors, cursor) {
 			return
 		}
-		round := result.AsOf
-		if result.Kind == onion.ResultRecords && round <= cursor.Period.LastRound &&
-			readers.AreEarlierPeriodsIndexed(&s.Clock, r, cursor.Period) {
-			r.CountRound = max(r.CountRound, round)
-		}
-		s.readers.UpdateCursor(r, cursor.Period, func(cursor *channel.Cursor) { cursor.FinishRead(read, round, result) })
+		s.readers.FinishRead(r, cursor, read, result)
 		s.consumer.ConsumeChannel(r)
 		s.live.Tracker.DismissRows(s.live.DescribeProgress(r, cursor))
 	})
