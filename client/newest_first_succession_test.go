@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
-// A succession is the only change that is stored among the posts, so the channel of changes cannot rule it out.
+// A succession is not on the channel of changes, so that cannot rule it out.
 func TestPostDoesNotOvertakeTheSuccessionThatRemovesItsAuthor(t *testing.T) {
 	s := newSimulation(t)
 	admin, heir, witness, reader := s.addMember("Admin"), s.addMember("Heir"), s.addMember("Witness"), s.addMember("Reader")
@@ -47,4 +48,46 @@ func TestPostDoesNotOvertakeTheSuccessionThatRemovesItsAuthor(t *testing.T) {
 	expectEqual(t, "the reader's roster", reader.describeRoster(id), "Heir* Reader Witness")
 	expectEqual(t, "the reader shows the post", slices.Contains(reader.listTexts(id), post.Text), false)
 	s.expectTexts(reader, id, witness.listTexts(id)...)
+}
+
+// The admin gives its departure only to the heir, so no member expects a succession.
+func TestBacklogAgreesWithOtherReadersAfterAHiddenSuccession(t *testing.T) {
+	for _, hasLoss := range []bool{false, true} {
+		s := newSimulation(t)
+		admin, heir, witness, reader := s.addMember("Admin"), s.addMember("Heir"), s.addMember("Witness"), s.addMember("Reader")
+		id := s.createGroup(admin, heir)
+		s.joinGroup(id, admin, witness, reader)
+		if admin.sendText(id, "first"); hasLoss {
+			s.runUntilIdle()
+			s.restoreServers(s.round)
+		}
+		s.runUntilIdle()
+		reader.isOffline = true
+		s.sendBacklog(witness, id, 30)
+		s.alterSlot = func(sender *member, slot *session.Slot) {
+			if sender == admin && isRead(slot.Operation) {
+				slot.Operation = onion.Operation{}
+			}
+		}
+		forkKey := group.DeriveForkKey(admin.getGroup(id).State.Key)
+		departure := admin.outbox.NewFinalStatement(admin.conversations.Table.ByID[schema.ParseID(id)], forkKey, s.round)
+		testutil.PanicOnError(heir.updateConversation(id, func(conversation *schema.Conversation) error {
+			heir.grouprepair.Forks.RetainRetransmission(departure, s.round, false)
+			conversation.Group.Departed = [][32]byte{admin.env.Profile.MemberKey}
+			heir.groupintents.Intents.ReconcileGroup(conversation)
+			return nil
+		}))
+		s.runRounds(10)
+		heir.isOffline = true
+		admin.sendText(id, "after the succession")
+		s.runRounds(10)
+		admin.isOffline = true
+		s.runUntilIdle()
+
+		s.returnOnLowData(reader, time.Hour, 1)
+		s.runUntilIdle()
+		expectEqual(t, "the reader's roster", reader.describeRoster(id), witness.describeRoster(id))
+		s.expectTexts(reader, id, witness.listTexts(id)...)
+		expectEqual(t, "the witness follows the succession", witness.findConversation(id).MemberCount == 3, hasLoss)
+	}
 }

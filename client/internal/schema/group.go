@@ -122,6 +122,12 @@ func (g *Group) ListMembers() []group.Member {
 	})
 }
 
+// LacksAdmin reports whether every admin of the current version has left.
+func (g *Group) LacksAdmin() bool {
+	return g.State != nil && len(g.Departed) > 0 &&
+		!slices.ContainsFunc(g.ListMembers(), func(member group.Member) bool { return member.IsAdmin })
+}
+
 // FindGuard returns the address form of the group's channel with key.
 func (g *Group) FindGuard(key channel.Key) channel.Guard {
 	if retired := g.FindRetired(key); retired != nil && retired.State != nil {

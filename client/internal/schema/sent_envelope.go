@@ -74,6 +74,6 @@ func (s *SentEnvelope) ParseRetransmission() ([]byte, *hushpb.Payload) {
 	if !ok {
 		return nil, nil
 	}
-	payload, _ := payloads.ParsePayload(record.Envelope[group.PostHeaderSize:])
+	payload, _ := payloads.ParsePayload(record.Envelope[min(len(record.Envelope), group.PostHeaderSize):])
 	return record.Envelope, payload
 }

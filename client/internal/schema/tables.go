@@ -34,7 +34,7 @@ const (
 	TableGroupVersions    Table = 32  // conversation, ID of a superseded key -> round of the change
 	TableGroupSuccessions Table = 36  // conversation, round, ID of the next key -> succession
 	TableGroupHistory     Table = 37  // conversation, 0 -> grouphistory.groupRoot; conversation, 1, fork key, ID of the copy -> group.Change
-	TableLosses           Table = 38  // -> group.Losses
+	TableLosses           Table = 38  // -> group.Losses; 1 -> the result of grouphistory.LoadAborts
 	TableUnreadable       Table = 40  // conversation, envelope -> resends.Unreadable
 	TableResends          Table = 41  // conversation -> resends.Request
 	TableGaps             Table = 42  // conversation, period, kind -> Gap

@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/client/internal/update"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/media"
 )
 
 // A version names its pins, and each pin's author posts a copy of the text: after the pinning, an edit, an addition or a loss.
@@ -30,8 +31,9 @@ type pinRecord struct {
 	// Deferred is the newest copy that a block hides, and DeferredEvidence its evidence.
 	Deferred         *schema.Message `cbor:",omitzero"`
 	DeferredEvidence []byte          `cbor:",omitempty"`
-	// Description is the text of this member's description.
-	Description string `cbor:",omitzero"`
+	// Description is the text of this member's description, which took effect at DescriptionMs.
+	Description   string `cbor:",omitzero"`
+	DescriptionMs int64  `cbor:",omitzero"`
 	// SentDigest is the SHA-256 of the text of this member's newest copy. It is zero if some member may lack that.
 	SentDigest [sha256.Size]byte `cbor:",omitzero"`
 }
@@ -67,7 +69,7 @@ func FindCopiedPin(author [32]byte, payload *hushpb.Payload) (_ group.Pin, isCop
 // StoreDescription keeps the text of this member's description, for its copies.
 func (p *Pins) StoreDescription(conversation *schema.Conversation, pin group.Pin, text string) {
 	if record := p.loadRecord(conversation, pin); record.Description == "" {
-		record.Description = text
+		record.Description, record.DescriptionMs = text, p.Clock.GetNetworkTime().UnixMilli()
 		p.DB.PutValue(buildPinKey(conversation, pin), record)
 		p.conversations.EmitConversation(conversation)
 	}
@@ -95,7 +97,7 @@ func (p *Pins) FindText(conversation *schema.Conversation, pin group.Pin) *schem
 		return nil
 	case record.Description != "":
 		return &schema.Message{
-			ID: pin.ID, ConversationID: conversation.ID, Author: pin.Author, State: schema.MessageDelivered,
+			ID: pin.ID, ConversationID: conversation.ID, Author: pin.Author, State: schema.MessageDelivered, TimeMs: record.DescriptionMs,
 			Content: franking.Content{Kind: franking.KindGroupDescription, Text: record.Description},
 		}
 	default:
@@ -109,7 +111,11 @@ func (p *Pins) FindText(conversation *schema.Conversation, pin group.Pin) *schem
 
 // getPinnedText returns what a copy holds of message. It omits an attachment, whose chunks expire.
 func (p *Pins) getPinnedText(message *schema.Message) string {
-	return cmp.Or(cmp.Or(p.messages.FindShownVersion(message), message).Content.Text, message.Content.Attachment.Name)
+	text := cmp.Or(p.messages.FindShownVersion(message), message).Content.Text
+	if attachment := message.Content.Attachment; text == "" && !attachment.IsZero() {
+		return media.SanitizeName(attachment.Name, attachment.File.Type)
+	}
+	return text
 }
 
 // ReceiveCopy takes copied, the verified copy of pin. A replaced copy with another text stays reportable.
@@ -169,9 +175,15 @@ func (p *Pins) EraseCopy(conversation *schema.Conversation, post *schema.Message
 func (p *Pins) ResetNewPins(conversation *schema.Conversation, previous *group.State) {
 	for _, pin := range conversation.Group.State.Pins {
 		if !slices.Contains(previous.Pins, pin) {
-			p.DB.PutValue(buildPinKey(conversation, pin), pinRecord{Description: p.loadRecord(conversation, pin).Description})
+			p.resetRecord(conversation, pin)
 		}
 	}
+}
+
+// resetRecord keeps only this member's description.
+func (p *Pins) resetRecord(conversation *schema.Conversation, pin group.Pin) {
+	record := p.loadRecord(conversation, pin)
+	p.DB.PutValue(buildPinKey(conversation, pin), pinRecord{Description: record.Description, DescriptionMs: record.DescriptionMs})
 }
 
 func (p *Pins) listOwnPins(conversation *schema.Conversation) (pins []group.Pin) {
@@ -188,7 +200,7 @@ func (p *Pins) listOwnPins(conversation *schema.Conversation) (pins []group.Pin)
 // InvalidateCopies notes that some member may lack this member's copies.
 func (p *Pins) InvalidateCopies(conversation *schema.Conversation) {
 	for _, pin := range p.listOwnPins(conversation) {
-		p.DB.PutValue(buildPinKey(conversation, pin), pinRecord{Description: p.loadRecord(conversation, pin).Description})
+		p.resetRecord(conversation, pin)
 	}
 }
 

@@ -169,7 +169,8 @@ func (c *Changes) applyDeparture(conversation *schema.Conversation, post receive
 		c.intents.FinishDeparture(conversation, post.CompletionRound)
 	} else {
 		g.Departed = append(g.Departed, author.MemberKey)
-		if !slices.ContainsFunc(g.ListMembers(), func(member group.Member) bool { return member.IsAdmin }) {
+		if g.LacksAdmin() {
+			c.forks.UpdateRetainedChannels(conversation, c.forks.MapReaders(conversation))
 			c.notices.AddNotice(schema.NoticeGroupWithoutAdmin, conversation.ID, c.Network.CloseTime(post.CompletionRound))
 		}
 		retransmission := outbox.NewRetransmission(c.Environment, conversation, post.forkKey,

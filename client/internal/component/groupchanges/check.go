@@ -93,7 +93,12 @@ func (c *Checks) RecordInterruptions(index session.Index) {
 	firstIdleRound := index.FirstRound - index.IdleRoundCount
 	for _, committed := range index.Rounds {
 		if committed.Round >= firstIdleRound+MinLostRoundCount {
-			c.changes.RecordLoss(schema.RoundRange{FirstRound: firstIdleRound, LastRound: committed.Round - 1})
+			idle := schema.RoundRange{FirstRound: firstIdleRound, LastRound: committed.Round - 1}
+			if c.Connection.Status.State == session.StateOnline && firstIdleRound >= c.Connection.FirstOnlineRound &&
+				firstIdleRound > c.groupOrder.CommittedRound {
+				c.forks.RecordAbort(idle)
+			}
+			c.changes.RecordLoss(idle)
 		}
 		if committed.Round >= firstIdleRound+c.Network.CountRoundsCeil(schema.MinInterruption) {
 			for _, conversation := range schema.ScanByID(c.conversations.ByID) {

@@ -120,7 +120,9 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 		return p.receiveRetransmittedPost(conversation, key, envelope, payload.GetResentPost())
 	case payload.GetGroupChange() != nil:
 		isSuccession := !author.IsAdmin && len(payload.GetGroupChange().Departures) > 0
-		if (key == state.GetChangeKey() || isSuccession) && (isCurrent || g.FindRetainedChannel(key) != nil) {
+		if isSuccession && isCurrent {
+			p.changes.receiveSuccessionNotice(conversation, author, envelope.Data)
+		} else if !isSuccession && key == state.GetChangeKey() && (isCurrent || g.FindRetainedChannel(key) != nil) {
 			p.changes.receiveChange(conversation, state, envelope)
 		}
 		return false // A member who adopts that version again must read the change again.

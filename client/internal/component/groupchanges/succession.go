@@ -9,7 +9,23 @@ import (
 )
 
 // The last two admins can leave on different sides of a loss. The first remaining member of the roster then promotes itself, in a
-// change that carries their signed departures. It writes that among the posts, because only admins can write the channel of changes.
+// change that carries their signed departures. Only admins can write the channel of changes, and a post can overtake the posts,
+// so it counts only on the fork channel. A copy among the posts warns the members who do not read that.
+
+// receiveSuccessionNotice takes heir's copy of a succession among the current version's posts.
+func (c *Changes) receiveSuccessionNotice(conversation *schema.Conversation, heir group.Member, envelope []byte) {
+	g := conversation.Group
+	if c.verifySuccession(conversation, g.State, envelope) && g.FindRetainedChannel(group.DeriveForkKey(g.State.Key)) == nil {
+		c.markDiverged(conversation, heir)
+	}
+}
+
+func (c *Changes) markDiverged(conversation *schema.Conversation, heir group.Member) {
+	g := conversation.Group
+	g.MayBeStale, g.Divergence = true, &schema.Divergence{AdminKey: heir.MemberKey, Round: c.Clock.GetCurrentRound()}
+	c.notices.AddNotice(schema.NoticeGroupDiverged, conversation.ID, c.Clock.GetNetworkTime())
+	c.conversations.SaveConversation(conversation)
+}
 
 // verifySuccession reports whether envelope is the change with which the heir of state promotes itself.
 func (c *Changes) verifySuccession(conversation *schema.Conversation, state *group.State, envelope []byte) bool {
@@ -34,10 +50,8 @@ func (c *Changes) verifySuccession(conversation *schema.Conversation, state *gro
 	if !state.IsSuccession(author, change, departedKeys) {
 		return false
 	}
-	if g := conversation.Group; !isVerifiable && g.IsCurrentChannel(state.Key) { // Earlier members may follow it, or it is a replay.
-		g.MayBeStale, g.Divergence = true, &schema.Divergence{AdminKey: author.MemberKey, Round: c.Clock.GetCurrentRound()}
-		c.notices.AddNotice(schema.NoticeGroupDiverged, conversation.ID, c.Clock.GetNetworkTime())
-		c.conversations.SaveConversation(conversation)
+	if !isVerifiable && conversation.Group.IsCurrentChannel(state.Key) { // Earlier members may follow it, or it is a replay.
+		c.markDiverged(conversation, author)
 	}
 	return isVerifiable
 }

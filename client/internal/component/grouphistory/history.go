@@ -43,6 +43,14 @@ func LoadLosses(e *environment.Environment) (losses group.Losses) {
 	return losses
 }
 
+func BuildAbortsKey() []byte { return schema.TableLosses.BuildKey([]byte{1}) }
+
+// LoadAborts returns the losses of which this member knows that they held no record. Other members may not know that.
+func LoadAborts(e *environment.Environment) (aborts []group.RoundRange) {
+	e.DB.LoadValue(BuildAbortsKey(), &aborts)
+	return aborts
+}
+
 // ResolveGroup returns nil if the member retains no version of the group.
 func ResolveGroup(e *environment.Environment, conversation *schema.Conversation) *group.Resolution {
 	g := conversation.Group

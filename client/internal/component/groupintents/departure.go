@@ -46,13 +46,8 @@ func (gi *Intents) LacksDeparture(conversation *schema.Conversation) bool {
 // recordDeparture takes a finished entry of the group.
 func (gi *Intents) recordDeparture(conversation *schema.Conversation, entry *schema.OutboxEntry) {
 	if g := conversation.Group; entry.Route.Kind == schema.RouteChange && entry.IsStored() && g.State != nil && g.State.IsGuarded() &&
-		entry.Route.Key == g.State.Key {
-		payload := entry.ParsePost()
-		if payload.GetGroupChange() != nil {
-			g.SuccessionRound = entry.GetCompletionRound()
-		} else {
-			g.DepartureRound = entry.GetCompletionRound()
-		}
+		entry.Route.Key == g.State.Key && entry.ParsePost().GetGroupChange() == nil {
+		g.DepartureRound = entry.GetCompletionRound()
 		gi.DB.SaveRecord(conversation)
 	}
 }

@@ -271,6 +271,7 @@ func (gi *Intents) HandleFinishedEntry(entry *schema.OutboxEntry, state schema.M
 			gi.retransmitter.FinishSnapshotRetransmission(conversation, entry)
 		}
 		if entry.Route.Kind == schema.RouteFork {
+			gi.recordSuccession(conversation, entry)
 			gi.forks.EnqueueRenewals(conversation)
 		}
 		gi.recordDeparture(conversation, entry)

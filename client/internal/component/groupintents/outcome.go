@@ -175,9 +175,10 @@ func (o *Outcomes) SetMatchingDeadlines(
 // lost its change, or those members may have applied a lost change instead.
 func (o *Outcomes) mayIgnoreDeadline(g *schema.Group, deadline schema.PostDeadline) bool {
 	isRetained := g.FindRetainedChannel(group.DeriveForkKey(deadline.Key)) != nil
+	aborts := grouphistory.LoadAborts(o.Environment)
 	return slices.ContainsFunc(grouphistory.LoadLosses(o.Environment), func(lost group.RoundRange) bool {
 		mayHaveRival := lost.LastRound < deadline.Round && deadline.Round <= lost.LastRound+o.Network.CountRoundsCeil(schema.MaxGroupLag)
-		return isRetained && mayHaveRival || lost.ContainsRound(deadline.Round)
+		return isRetained && mayHaveRival && !slices.Contains(aborts, lost) || lost.ContainsRound(deadline.Round)
 	})
 }
 

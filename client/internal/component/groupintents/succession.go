@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/component/grouphistory"
+	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/payloads"
@@ -47,11 +48,12 @@ func VerifyDeparture(e *environment.Environment,
 func (gi *Intents) NeedsSuccession(conversation *schema.Conversation) bool {
 	g := conversation.Group
 	if len(g.Departed) == 0 || conversation.State != schema.ConversationActive || g.Removal != nil || !g.ProposalID.IsZero() ||
-		g.HasIntent(schema.IntentLeave) {
+		g.HasIntent(schema.IntentLeave) || gi.outbox.HasEntry(conversation, schema.RouteFork) {
 		return false
 	}
 	heir, isFound := g.State.FindHeir(g.Departed)
-	return isFound && heir.MemberKey == gi.Profile.MemberKey && gi.groupOrder.HasReadChannel(conversation, g.State.Key, g.SuccessionRound)
+	return isFound && heir.MemberKey == gi.Profile.MemberKey &&
+		(g.SuccessionRound == 0 || gi.groupOrder.HasReadChannel(conversation, group.DeriveForkKey(g.State.Key), g.SuccessionRound))
 }
 
 // proposeSuccession does nothing unless this member retains the departures that make it the heir.
@@ -81,7 +83,18 @@ func (gi *Intents) proposeSuccession(conversation *schema.Conversation) {
 		AuthorProof: authentication.ProveAuthor(&gi.Profile, conversation), Control: &hushpb.Payload_GroupChange{GroupChange: change},
 	}
 	envelope := gi.composer.SealPayload(conversation, payload)
-	entry := gi.outbox.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteChange, Key: g.State.Key}, envelope, payload)
-	entry.Seed, entry.Content = g.State.CommitChange(envelope)
+	record := group.Retransmission{Round: gi.Clock.GetOpenRound(), Envelope: envelope}
+	gi.outbox.RetransmitEnvelope(outbox.NewRetransmission(gi.Environment, conversation, group.DeriveForkKey(g.State.Key), record))
+	gi.outbox.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteChange, Key: g.State.Key}, envelope, payload)
 	g.ProposalID = schema.DeriveID(envelope)
+}
+
+// recordSuccession takes a finished entry of the group's fork channels.
+func (gi *Intents) recordSuccession(conversation *schema.Conversation, entry *schema.OutboxEntry) {
+	g := conversation.Group
+	if _, payload := schema.NewSentEnvelope(entry).ParseRetransmission(); g.IsCurrentFork(entry.Route.Key) &&
+		len(payload.GetGroupChange().GetDepartures()) > 0 {
+		g.SuccessionRound = entry.GetCompletionRound()
+		gi.DB.SaveRecord(conversation)
+	}
 }

@@ -53,6 +53,13 @@ func (f *Forks) RecordLoss(lost schema.RoundRange) {
 	f.DB.PutValue(schema.TableLosses.BuildKey(), losses)
 }
 
+// RecordAbort takes uncommitted rounds that were decided while this member was online. It would have seen them commit.
+func (f *Forks) RecordAbort(aborted schema.RoundRange) {
+	if !f.isLongLoss(aborted) {
+		f.DB.PutValue(grouphistory.BuildAbortsKey(), schema.AppendBounded(grouphistory.LoadAborts(f.Environment), aborted, maxLossCount))
+	}
+}
+
 // listRecentLosses returns those that retain channels. Rounds abort far more often than servers lose records.
 func (f *Forks) listRecentLosses() (recent group.Losses) {
 	losses := grouphistory.LoadLosses(f.Environment)
@@ -97,6 +104,10 @@ func (f *Forks) UpdateRetainedChannels(conversation *schema.Conversation, previo
 			g.RetainedChannels = slices.DeleteFunc(g.RetainedChannels, func(retained group.RetainedChannel) bool { return retained.Key == key })
 			g.RetainedChannels = append(g.RetainedChannels, group.RetainedChannel{Kind: group.ChannelFork, Key: key, FirstRound: firstRound})
 		}
+	}
+	if g.LacksAdmin() && g.FindRetainedChannel(group.DeriveForkKey(g.State.Key)) == nil { // The heir may return at any time.
+		succession := group.RetainedChannel{Kind: group.ChannelFork, Key: group.DeriveForkKey(g.State.Key), FirstRound: g.VersionRound + 1}
+		g.RetainedChannels = append(g.RetainedChannels, succession)
 	}
 	f.DB.SaveRecord(conversation)
 	f.readers.UpdateReaders(conversation)

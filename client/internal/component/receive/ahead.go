@@ -6,7 +6,6 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/readpolicy"
-	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/client/internal/schema"
@@ -64,8 +63,8 @@ func (c *RecordConsumer) canShowAhead(r *readers.Reader) bool {
 		return conversation.State == schema.ConversationActive && !contact.IsPeerProofPending && r.CountPending() <= readpolicy.MaxOvertakenCount
 	}
 	g := conversation.Group
-	if len(g.Departed) > 0 && !slices.ContainsFunc(g.ListMembers(), func(member group.Member) bool { return member.IsAdmin }) {
-		return false // A succession may be in the backlog, because it is stored among the posts.
+	if g.LacksAdmin() {
+		return false // A flood of the fork channel could hide a succession.
 	}
 	return (g.IsCurrentChannel(r.Key) || g.FindRetired(r.Key) != nil && r.Guard.IsGuarded) && g.Removal == nil &&
 		!c.groupOrder.AwaitsRetransmission(conversation, c.Connection.Status.SyncRound, readpolicy.MaxBacklogCount)
