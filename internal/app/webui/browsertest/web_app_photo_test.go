@@ -54,6 +54,7 @@ func BenchmarkWebAppPhoto(b *testing.B) {
 	startTime = time.Now()
 	p.submitDialog("Send")
 	reportTime("file-stored-s", "hasText('.message.out', 'lease.pdf')")
+	p.waitForText(".banners", "Keep Hush open")
 	reportTime("file-delivered-s", isDelivered)
 	b.ReportMetric(0, "ns/op")
 }

@@ -7,6 +7,7 @@ import { formatClock } from './attachment.js';
 import { useBlobURL } from './blob_url.js';
 import { showSentMessage } from './composer.js';
 import { sendFile } from './file_sending.js';
+import { reportActivity } from './screen_lock.js';
 import { strings } from './strings/index.js';
 
 /** Opus keeps speech clear at this rate, at which a minute is as large as a photo. */
@@ -48,6 +49,7 @@ class Recording {
       const updateClock = () => {
         this.durationMs = performance.now() - startTime;
         if (this.durationMs >= maxDurationMs) void this.stopRecording();
+        reportActivity(); // A lock of the screen would discard the recording.
         renderPage();
       };
       recorder.start();
