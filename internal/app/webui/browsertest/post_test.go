@@ -35,6 +35,8 @@ func TestOrganizerTools(t *testing.T) {
 	g.checkPoll()
 	g.checkDeletedThreat()
 	g.checkSeveralReports()
+	g.checkMentionsAndMute()
+	g.checkGroupTimer()
 	g.checkLinkWithoutApproval()
 	g.checkAppeal()
 }

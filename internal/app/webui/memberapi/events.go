@@ -40,7 +40,7 @@ func (a *API) FollowEvents(ctx context.Context, send func(EventBatch) error) {
 	for {
 		lockChanged := a.page.screenLock.signal.Changed()
 		if batch.IsLocked = a.page.screenLock.isLocked(); batch.IsLocked {
-			batch.Events = redactEvents(batch.Events)
+			batch.Events = redactEvents(member, batch.Events)
 		}
 		if send(batch) != nil {
 			return

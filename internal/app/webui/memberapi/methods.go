@@ -107,6 +107,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"listKnownNames":     listKnownNames,
 	"setLocalName":       func(c call) (any, error) { return nil, c.SetLocalName(c.ConversationID, c.Name) },
 	"setPinned":          func(c call) (any, error) { return nil, c.SetPinned(c.ConversationID, c.IsEnabled) },
+	"setMuted":           withProfileSignal(func(c call) (any, error) { return nil, c.SetMuted(c.ConversationID, c.IsEnabled) }),
 	"setVerified":        func(c call) (any, error) { return nil, c.SetVerified(c.ConversationID, c.IsEnabled) },
 	"deleteConversation": func(c call) (any, error) { return nil, c.DeleteConversation(c.ConversationID) },
 	"setTimer": func(c call) (any, error) {
@@ -123,6 +124,10 @@ var memberMethods = map[string]func(call) (any, error){
 	"setGroupDescription": func(c call) (any, error) { return nil, c.SetGroupDescription(c.ConversationID, c.Text) },
 	"pinMessage":          func(c call) (any, error) { return nil, c.PinMessage(c.ID) },
 	"unpinMessage":        func(c call) (any, error) { return nil, c.UnpinMessage(c.ConversationID, c.ID) },
+	"listGroupMembers":    func(c call) (any, error) { return c.ListGroupMembers(c.ConversationID) },
+	"setGroupTimer": func(c call) (any, error) {
+		return nil, c.SetGroupTimer(c.ConversationID, time.Duration(c.Seconds)*time.Second)
+	},
 
 	"previewReport":    previewReport,
 	"submitReport":     func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },

@@ -72,11 +72,17 @@ func (a *API) getUnlockedMember() (*client.Client, error) {
 }
 
 // redactEvents keeps what a locked page needs: the status, and the fact that a message has arrived.
-func redactEvents(events []client.Event) (redacted []client.Event) {
+func redactEvents(member *client.Client, events []client.Event) (redacted []client.Event) {
 	for _, event := range events {
-		if event.Kind == client.EventStatus || event.Kind == client.EventMessageReceived {
+		if event.Kind == client.EventStatus || event.Kind == client.EventMessageReceived && !isMuted(member, event) {
 			redacted = append(redacted, client.Event{Kind: event.Kind, Status: event.Status})
 		}
 	}
 	return redacted
+}
+
+// isMuted is for a locked page, which cannot tell because its events name no conversation.
+func isMuted(member *client.Client, received client.Event) bool {
+	conversation, err := member.FindConversation(received.ConversationID)
+	return err == nil && conversation.IsMuted && !received.Message.MentionsMe
 }

@@ -17,7 +17,7 @@ export async function openAppealDialog() {
     appeal = await callMethod('submitAppeal', { text: values.getText('text') });
     renderPage();
   };
-  await openDialog(strings.appealTitle, (onCancel) => (appeal.can_submit
+  void openDialog(strings.appealTitle, (onCancel) => (appeal.can_submit
     ? renderForm({ submitLabel: strings.sendAppeal, onSubmit, onCancel },
       renderField(strings.appealLabel, { name: 'text', rows: 6, required: true, autofocus: true }, strings.appealHint))
     : renderAppeal(appeal)));

@@ -6,6 +6,7 @@ import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { submitDraft, updateDraft } from './drafts.js';
 import { canAttach, listPickerActions, renderFilePickers } from './file_sending.js';
+import { MentionList, acceptSuggestion } from './mentions.js';
 import { renderQuote } from './message_summary.js';
 import { openPollDialog } from './polls.js';
 import { canRecord, openRecorder } from './recorder.js';
@@ -26,6 +27,7 @@ export function renderComposer(conversationId) {
   const openAttachMenu = () => openMenu(strings.attach, () => listPickerActions(touchQuery.matches).concat(
     isGroup ? { name: 'poll', icon: 'chart', label: strings.createPoll, run: () => openPollDialog(conversationId) } : []));
   return h('form', { class: 'composer', onSubmit },
+    isGroup && h(MentionList, { groupId: conversationId }),
     renderDraftContext(conversationId),
     h('div', { class: 'composer-row' },
       isAttachable && renderIconButton('plus', strings.attach, openAttachMenu),
@@ -63,6 +65,7 @@ function renderTextInput(conversationId, onSubmit) {
   const onKeyDown = (event) => {
     if (event.isComposing) return;
     if (event.key === 'Escape') clearDraftContext(conversationId);
+    if (event.key === 'Tab' && !event.shiftKey && acceptSuggestion()) event.preventDefault();
     if (event.key === 'Enter' && !event.shiftKey && !touchQuery.matches) onSubmit(event);
   };
   return h('textarea', {

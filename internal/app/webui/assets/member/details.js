@@ -39,7 +39,9 @@ export async function openDetailsDialog(chat) {
       h('section', { class: 'stack' },
         renderNameForm(strings.nickname, { defaultValue: conversation.name },
           (name) => applyChange('setLocalName', { conversation_id, name })),
-        renderSwitch(strings.pinChat, conversation.is_pinned, (is_enabled) => applyChange('setPinned', { conversation_id, is_enabled }))),
+        renderSwitch(strings.pinChat, conversation.is_pinned, (is_enabled) => applyChange('setPinned', { conversation_id, is_enabled })),
+        renderSwitch(strings.muteChat, conversation.is_muted, (is_enabled) => applyChange('setMuted', { conversation_id, is_enabled }),
+          conversation.is_group ? strings.muteGroupHint : undefined)),
       renderDescription(conversation),
       conversation.is_admin && renderAdminSection(conversation, details.changes ?? []),
       details.members && renderMembers(conversation, details.members),
@@ -85,13 +87,14 @@ function renderContactSections({ id: conversation_id, can_send, is_verified, mem
  * @param {Conversation} group
  * @param {GroupChange[]} changes
  */
-function renderAdminSection({ id: conversation_id, display_name, is_announcement_only, pending_change_count }, changes) {
+function renderAdminSection({ id: conversation_id, display_name, is_announcement_only, pending_change_count, timer_seconds = 0 }, changes) {
   const pending = changes.find(({ kind, state }) => kind === 'set_announcement_only' && state === 'pending');
   return h('section', { class: 'stack' },
     renderNameForm(strings.groupName, { defaultValue: display_name, required: true },
       (name) => applyChange('renameGroup', { conversation_id, name })),
     renderSwitch(strings.announcementsOnly, pending ? pending.is_enabled : is_announcement_only,
       (is_enabled) => applyChange('setAnnouncementOnly', { conversation_id, is_enabled }), strings.readOnlyCauses.active),
+    renderTimerSection(timer_seconds, strings.groupTimerHint, (seconds) => applyChange('setGroupTimer', { conversation_id, seconds })),
     pending_change_count ? renderBanner('neutral', strings.applyingChanges) : null);
 }
 

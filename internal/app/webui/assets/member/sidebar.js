@@ -102,11 +102,13 @@ function renderRow(conversation, match) {
 
 /** @param {Conversation} conversation */
 function openChatMenu(conversation) {
-  const { id, is_pinned } = conversation;
+  const { id, is_pinned, is_muted } = conversation;
   const togglePinned = () => applyChange('setPinned', { conversation_id: id, is_enabled: !is_pinned });
+  const toggleMuted = () => applyChange('setMuted', { conversation_id: id, is_enabled: !is_muted });
   const openDetails = () => openConversation(id).then(() => state.chat && openDetailsDialog(state.chat));
   return openMenu(isolateText(getConversationName(conversation)), () => [
     { name: 'pin', icon: 'pin', label: is_pinned ? strings.unpinChat : strings.pinChat, run: togglePinned },
+    { name: 'mute', icon: 'mute', label: is_muted ? strings.unmuteChat : strings.muteChat, run: toggleMuted },
     { name: 'info', icon: 'info', label: strings.details, run: openDetails },
   ]);
 }

@@ -195,8 +195,7 @@ export const markVisibleRead = coalesceCalls(async () => {
   const firstTimedIndex = messages.findIndex(({ is_unread, timer_seconds }) => is_unread && timer_seconds);
   const lastReadIndex = messages.findLastIndex(({ direction, is_unread }) => direction === 'in' && !is_unread);
   // The timer of one above the loaded window is unknown.
-  const hasUnloadedLateText = !conversation.is_group && lastReadIndex >= 0 &&
-    messages.every(({ id }) => id !== conversation.first_unread_id);
+  const hasUnloadedLateText = lastReadIndex >= 0 && messages.every(({ id }) => id !== conversation.first_unread_id);
   const hasLateText = hasUnloadedLateText || (firstTimedIndex >= 0 && firstTimedIndex < Math.min(lastReadIndex, firstVisibleIndex));
   const firstUnreadIndex = messages.findIndex(({ is_unread, timer_seconds }, index) =>
     is_unread && !(hasLateText && timer_seconds && index < firstVisibleIndex));
@@ -278,8 +277,9 @@ export function openView(view) {
 export async function openConversation(id, messageId) {
   const navigation = ++navigationCount;
   const conversation = findConversation(id);
-  // During a catch-up, the first unread post is at the edge of the missing range. In a direct chat, skipping texts would start timers.
-  const firstUnreadId = conversation?.is_group && conversation.is_behind ? undefined : conversation?.first_unread_id;
+  // During a catch-up, the first unread post is at the edge of the missing range. Skipping texts would start any timers.
+  const skipsBacklog = conversation?.is_group && conversation.is_behind && !conversation.timer_seconds;
+  const firstUnreadId = skipsBacklog ? undefined : conversation?.first_unread_id;
   const targetId = messageId ?? firstUnreadId;
   const [history] = await Promise.all([
     fetchHistory(id, targetId ? [targetId] : []),
