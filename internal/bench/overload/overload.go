@@ -31,7 +31,7 @@ const (
 	messageRate = 0.1
 	// maxUtilization bounds the load before and after the overload, as a share of the peak.
 	maxUtilization = 0.6
-	maxRampCount   = 4
+	maxRampCount   = 6
 
 	// A ramp ends at maxRampFactor times the load of members who are not boosted.
 	maxRampFactor    = 3.5
@@ -45,6 +45,26 @@ const (
 
 // Runner runs a workload on the cluster under test, and returns the path of its history.
 type Runner func(*workload.Workload) (historyPath string, err error)
+
+// memberSearch bisects the member counts. A member costs several times as much as a boost's two slots, so the peak falls
+// steeply with the count, and the count that one ramp's peak suggests is too far on the other side.
+type memberSearch struct {
+	// These are 0 until a ramp has had too few or too many members.
+	tooFewCount, tooManyCount int
+}
+
+// selectNextCount follows a ramp with triedCount members, whose peak was twice the load of suggestedCount.
+func (s *memberSearch) selectNextCount(triedCount, suggestedCount int, isTooFew bool) int {
+	if isTooFew {
+		s.tooFewCount = triedCount
+	} else {
+		s.tooManyCount = triedCount
+	}
+	if s.tooFewCount == 0 || s.tooManyCount == 0 {
+		return suggestedCount
+	}
+	return (s.tooFewCount + s.tooManyCount) / 2
+}
 
 // Measure starts with memberCount members. It repeats the ramp with another count until their
 // unboosted load is about half of the peak, so that the peak and the overload have the same members.
@@ -77,6 +97,7 @@ func Measure(network *directory.Network, memberCount int, bottleneck *Bottleneck
 		return recorded, nil
 	}
 
+	var search memberSearch
 	for range maxRampCount {
 		var steps []workload.Phase
 		for step := 1.0; step <= rampStepCount; step++ {
@@ -89,8 +110,8 @@ func Measure(network *directory.Network, memberCount int, bottleneck *Bottleneck
 		result.MemberCount, result.BaseRate, result.RampRounds = memberCount, float64(memberCount)*memberRate, ramp.describeRounds(0)
 		result.PeakRate, result.PeakCPU = ramp.findPeak()
 		slotFactor := overloadFactor * result.PeakRate / result.BaseRate
-		if slotFactor > maxFactor || result.BaseRate > maxUtilization*result.PeakRate {
-			memberCount = int(result.PeakRate / 2 / memberRate)
+		if isTooFew := slotFactor > maxFactor; isTooFew || result.BaseRate > maxUtilization*result.PeakRate {
+			memberCount = search.selectNextCount(memberCount, int(result.PeakRate/2/memberRate), isTooFew)
 			continue
 		}
 		recorded, err := runPhases(buildPhase(baselineDuration, 1, 1), buildPhase(overloadDuration, slotFactor, overloadFactor), buildPhase(recoveryDuration, 1, 1))

@@ -28,6 +28,24 @@ func TestPeakExcludesAGrowingBacklog(t *testing.T) {
 	}
 }
 
+func TestMemberSearchEndsWhenMembersCostMoreThanBoosts(t *testing.T) {
+	for _, memberCount := range []int{150, 600, 1100, 2000} {
+		var search memberSearch
+		for rampCount := 1; ; rampCount++ {
+			// One core has 1.7 s of work a second for 1,000 members, and 0.2 s for 1,000 further onions.
+			baseRate := 2 * float64(min(memberCount, 588))
+			peakRate := min(baseRate+(1-0.00085*baseRate)/0.0002, maxRampFactor*baseRate)
+			share := 2 * float64(memberCount) / peakRate
+			if 0.375 <= share && share <= maxUtilization {
+				break
+			} else if rampCount == maxRampCount {
+				t.Fatalf("after %d ramps, %d members offer %.2f of the peak", rampCount, memberCount, share)
+			}
+			memberCount = search.selectNextCount(memberCount, int(peakRate/4), share < 0.375)
+		}
+	}
+}
+
 func TestCPUUsageCoversOnlyItsPeriod(t *testing.T) {
 	bottleneck := Bottleneck{samples: []cpuSample{
 		{time.Unix(1, 0), 1, 1, 0, 1},
