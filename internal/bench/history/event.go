@@ -100,6 +100,8 @@ const (
 	TypeOpen Type = "open"
 	// TypeOpenTraffic is the Size in IP bytes, both ways, of one of Member's finished opens, whose length is in Latency.
 	TypeOpenTraffic Type = "open_traffic"
+	// TypeUploadTraffic is the Size in IP bytes, both ways, of all of the slice's uploads.
+	TypeUploadTraffic Type = "upload_traffic"
 	// TypeAbsenceTraffic is the computed Size of the digests for an absence of Latency, in a production network.
 	TypeAbsenceTraffic Type = "absence_traffic"
 	// TypeTransfer is Member's transfer of the photo of Message: its Kind, and StageStarted or StageFinished in State.

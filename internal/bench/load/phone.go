@@ -39,9 +39,11 @@ func dialFromSource(ctx context.Context, address string) (net.Conn, error) {
 func (g *Generator) preparePhones() error {
 	phones := g.Plan.Workload.Phones
 	if phones.Count > 0 && wan.IsActive() {
-		g.Shared.Dial = dialFromSource
-	} else if phones.Count > 0 && phones.FreezeShare+phones.AddressChangeShare > 0 {
-		return errors.New("phones.freeze_share and phones.address_change_share require network.sites, and the run's own cluster")
+		if g.Shared.Dial = dialFromSource; phones.UsesWebSocket {
+			g.Shared.Dial = (&webSocketRelays{lifetime: g.lifetime}).dialMember
+		}
+	} else if phones.Count > 0 && (phones.FreezeShare+phones.AddressChangeShare > 0 || phones.UsesWebSocket) {
+		return errors.New("phones.freeze_share, address_change_share and websocket require network.sites, and the run's own cluster")
 	}
 	return nil
 }
@@ -53,7 +55,7 @@ func (g *Generator) selectShared(member int) *session.Shared {
 		return g.Shared
 	}
 	shared := session.NewShared()
-	shared.Dial = dialFromSource
+	shared.Dial = g.Shared.Dial
 	return shared
 }
 
@@ -165,6 +167,7 @@ func (g *Generator) recordPhoneTraffic() {
 		g.History.RecordEvent(history.Event{Type: history.TypeError, Detail: "count the phones' bytes: " + err.Error()})
 		return
 	}
+	g.History.RecordEvent(history.Event{Type: history.TypeUploadTraffic, Size: byteCounts[g.getUploadAddress()]})
 	for member, opens := range g.Plan.Opens {
 		for _, open := range opens {
 			if open.At+open.Duration < g.Plan.Workload.SumDurations() {

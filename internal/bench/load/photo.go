@@ -71,7 +71,7 @@ func (m *member) uploadPhoto(added *photo) error {
 	if err != nil {
 		return err
 	}
-	progress, err := m.getSession().UploadChunks(g.lifetime, session.Upload{Operations: operations})
+	progress, err := m.getSession().UploadChunks(g.buildUploadContext(), session.Upload{Operations: operations})
 	if preview.Operations, file.Operations = nil, nil; err == nil {
 		added.preview, added.file, added.messageRound = *preview, *file, progress.LastRound+1
 	}

@@ -23,6 +23,8 @@ type PhoneData struct {
 	// AbsenceMegabytes: the digests of the rest of those days, computed for the phones' absences in a production network.
 	MonthlyMegabytes float64 `json:"monthly_mb"`
 	AbsenceMegabytes float64 `json:"absence_mb"`
+	// UploadMegabytes is 30 days of workload.UploadsPerDay, each of the run's mean size. MonthlyMegabytes includes it. It is 0 without photos.
+	UploadMegabytes float64 `json:"upload_mb"`
 }
 
 // open is one use of a phone's app.
@@ -118,7 +120,10 @@ func (t *totals) computePhoneData() *PhoneData {
 		absentSeconds := daysPerMonth * (24*time.Hour - workload.OpenTimePerDay).Seconds()
 		data.AbsenceMegabytes = absentSeconds * float64(t.absenceSize) / t.absenceDuration.Seconds() / bytesPerMegabyte
 	}
+	if uploadCount := t.Transfers[history.TransferUpload+"/"+history.StageStarted]; uploadCount > 0 {
+		data.UploadMegabytes = daysPerMonth * workload.UploadsPerDay * float64(t.uploadSize) / float64(uploadCount) / bytesPerMegabyte
+	}
 	dailyBytes := workload.OpensPerDay*bytesPerOpen + workload.OpenTimePerDay.Seconds()*bytesPerSecond
-	data.MonthlyMegabytes = daysPerMonth*dailyBytes/bytesPerMegabyte + data.AbsenceMegabytes
+	data.MonthlyMegabytes = daysPerMonth*dailyBytes/bytesPerMegabyte + data.AbsenceMegabytes + data.UploadMegabytes
 	return data
 }

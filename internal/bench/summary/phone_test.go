@@ -60,3 +60,12 @@ func TestMonthlyDataCountsOpensTimeAndAbsences(t *testing.T) {
 		t.Errorf("monthly_mb is %v, expected %v", summary.MonthlyMegabytes, expected)
 	}
 }
+
+func TestMonthlyDataCountsUploadsOfTheRunsMeanSize(t *testing.T) {
+	upload := history.Event{Type: history.TypeTransfer, Kind: history.TransferUpload, State: history.StageStarted}
+	summary := summarizePhone(t, upload, upload, history.Event{Type: history.TypeUploadTraffic, Size: 400_000},
+		history.Event{Type: history.TypeOpenTraffic, Latency: time.Second}, history.Event{Type: history.TypeOpenTraffic, Latency: time.Minute})
+	if expected := 30 * 6.4 * 0.2; math.Abs(summary.MonthlyMegabytes-expected) > 1e-6 {
+		t.Errorf("monthly_mb is %v, expected %v", summary.MonthlyMegabytes, expected)
+	}
+}

@@ -113,6 +113,8 @@ func (s *sliceState) AddEvent(event history.Event) {
 		s.addTransfer(event)
 	case history.TypeOpenTraffic:
 		s.openTraffic = append(s.openTraffic, event)
+	case history.TypeUploadTraffic:
+		s.uploadSize += event.Size
 	case history.TypeAbsenceTraffic:
 		s.absenceSize, s.absenceDuration = s.absenceSize+event.Size, s.absenceDuration+event.Latency
 	case history.TypeTraffic:

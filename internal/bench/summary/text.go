@@ -42,8 +42,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 		printRow("phones\t%.1f opens/s", s.OpensPerSecond)
 	}
 	if data := s.PhoneData; data != nil {
-		printRow("monthly_mb\t%.0f: %.0f kB an open and %.1f MB an hour in %d opens, and %.0f MB extrapolated for absences",
-			data.MonthlyMegabytes, data.KilobytesPerOpen, data.MegabytesPerHour, data.OpenCount, data.AbsenceMegabytes)
+		printRow("monthly_mb\t%.0f: %.0f kB an open and %.1f MB an hour in %d opens, %.0f MB of uploads, and %.0f MB extrapolated for absences",
+			data.MonthlyMegabytes, data.KilobytesPerOpen, data.MegabytesPerHour, data.OpenCount, data.UploadMegabytes, data.AbsenceMegabytes)
 	}
 
 	printRow("\nLATENCY\tCOUNT\tP50 MS\tP95 MS\tP99 MS\tMAX MS")

@@ -37,6 +37,7 @@ type totals struct {
 	trafficBytes    map[string]uint64
 	openTraffic     []history.Event
 	absenceSize     uint64
+	uploadSize      uint64
 	absenceDuration time.Duration
 }
 

@@ -14,6 +14,8 @@ const (
 	// OpensPerDay and OpenTimePerDay describe the mean member, whose month the summary computes.
 	OpensPerDay    = 22
 	OpenTimePerDay = 40 * time.Minute
+	// UploadsPerDay are 2 cover uploads, and a photo in 8% of the 55 sends that make 150 deliveries.
+	UploadsPerDay = 6.4
 
 	// minOpenDuration is the shortest open, and how long both members stay after a message between open phones.
 	minOpenDuration = 10 * time.Second
@@ -61,6 +63,8 @@ type Phones struct {
 	FreezeShare float64 `toml:"freeze_share"`
 	// In AddressChangeShare of the opens, the phone loses its address, and must notice that and connect from another.
 	AddressChangeShare float64 `toml:"address_change_share"`
+	// UsesWebSocket gives the phones' emulated links the WebSocket and the outer TLS of the web app.
+	UsesWebSocket bool `toml:"websocket"`
 	// LongAbsenceCount of the phones open once, after LongAbsence, to LongBacklog messages, and stay.
 	LongAbsenceCount int      `toml:"long_absence_count"`
 	LongAbsence      Duration `toml:"long_absence"`
