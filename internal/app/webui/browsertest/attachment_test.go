@@ -125,6 +125,7 @@ func TestAttachments(t *testing.T) {
 	if forwarded := waitForAttachment(t, tenant, groupID, client.AttachmentPhoto); forwarded.Sender != steward.GetProfile().Member {
 		t.Errorf("the forwarded photo is from %s, expected the steward", forwarded.Sender)
 	}
+	page.checkPhotoQualities(tenant, groupID)
 	page.checkOtherFiles(tenant, chatID)
 	page.checkVoiceNote(tenant, chatID)
 	page.checkPhoneScreen("attachments")
@@ -164,6 +165,29 @@ func (b *tab) checkPhotoSizes() {
 	if sides := evaluateScript[[]int](b, "decodedSides"); !slices.Equal(sides, []int{1}) {
 		b.t.Errorf("the page decoded GIFs with the sides %v, expected only 1", sides)
 	}
+}
+
+// checkPhotoQualities starts and ends in the chat with Tenant.
+func (b *tab) checkPhotoQualities(recipient *client.Client, groupID string) {
+	b.clickControls("Back")
+	b.openChat("Building 4")
+	source := encodeCameraPhoto(1600, 1200)
+	for quality, isExpected := range map[string]func(*client.Attachment) bool{
+		"detailed": func(sent *client.Attachment) bool {
+			return sent.Kind == client.AttachmentPhoto && sent.Size > client.TargetPhotoSize && sent.Size <= client.DetailedPhotoSize
+		},
+		"original": func(sent *client.Attachment) bool {
+			return sent.Kind == client.AttachmentFile && sent.Size == len(source)
+		},
+	} {
+		b.chooseFile("image", "notice.jpg", source)
+		b.selectOption("Quality", quality)
+		b.waitUntil("hasText('dialog', 'sent unchanged') === %t", quality == "original")
+		b.submitDialog("Send")
+		waitForMessage(b.t, recipient, groupID, func(message client.Message) bool { return isExpected(message.Attachment) })
+	}
+	b.clickControls("Back")
+	b.openChat("Tenant")
 }
 
 func (b *tab) checkReceivedPhoto(expected []byte) {

@@ -4,7 +4,10 @@ import { postJSON } from '../shared/rpc.js';
 
 /** @typedef {{language: string, theme: string, is_muted: boolean, needs_backup?: boolean, lock_seconds?: number}} Preferences */
 /** @typedef {{phase: 'new' | 'moved' | 'locked' | 'screen_locked' | 'open', home: string, preferences: Preferences}} Session */
-/** @typedef {'text' | 'display_name' | 'group_name' | 'contact_request' | 'poll' | 'edit' | 'deletion' | 'reaction' | 'vote'} MessageKind */
+/**
+ * @typedef {'text' | 'display_name' | 'group_name' | 'contact_request' | 'group_description' | 'poll' | 'edit' | 'deletion' |
+ *   'reaction' | 'vote' | 'pinned_text'} MessageKind
+ */
 /** @typedef {'threat' | 'harassment' | 'spam' | 'other'} Category */
 /**
  * @typedef {{
@@ -87,7 +90,8 @@ import { postJSON } from '../shared/rpc.js';
  *   'removal_delayed' | 'group_without_admin' | 'group_unconfirmed'} GroupNoticeKind */
 /**
  * @typedef {{
- *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'set_timer' | 'rename' | 'leave' | 'set_description' | 'pin' | 'set_link', is_enabled?: boolean,
+ *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'set_timer' | 'rename' | 'leave' | 'set_description' | 'pin' |
+ *     'set_link', is_enabled?: boolean,
  *   state: 'pending' | 'applied' | 'failed',
  *   cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'withdrawn' | 'too_many_pins' | 'too_many_links',
  * }} GroupChange

@@ -1,6 +1,6 @@
 // Choosing files, and the dialog that shows them before they are sent.
 
-import { InputError, openFormDialog, renderBanner, renderField, renderIconButton, renderSwitch } from '../shared/controls.js';
+import { InputError, openFormDialog, renderBanner, renderField, renderIconButton, renderSelect } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatSize } from '../shared/locale.js';
 import { renderPage, showToast } from '../shared/page.js';
@@ -83,10 +83,10 @@ async function openFilesDialog(conversationId, files) {
   if (files.length > maxFileCount) return showToast(strings.tooManyFiles(maxFileCount), 'toast danger');
   /** @type {ChosenFile[]} Those that are not yet sent. */
   let chosen = files.map((file) => ({ file, isPrepared: false }));
-  let sendsOriginals = false;
-  const preparation = prepareFiles(chosen);
+  let quality = 'standard', preparation = prepareFiles(chosen, false);
   /** @type {(item: ChosenFile) => PreparedFile} A camera's file name has the time, so a photo has none. */
-  const getPrepared = ({ file, photo }) => (photo && !sendsOriginals ? { name: '', ...photo } : { name: file.name, data: file });
+  const getPrepared = ({ file, photo }) =>
+    (photo && quality !== 'original' ? { name: '', ...photo } : { name: file.name, data: file });
   const removeFile = (/** @type {ChosenFile} */ item) => {
     chosen = chosen.filter((other) => other !== item);
     renderPage();
@@ -104,8 +104,9 @@ async function openFilesDialog(conversationId, files) {
     }
     return true;
   };
-  const setOriginals = (/** @type {boolean} */ isEnabled) => {
-    sendsOriginals = isEnabled;
+  const setQuality = (/** @type {string} */ value) => {
+    quality = value;
+    if (value !== 'original') preparation = preparation.then(() => prepareFiles(chosen, value === 'detailed'));
     renderPage();
   };
   const isSent = await openFormDialog(strings.sendFiles, { submitLabel: strings.send, onSubmit }, () => [
@@ -115,15 +116,19 @@ async function openFilesDialog(conversationId, files) {
     chosen.some((item) => item.isPrepared && !getPrepared(item).preview) ? renderBanner('warning', strings.metadataWarning)
       : chosen.some(({ photo }) => photo) && h('small', {}, strings.metadataRemoved),
     renderField(strings.caption, { name: 'caption', rows: 1, class: 'growing' }),
-    chosen.some(({ photo }) => photo) && renderSwitch(strings.sendOriginals, sendsOriginals, setOriginals),
+    chosen.some(({ photo }) => photo) && renderSelect(strings.photoQuality, quality, Object.entries(strings.photoQualities), setQuality),
   ]);
   if (isSent) await showSentMessage(conversationId);
 }
 
-/** @param {ChosenFile[]} chosen It decodes one at a time, to bound the memory. */
-async function prepareFiles(chosen) {
+/**
+ * Decodes one file at a time, to bound the memory.
+ * @param {ChosenFile[]} chosen
+ * @param {boolean} isDetailed
+ */
+async function prepareFiles(chosen, isDetailed) {
   for (const item of chosen) {
-    Object.assign(item, { photo: await preparePhoto(item.file), isPrepared: true });
+    Object.assign(item, { photo: await preparePhoto(item.file, isDetailed), isPrepared: true });
     renderPage();
   }
 }

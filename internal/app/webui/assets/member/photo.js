@@ -5,6 +5,8 @@
 
 /** The size is client.TargetPhotoSize. The others keep small print legible: see journal/page-attachments.md. */
 const photoLimits = { maxSize: 104_448, maxSidePixels: 1800, qualities: [0.25, 0.35, 0.5, 0.7, 0.85] };
+/** The size is client.DetailedPhotoSize. */
+const detailedLimits = { ...photoLimits, maxSize: 168_960 };
 /** The size is client.TargetPreviewSize. */
 const previewLimits = { maxSize: 9216, maxSidePixels: 400, qualities: [0.35, 0.5, 0.7] };
 /** A decoded picture takes 4 bytes for each pixel. A phone's camera makes up to 108 million by default. */
@@ -14,12 +16,14 @@ export const placeholderSidePixels = 4;
 /**
  * Returns undefined if file is no picture that this browser decodes, or has too many pixels.
  * @param {Blob} file
+ * @param {boolean} isDetailed
  * @returns {Promise<Photo | undefined>}
  */
-export async function preparePhoto(file) {
+export async function preparePhoto(file, isDetailed = false) {
   const canvas = await decodePicture(file);
   if (!canvas) return undefined;
-  const data = await encodeRendition(canvas, photoLimits), preview = await encodeRendition(canvas, previewLimits);
+  const data = await encodeRendition(canvas, isDetailed ? detailedLimits : photoLimits);
+  const preview = await encodeRendition(canvas, previewLimits);
   const side = placeholderSidePixels;
   const pixels = getContext(scaleCanvas(canvas, side, side)).getImageData(0, 0, side, side).data;
   return { data, preview, placeholder: btoa(String.fromCharCode(...pixels.filter((_, index) => index % 4 < 3))) };

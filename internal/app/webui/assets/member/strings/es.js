@@ -369,7 +369,8 @@ export const spanish = {
   emptyFile: 'Ese archivo está vacío.',
   metadataRemoved: 'Hush reduce la foto y le quita la ubicación, la fecha y la cámara.',
   metadataWarning: 'El archivo se envía sin cambios. Puede contener datos ocultos, como su autor, su ubicación o versiones anteriores.',
-  sendOriginals: 'Enviar el original, como archivo',
+  photoQuality: 'Calidad',
+  photoQualities: { standard: 'Normal', detailed: 'Letra pequeña: tarda más en llegar', original: 'El original, como archivo' },
   recordVoice: 'Grabar una nota de voz',
   recording: (elapsed, limit) => `Grabando: ${elapsed} de ${limit}`,
   stopRecording: 'Detener',
@@ -513,6 +514,8 @@ export const spanish = {
     deletion: 'Eliminación',
     reaction: 'Reacción',
     vote: 'Voto',
+    group_description: 'Descripción del grupo',
+    pinned_text: 'Mensaje fijado',
     contact_request: 'Solicitud',
   },
   category: 'Motivo',
@@ -525,7 +528,7 @@ export const spanish = {
   alsoBlock: 'Bloquear también al remitente',
   attachment: 'Adjunto',
   copyHint: 'El moderador también recibe una copia de lo que este dispositivo tenga del archivo. Hush la sube sin que se note, ' +
-    'normalmente en un día de uso.',
+    'lo que puede tardar días.',
   copyStates: {
     missing: 'Este dispositivo no tiene el archivo, así que el moderador no recibe una copia.',
     waiting: 'Tu copia del archivo espera una subida que nadie pueda notar.',
