@@ -208,6 +208,8 @@ func (w *modelWorld) applyAction(action modelAction) {
 			o.hasRestricted = true
 		}
 
+	case "poll", "edit", "deleteForEveryone", "react", "vote", "setGroupTimer", "toggleMute", "markRead":
+		w.applyModificationAction(action, actor, chatID)
 	case "describe":
 		w.describeGroup(actor, action.parameter)
 	case "joinShared":

@@ -89,14 +89,15 @@ type modelBlock struct {
 
 type modelOracle struct {
 	// hasBlocked holds the pairs whose first member has blocked the second, and so may have ignored a request to resend.
-	hasBlocked map[modelPair]bool
-	blocks     map[modelPair]*modelBlock
-	network    *simulation
-	chatIDs    map[modelPair]string
-	groupID    string
-	messages   []*modelMessage
-	runNumbers map[*member]int
-	writes     []modelWrite
+	hasBlocked    map[modelPair]bool
+	blocks        map[modelPair]*modelBlock
+	network       *simulation
+	chatIDs       map[modelPair]string
+	groupID       string
+	messages      []*modelMessage
+	runNumbers    map[*member]int
+	writes        []modelWrite
+	modifications modelModifications
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
 	// hasChanged all who ever had one, and hasEnded all who ever had a removal or a departure.
 	isChanging, hasChanged, hasEnded map[*member]bool
@@ -118,6 +119,9 @@ func newModelOracle(network *simulation) *modelOracle {
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
 		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, mayBeAhead: map[*member]bool{}, mayLackLead: map[*member]bool{},
 		hasEnded: map[*member]bool{},
+		modifications: modelModifications{
+			map[string][]*modelModification{}, map[string]string{}, map[*member]bool{}, map[modelPair]bool{},
+		},
 	}
 }
 
@@ -256,7 +260,7 @@ func (o *modelOracle) recordMembershipChange(m *member) {
 // recordBlock follows m's choice to block or unblock other.
 func (o *modelOracle) recordBlock(m, other *member, isBlocked bool) {
 	pair := modelPair{m, other}
-	o.hasBlocked[pair] = true
+	o.hasBlocked[pair], o.modifications.hasEverBlocked[pair] = true, true
 	o.blocks[pair] = &modelBlock{isBlocked: isBlocked, previous: o.blocks[pair]}
 }
 
@@ -292,7 +296,7 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMes
 		delete(o.removals, pair)
 	}
 	for _, message := range o.messages {
-		history, _ := m.ListMessages(message.conversationID, Page{}) // The profile may lack the conversation.
+		history := o.listOriginals(m, message.conversationID)
 		isInHistory := slices.ContainsFunc(history, func(shown Message) bool { return shown.Text == message.text })
 		delivery := message.deliveries[m]
 		if message.isExposed = true; delivery == nil {
@@ -352,6 +356,7 @@ func (o *modelOracle) observeMembers() {
 		m.events = nil
 		for _, event := range events {
 			if event.Message != nil {
+				event.Message = new(o.restoreOriginalText(*event.Message))
 				o.observeMessage(m, event)
 			}
 		}
@@ -373,7 +378,7 @@ func (o *modelOracle) observeMessage(m *member, event Event) {
 	switch {
 	case event.Message.Sender != message.author.GetProfile().Member || event.Message.ConversationID != message.conversationID:
 		reportModelViolation("wrong_author", "%s sees %s with another author or conversation", getModelName(m), message.label)
-	case event.Kind == EventAttachment:
+	case event.Kind == EventAttachment, event.Kind == EventMessageChanged:
 	case delivery == nil:
 		message.state, message.round, message.tag, message.isMissingAtAuthor = event.Message.State, event.Message.Round, event.Message.Tag, false
 		message.id, message.isAtAuthor = event.Message.ID, true // A resealed text has another ID.
@@ -514,6 +519,7 @@ func (o *modelOracle) checkSettledMembers() {
 		o.checkPins()
 		o.checkSharedLinks()
 		o.checkTimers()
+		o.checkModifications()
 		clear(o.isChanging)
 	}
 }
@@ -599,7 +605,7 @@ func (o *modelOracle) checkHistories(m *member) {
 			continue
 		}
 		if histories[message.conversationID] == nil {
-			histories[message.conversationID], _ = m.ListMessages(message.conversationID, Page{}) // A missing conversation is reported below.
+			histories[message.conversationID] = o.listOriginals(m, message.conversationID) // A missing conversation is reported below.
 		}
 		history, key := histories[message.conversationID], authorKey{message.conversationID, message.author}
 		isMatch := func(shown Message) bool { return shown.Text == message.text }
