@@ -164,7 +164,7 @@ func TestAbsentMemberCountsTheVotesOfEachVersionAndNoneAfterARemoval(t *testing.
 		s.runRounds(offset)
 		racing, err := bob.Vote(poll.ID, 2)
 		s.runUntilIdle()
-		isInTime := err == nil && bob.getState(racing) == MessageDelivered && bob.getMessage(racing).Round <= alice.getGroup(id).VersionRound
+		isInTime := err == nil && bob.getState(racing) == MessageDelivered
 		outcomes[isInTime] = true
 		s.returnOnLowData(carol, time.Hour, 1)
 		carol.castVote(poll, 2)
@@ -199,4 +199,17 @@ func TestLargestResponseHasOneRecord(t *testing.T) {
 	bob.sendReaction(poll, "👩🏽‍❤️‍💋‍👨🏿")
 	expectEqual(t, "the response has a name", bob.outbox.Entries[0].Name, bob.GetProfile().Name)
 	expectEqual(t, "record count", len(bob.outbox.Entries[0].Fragments), 1)
+}
+
+func TestVoteThatIsStoredAfterItsAuthorsRemovalFails(t *testing.T) {
+	s, alice, bob, carol, poll := newPollGroup(t)
+	testutil.PanicOnError(alice.RemoveGroupMember(poll.ConversationID, bob.GetProfile().Member))
+	bob.isOffline = true
+	s.runRounds(6)
+	vote := bob.castVote(poll, 1)
+	bob.isOffline = false
+	s.runUntilIdle()
+	expectEqual(t, "state", bob.getState(vote), MessageFailed)
+	s.expectTotals(poll, "Yes=0 No=0", alice, carol)
+	s.expectTotals(poll, "Yes=0 No=0 incomplete", bob)
 }

@@ -179,7 +179,9 @@ func (d *PostDeadline) ExcludesEntry(entry *OutboxEntry) bool {
 	if d.Round != 0 {
 		return entry.GetCompletionRound() > d.Round
 	}
-	return slices.ContainsFunc(entry.Fragments, func(fragment *OutboxFragment) bool { return fragment.Mailbox.Key == d.Key })
+	return slices.ContainsFunc(entry.Fragments, func(fragment *OutboxFragment) bool {
+		return fragment.Mailbox.Key == d.Key || fragment.Mailbox.Key == DeriveResponseKey(d.Key)
+	})
 }
 
 func BuildHeldKey(entry *OutboxEntry) []byte {

@@ -33,3 +33,8 @@ func (p *Profile) CheckCanSendMessage(conversation *Conversation, message *Messa
 	}
 	return p.CheckCanSend(conversation)
 }
+
+// IsGroupTextOrResponse reports whether e is delivered only once no earlier change can have removed its author.
+func (e *OutboxEntry) IsGroupTextOrResponse() bool {
+	return e.IsGroupText() || e.Route.Kind == RouteResponse
+}

@@ -114,7 +114,8 @@ func (c *Changes) EnforceRole(conversation *schema.Conversation, deadline schema
 		c.intents.AddIntent(conversation, schema.Intent{Kind: schema.IntentLeave})
 	}
 	if g.State != nil && g.State.FindRole(self) < group.RolePoster {
-		c.outbox.AbandonTexts(c.outcomes.SetMatchingDeadlines(conversation, deadline, (*schema.OutboxEntry).IsAttempted), schema.MessageFailed)
+		isAttemptedText := func(entry *schema.OutboxEntry) bool { return entry.IsGroupText() && entry.IsAttempted() }
+		c.outbox.AbandonTexts(c.outcomes.SetMatchingDeadlines(conversation, deadline, isAttemptedText), schema.MessageFailed)
 		c.retransmitter.InvalidateRenewals(conversation, g.VersionRound)
 	}
 	c.intents.ReconcileGroup(conversation)

@@ -131,10 +131,10 @@ func (o *Outcomes) FailUnwrittenIntents(conversation *schema.Conversation) {
 	})
 }
 
-// SettlePosts finishes the stored texts for which the channel has shown whether a change preceded them.
+// SettlePosts finishes the stored texts and responses for which the channel has shown whether a change preceded them.
 func (o *Outcomes) SettlePosts(conversation *schema.Conversation) {
-	for _, entry := range o.outbox.ListEntries(conversation, schema.RoutePost) {
-		if entry.IsRemoved || !entry.IsGroupText() || !entry.IsStored() {
+	for _, entry := range o.outbox.ListEntries(conversation) {
+		if entry.IsRemoved || !entry.IsGroupTextOrResponse() || !entry.IsStored() {
 			continue
 		}
 		switch deadline, state := entry.Deadline, conversation.Group.State; {
@@ -142,6 +142,8 @@ func (o *Outcomes) SettlePosts(conversation *schema.Conversation) {
 			entry.WasHeld = entry.WasHeld || o.mayIgnoreDeadline(conversation.Group, *deadline)
 			o.outbox.FinishEntry(entry, schema.MessageFailed)
 		case deadline == nil && state != nil && o.groupOrder.MayLackChange(conversation, entry.GetCompletionRound()-1):
+		case entry.Route.Kind == schema.RouteResponse: // A new member lacks its target.
+			o.outbox.FinishEntry(entry, schema.MessageDelivered)
 		case o.lacksRequiredRole(conversation, entry):
 			o.outbox.FinishEntry(entry, schema.MessageFailed)
 		default:
@@ -152,17 +154,18 @@ func (o *Outcomes) SettlePosts(conversation *schema.Conversation) {
 	}
 }
 
-// SetPostDeadline gives deadline to all unfinished texts.
+// SetPostDeadline gives deadline to all unfinished texts and responses.
 func (o *Outcomes) SetPostDeadline(conversation *schema.Conversation, deadline schema.PostDeadline) {
 	o.SetMatchingDeadlines(conversation, deadline, func(*schema.OutboxEntry) bool { return true })
 }
 
-// SetMatchingDeadlines gives deadline to the unfinished texts that match, and returns their entries, which the caller must abandon.
+// SetMatchingDeadlines gives deadline to the unfinished texts and responses that match,
+// and returns their entries, which the caller must abandon.
 func (o *Outcomes) SetMatchingDeadlines(
 	conversation *schema.Conversation, deadline schema.PostDeadline, isMatch func(*schema.OutboxEntry) bool,
 ) (entries []*schema.OutboxEntry) {
-	for _, entry := range o.outbox.ListEntries(conversation, schema.RoutePost) {
-		if entry.IsGroupText() && entry.Deadline == nil && isMatch(entry) {
+	for _, entry := range o.outbox.ListEntries(conversation) {
+		if entry.IsGroupTextOrResponse() && entry.Deadline == nil && isMatch(entry) {
 			entry.Deadline, entries = &deadline, append(entries, entry)
 			entry.WasHeld = entry.WasHeld || entry.IsAttempted() && o.mayIgnoreDeadline(conversation.Group, deadline)
 			o.DB.SaveRecord(entry)

@@ -128,7 +128,7 @@ func (re *Retransmitter) HoldPost(sent schema.SentEnvelope) {
 // RetransmitPostsAfter follows the news that a change of changeRound had superseded the version on which this member has posted since.
 func (re *Retransmitter) RetransmitPostsAfter(conversation *schema.Conversation, changeRound uint64) {
 	posts := re.ListPostsAfter(conversation, changeRound)
-	for _, entry := range re.outbox.ListEntries(conversation, schema.RoutePost) {
+	for _, entry := range re.outbox.ListEntries(conversation, schema.RoutePost, schema.RouteResponse) {
 		re.outbox.ExtendLostRounds(entry, schema.RoundRange{
 			FirstRound: changeRound + 1, LastRound: max(re.Clock.FilledRound, re.Clock.GetCurrentRound()),
 		})

@@ -48,8 +48,8 @@ func (o *Outbox) NewFinalStatement(conversation *schema.Conversation, forkKey ch
 // MarkAttemptedPostsHeld sets WasHeld for the texts that a restored profile may have stored after its departure.
 // Readers show those until an admin's change has removed it.
 func (o *Outbox) MarkAttemptedPostsHeld(conversation *schema.Conversation) {
-	for _, entry := range o.ListEntries(conversation, schema.RoutePost) {
-		if entry.IsGroupText() && entry.IsAttempted() {
+	for _, entry := range o.ListEntries(conversation) {
+		if entry.IsGroupTextOrResponse() && entry.IsAttempted() {
 			entry.WasHeld = true
 			o.DB.SaveRecord(entry)
 		}

@@ -60,5 +60,5 @@ func (s *readScheduler) needsReadForPost(r *readers.Reader, round uint64) bool {
 	conversation := s.conversations.ByID[r.OwnerID]
 	return conversation.Group.State.GetChangeKey() == r.Key &&
 		(!s.groupOrder.IsVersionRecent(conversation, round) ||
-			slices.ContainsFunc(s.outbox.ListEntries(conversation, schema.RoutePost), (*schema.OutboxEntry).IsStored))
+			slices.ContainsFunc(s.outbox.ListEntries(conversation, schema.RoutePost, schema.RouteResponse), (*schema.OutboxEntry).IsStored))
 }

@@ -300,7 +300,7 @@ func (s *WriteScheduler) acknowledgeFragment(entry *schema.OutboxEntry, fragment
 		if entry.AbandonedState != "" {
 			s.outbox.FinishEntry(entry, entry.AbandonedState)
 		}
-	case entry.IsGroupText():
+	case entry.IsGroupTextOrResponse():
 		s.outcomes.SettlePosts(s.conversations.ByID[entry.ConversationID])
 	default:
 		s.outbox.FinishEntry(entry, schema.MessageDelivered)
