@@ -63,13 +63,35 @@ func TestOnlyTheLowerClassYields(t *testing.T) {
 			busy, yielding *Engine
 			expected       time.Duration
 		}{{write, read, taskDuration}, {read, write, 0}, {read, read, 0}} {
-			time.AfterFunc(taskDuration, test.busy.forward.beginTask(time.Second))
+			time.AfterFunc(taskDuration, test.busy.forwardCores.beginTask(time.Second))
 			start := time.Now()
-			if test.yielding.yieldToHigherClasses(t.Context()); time.Since(start) != test.expected {
+			if test.yielding.yieldCores(t.Context()); time.Since(start) != test.expected {
 				t.Errorf("%v waited %v for %v, expected %v", test.yielding.class, time.Since(start), test.busy.class, test.expected)
 			}
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestReadsYieldLinksOnlyWhileAWriteTaskUsesThem(t *testing.T) {
+	write, read, _ := newLocalEngines(t)
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 20 * time.Millisecond
+		expectWait := func(description string, expected time.Duration, yield func()) {
+			start := time.Now()
+			if yield(); time.Since(start) != expected {
+				t.Errorf("%s waited %v, expected %v", description, time.Since(start), expected)
+			}
+		}
+		shuffle := newExecution()
+		shuffle.stage = Shuffle
+		time.AfterFunc(duration, write.beginTransfer(context.WithValue(t.Context(), executionKey{}, shuffle)))
+		expectWait("a chunk's computation", 0, func() { read.yieldCores(t.Context()) })
+		expectWait("a forward chunk", 0, func() { read.yieldLinks(t.Context(), Peel) })
+		expectWait("a page during the transfer", duration, func() { read.yieldLinks(t.Context(), Wrap) })
+		expectWait("a page while the shuffle awaits a late part", 0, func() { read.yieldLinks(t.Context(), Wrap) })
+		write.reserveLinks(int64(duration / sendTimePerElement))
+		expectWait("a page while the output is sent", duration, func() { read.yieldLinks(t.Context(), Wrap) })
 	})
 }
 

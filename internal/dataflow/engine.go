@@ -46,8 +46,8 @@ type Engine struct {
 	taskLatency  *prometheus.HistogramVec
 	hedgeCount   prometheus.Counter
 	// nextSlowHedgeRound is the first round in which an overdue task may be copied.
-	nextSlowHedgeRound atomic.Uint64
-	forward            forwardActivity
+	nextSlowHedgeRound         atomic.Uint64
+	forwardLinks, forwardCores forwardActivity
 	// steps is shared by the engines of all classes.
 	steps *steptrace.Recorder
 
@@ -218,15 +218,14 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 	started.stage, started.deadline, started.usualElementCount = task.Stage, round.deadline, e.usualElementCounts[task.Stage].Value
 	round.executions[task] = started
 	round.runningCount++
-	if isForwardStage(task.Stage) {
-		e.workers.Go(func() { e.trackForwardTask(started) })
-	}
 	e.workers.Go(func() {
 		defer close(started.done)
 		ctx := transport.WithIsolationHandler(context.WithValue(round.ctx, executionKey{}, started), started.markIsolated)
 		ctx, endStep := e.StartStep(ctx, plan.Round, FormatStage(task.Stage), task.Partition)
 		started.output, started.err = handler(ctx, plan, task.Partition)
-		endStep(started.err)
+		if endStep(started.err); isForwardStage(task.Stage) {
+			e.reserveLinks(started.elementCount.Load())
+		}
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		round.runningCount--

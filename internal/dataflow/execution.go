@@ -25,8 +25,6 @@ type execution struct {
 	markIsolated func()
 	// elementCount is the total size of the inputs that have begun to arrive.
 	elementCount atomic.Int64
-	// hasInput is closed once elementCount is positive.
-	hasInput chan struct{}
 	// usualElementCount is the stage's entry of Engine.usualElementCounts when the task started.
 	usualElementCount float64
 
@@ -39,7 +37,7 @@ type execution struct {
 type executionKey struct{}
 
 func newExecution() *execution {
-	e := &execution{done: make(chan struct{}), isolated: make(chan struct{}), hasInput: make(chan struct{}), lastInputTime: time.Now()}
+	e := &execution{done: make(chan struct{}), isolated: make(chan struct{}), lastInputTime: time.Now()}
 	e.markIsolated = sync.OnceFunc(func() { close(e.isolated) })
 	return e
 }
@@ -69,8 +67,8 @@ func ReportIsolation(ctx context.Context) {
 // addInputElements adds count to the input size of the task running under ctx, if any.
 func addInputElements(ctx context.Context, count uint32) {
 	steptrace.AddInput(ctx, int(count), 0)
-	if e, isTask := ctx.Value(executionKey{}).(*execution); isTask && count > 0 && e.elementCount.Add(int64(count)) == int64(count) {
-		close(e.hasInput)
+	if e, isTask := ctx.Value(executionKey{}).(*execution); isTask {
+		e.elementCount.Add(int64(count))
 	}
 }
 

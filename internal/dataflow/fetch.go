@@ -74,7 +74,7 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 		}
 		endInputWait := StartInputWait(ctx)
 		defer endInputWait()
-		startTransfer := sync.OnceValue(func() func() { return steptrace.StartActivity(ctx, steptrace.Transfer) })
+		startTransfer := sync.OnceValue(func() func() { return e.beginTransfer(ctx) })
 		target := &download{sink: getSink(index), maxElementCount: maxElementCount, reportSize: func(elementCount uint32) {
 			addInputElements(ctx, elementCount)
 			startTransfer()
@@ -170,7 +170,7 @@ func (e *Engine) fetchLocal(ctx context.Context, request *hushpb.FetchRequest, r
 	}
 	chunkErrors := make([]error, CountChunks(part.countElements()))
 	parallel.RunTasks(len(chunkErrors), func(index int) {
-		e.yieldToHigherClasses(ctx)
+		e.yieldCores(ctx)
 		next, err := part.getChunk(index, target.sink.allocateFrame)
 		if err == nil {
 			err = target.acceptChunk(index, next)

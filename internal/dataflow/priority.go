@@ -8,16 +8,18 @@ import (
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/steptrace"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
-// A round's replies cross a later round's forward pass at some hop, where the two share links and cores.
-// Deliveries wait only for the forward pass, so the node sends those replies after it.
-// For the same reason, a class computes and sends no chunk during the forward pass of a class with higher priority.
+// A round's replies cross a later round's forward pass at some hop, and the classes' rounds cross one another. They share links and
+// cores, on which the forward pass of the class with higher priority goes first. It holds neither while it waits for a late input,
+// because a phone's delivery waits for the other passes too. journal/where-time-goes.md has the measurements.
 
 // sendTimePerElement estimates how long a finished task's output stays in socket buffers, at about 1 Gbit/s.
 const sendTimePerElement = 10 * time.Microsecond
 
-// forwardActivity counts the forward tasks that are receiving, computing or sending on this node.
+// forwardActivity counts the uses of one resource of this node by forward tasks.
 type forwardActivity struct {
 	taskCount atomic.Int32
 	ended     notify.Signal
@@ -44,25 +46,44 @@ func (a *forwardActivity) waitUntilIdle(ctx context.Context, timeout time.Durati
 	_ = a.ended.WaitUntil(ctx, func() bool { return a.taskCount.Load() == 0 }) // An error is the timeout.
 }
 
-// getMaxReplyDelay bounds each wait of a reply for the forward pass.
+// getMaxReplyDelay bounds each wait for a forward pass, so a class slows down but never starves.
 func (e *Engine) getMaxReplyDelay() time.Duration { return e.store.Network.RoundInterval / 3 }
 
-// yieldToHigherClasses precedes the work on each chunk. Its wait is bounded, so a class slows down but never starves.
-func (e *Engine) yieldToHigherClasses(ctx context.Context) {
+// yieldCores precedes the computation of each chunk.
+func (e *Engine) yieldCores(ctx context.Context) {
 	for _, higher := range e.engines[:e.class] {
 		endYield := steptrace.StartActivity(ctx, steptrace.Yield)
-		higher.forward.waitUntilIdle(ctx, e.getMaxReplyDelay())
+		higher.forwardCores.waitUntilIdle(ctx, e.getMaxReplyDelay())
 		endYield()
 	}
 }
 
-// trackForwardTask counts running from its first input element until its output has been sent.
-func (e *Engine) trackForwardTask(running *execution) {
-	select {
-	case <-running.hasInput:
-		end := e.forward.beginTask(e.getMaxReplyDelay())
-		<-running.done
-		time.AfterFunc(time.Duration(running.elementCount.Load())*sendTimePerElement, end)
-	case <-running.done:
+// yieldLinks precedes the sending of each chunk of stage. The read class's forward pass is too small to delay a write's.
+func (e *Engine) yieldLinks(ctx context.Context, stage hushpb.Stage) {
+	if e.class == onion.ClassRead && isForwardStage(stage) {
+		return
 	}
+	for _, higher := range e.engines[:e.class] {
+		higher.forwardLinks.waitUntilIdle(ctx, e.getMaxReplyDelay())
+	}
+}
+
+// beginTransfer follows the manifest of an input part of the task that runs under ctx. The caller ends it with that part.
+func (e *Engine) beginTransfer(ctx context.Context) (end func()) {
+	ends := []func(){steptrace.StartActivity(ctx, steptrace.Transfer)}
+	if running, isTask := ctx.Value(executionKey{}).(*execution); isTask && isForwardStage(running.stage) {
+		if ends = append(ends, e.forwardLinks.beginTask(e.getMaxReplyDelay())); running.stage == Peel {
+			ends = append(ends, e.forwardCores.beginTask(e.getMaxReplyDelay())) // It computes each chunk as that arrives.
+		}
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+// reserveLinks follows a forward task that has elementCount inputs, whose output is about to be sent.
+func (e *Engine) reserveLinks(elementCount int64) {
+	e.forwardLinks.beginTask(min(time.Duration(elementCount)*sendTimePerElement, e.getMaxReplyDelay()))
 }

@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 // Parts is an Output whose parts are selected by index.
@@ -69,10 +70,10 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 	if caller == directory.Mailbox && task.Stage == Peel {
 		e.recordStager(request.Plan, nodeName)
 	}
-	if task.Stage == Unshuffle || task.Stage == Wrap {
-		e.forward.waitUntilIdle(ctx, e.getMaxReplyDelay())
+	if e.class == onion.ClassWrite && (task.Stage == Unshuffle || task.Stage == Wrap) {
+		e.forwardLinks.waitUntilIdle(ctx, e.getMaxReplyDelay())
 	}
-	return writeStripe(response, part, int(request.Stripe), int(request.StripeCount), func() { e.yieldToHigherClasses(ctx) })
+	return writeStripe(response, part, int(request.Stripe), int(request.StripeCount), func() { e.yieldLinks(ctx, task.Stage) })
 }
 
 // computePart returns the requested part of a task on this node, with a complete manifest.

@@ -133,7 +133,7 @@ var chunkCores = parallel.NewCoreLimiter()
 
 // acquireCore precedes the computation of a chunk by the task that runs under ctx.
 func (e *Engine) acquireCore(ctx context.Context) (release func()) {
-	e.yieldToHigherClasses(ctx)
+	e.yieldCores(ctx)
 	endWait := steptrace.StartActivity(ctx, steptrace.WaitForCore)
 	releaseCore := chunkCores.AcquireCore()
 	endCompute := steptrace.StartActivity(ctx, steptrace.Compute)
