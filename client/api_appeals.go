@@ -72,7 +72,8 @@ func presentAppeal(status *hushpb.AppealStatus) Appeal {
 	if filed == nil || canSubmit {
 		return Appeal{State: AppealNone, CanSubmit: canSubmit}
 	}
-	presented := Appeal{State: AppealPending, Text: filed.Text, SubmittedAt: time.UnixMilli(int64(filed.SubmittedUnixMs)), Answer: filed.Answer}
+	presented := Appeal{State: AppealPending, Text: filed.Text, SubmittedAt: time.UnixMilli(int64(filed.SubmittedUnixMs)),
+		Answer: filed.Answer}
 	if filed.Outcome != hushpb.Appeal_OUTCOME_PENDING {
 		presented.State, presented.DecidedAt = AppealReinstated, time.UnixMilli(int64(filed.DecidedUnixMs))
 	}

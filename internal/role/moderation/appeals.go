@@ -31,7 +31,8 @@ func (s appealService) ExchangeAppeal(ctx context.Context, sealed *hushpb.Sealed
 	member := franking.FormatFingerprint(request.MemberKey)
 	var current *hushpb.AppealStatus
 	readStatus := func(view *state.View) { current = view.GetAppealStatus(member) }
-	if err = s.readState(readStatus); err == nil && request.Text != "" && current.SuspensionId != 0 && request.SuspensionId == current.SuspensionId {
+	if err = s.readState(readStatus); err == nil && request.Text != "" && current.SuspensionId != 0 &&
+		request.SuspensionId == current.SuspensionId {
 		filed := &hushpb.Appeal{Member: member, Text: request.Text, SuspensionId: request.SuspensionId}
 		if err = s.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_FileAppeal{FileAppeal: filed}}); err == nil {
 			err = s.readState(readStatus)

@@ -53,7 +53,8 @@ func TestReportedFileComesFromALaterCopyAndOutlivesIt(t *testing.T) {
 	sender, _ := frankingtest.NewMember()
 	file := bytes.Repeat([]byte("notice"), franking.MaxFileSize/6)
 	attachment := franking.Attachment{Name: "notice.pdf", File: franking.DescribeRendition(franking.MediaOther, file)}
-	genuine := testutil.RequireValue(n.chain.BuildReport(sender, 1, franking.Content{Kind: franking.KindText, Attachment: attachment}).Encode())
+	genuine := testutil.RequireValue(n.chain.BuildReport(sender, 1,
+		franking.Content{Kind: franking.KindText, Attachment: attachment}).Encode())
 	reports := n.sealReports(genuine, genuine, genuine, bytes.Replace(genuine, []byte("notice"), []byte("forged"), 1))
 	wrong, late, forged := reports[1], reports[2], reports[3]
 	n.chunkStore.storeCopy(wrong, file, 1)

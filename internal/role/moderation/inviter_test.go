@@ -31,7 +31,8 @@ func TestInviterIsRefusedEveryOtherMethod(t *testing.T) {
 		}
 	}
 	summary := testutil.RequireValue(inviter.GetSummary(n.ctx, nil))
-	if expected := (&hushpb.ConsoleSummary{Moderator: added, NowUnixMs: summary.NowUnixMs, RemainingQuota: 4}); !proto.Equal(summary, expected) {
+	expected := &hushpb.ConsoleSummary{Moderator: added, NowUnixMs: summary.NowUnixMs, RemainingQuota: 4}
+	if !proto.Equal(summary, expected) {
 		t.Errorf("the summary is %v, expected %v", summary, expected)
 	}
 }

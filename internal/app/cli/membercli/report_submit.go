@@ -88,7 +88,8 @@ func reportSeveralMessages(i *invocation) error {
 		}
 		targets[index] = reportTarget{messageID, preview.Sender}
 	}
-	i.command.PrintErrln("Each message is a separate, anonymous report. Several at once can still suggest who reported: whoever received them all.")
+	i.command.PrintErrln("Each message is a separate, anonymous report.",
+		"Several at once can still suggest who reported: whoever received them all.")
 	views, err := i.submitReports(targets)
 	if err != nil {
 		return err
@@ -98,5 +99,6 @@ func reportSeveralMessages(i *invocation) error {
 			i.command.PrintErrln(view.ID+":", strings.TrimSpace(explanation))
 		}
 	}
-	return cli.PrintTable(i.command, views, "ID\tCATEGORY\tSTATE", func(view reportView) []any { return []any{view.ID, view.Category, view.State} })
+	return cli.PrintTable(i.command, views, "ID\tCATEGORY\tSTATE",
+		func(view reportView) []any { return []any{view.ID, view.Category, view.State} })
 }

@@ -144,7 +144,8 @@ func newModeratorCommand() *cobra.Command {
 	add.Flags().StringVar(&moderator.Member, "member", "", "the moderator's own `fingerprint`, which hides the cases about them")
 	add.Flags().BoolVar(&moderator.AllowUnknownMember, "force", false, forceUsage)
 	add.Flags().BoolVar(&moderator.Senior, "senior", false, "allow closing escalated cases")
-	add.Flags().Uint64Var(&moderator.InviteQuota, "inviter", 0, "add an inviter instead, who sees no case and can invite `N` people in 30 days")
+	add.Flags().Uint64Var(&moderator.InviteQuota, "inviter", 0,
+		"add an inviter instead, who sees no case and can invite `N` people in 30 days")
 	command := &cobra.Command{Use: "moderator", Short: "Add, list and revoke moderators, as the administrator", Example: add.Example}
 	command.AddCommand(add,
 		newConsoleCommand("list", "List the moderators", "moderator list --dir network", listModerators),

@@ -12,7 +12,8 @@ import (
 )
 
 func newAppealsCommand() *cobra.Command {
-	return addLimitFlag(newConsoleCommand("appeals", "List the pending appeals, oldest first, as a senior", "appeals", func(i invocation) error {
+	const short = "List the pending appeals, oldest first, as a senior moderator"
+	return addLimitFlag(newConsoleCommand("appeals", short, "appeals", func(i invocation) error {
 		members, err := collectPages(i, presentSuspended, func(page *hushpb.Page) ([]*hushpb.SuspendedMember, []byte, error) {
 			response, err := i.ListAppeals(i.ctx, page)
 			return response.GetMembers(), response.GetNextPageToken(), err

@@ -50,7 +50,8 @@ func newQueueCommand() *cobra.Command {
 func newCasesCommand() *cobra.Command {
 	var stateName, sender string
 	request := new(hushpb.ListCasesRequest)
-	command := newConsoleCommand("cases", "List or search cases", "cases --overdue\ncases --state closed --search eviction", func(i invocation) (err error) {
+	const example = "cases --overdue\ncases --state closed --search eviction"
+	command := newConsoleCommand("cases", "List or search cases", example, func(i invocation) (err error) {
 		if request.Filter, err = i.parseFilter(); err != nil {
 			return err
 		}
@@ -82,7 +83,7 @@ func newCasesCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&stateName, "state", "", "open, escalated or closed")
 	command.Flags().StringVar(&sender, "sender", "", "only cases against this `fingerprint`")
-	command.Flags().BoolVar(&request.InSentOrder, "in-order", false, "with --sender, list the cases in the order in which their messages were sent")
+	command.Flags().BoolVar(&request.InSentOrder, "in-order", false, "with --sender, list the messages in the order sent")
 	command.Flags().BoolVar(&request.Overdue, "overdue", false, "only unresolved cases past their due date")
 	command.Flags().StringVar(&request.Query, "search", "", "part of the text, or the start of a case ID or fingerprint")
 	return addFilterFlags(addLimitFlag(command))
@@ -138,9 +139,11 @@ func newActionCommands() (commands []*cobra.Command) {
 	}{
 		{hushpb.Action_ACTION_DISMISS, "dismiss CASE...", "Close cases with no sanction", `dismiss "$CASE_ID" --note "Not abuse"`},
 		{hushpb.Action_ACTION_WARN, "warn [CASE...]", "Close cases and warn their senders", `warn "$CASE_ID"`},
-		{hushpb.Action_ACTION_SUSPEND, "suspend [CASE...]", "Close cases and suspend their senders", "suspend \"$CASE_ID\" --for 72h\nsuspend --member \"$FINGERPRINT\""},
+		{hushpb.Action_ACTION_SUSPEND, "suspend [CASE...]", "Close cases and suspend their senders",
+			"suspend \"$CASE_ID\" --for 72h\nsuspend --member \"$FINGERPRINT\""},
 		{hushpb.Action_ACTION_REINSTATE, "reinstate FINGERPRINT", "End a member's suspension", `reinstate "$FINGERPRINT"`},
-		{hushpb.Action_ACTION_UPHOLD, "uphold FINGERPRINT", "Answer an appeal, and keep the suspension", `uphold "$FINGERPRINT" --answer "It stays"`},
+		{hushpb.Action_ACTION_UPHOLD, "uphold FINGERPRINT", "Answer an appeal, and keep the suspension",
+			`uphold "$FINGERPRINT" --answer "It stays"`},
 		{hushpb.Action_ACTION_ESCALATE, "escalate CASE...", "Refer cases to a senior moderator", `escalate "$CASE_ID"`},
 	} {
 		request := &hushpb.TakeActionRequest{Action: definition.action}

@@ -45,7 +45,8 @@ func newSuspendedCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cli.PrintTable(i.command, members, "MEMBER\tSINCE\tENDS\tMODERATOR\tSENIOR RULING\tADMITTED BY\tNOTE", func(view suspendedView) []any {
+		const header = "MEMBER\tSINCE\tENDS\tMODERATOR\tSENIOR RULING\tADMITTED BY\tNOTE"
+		return cli.PrintTable(i.command, members, header, func(view suspendedView) []any {
 			return []any{
 				view.Member, cli.FormatTime(view.SuspendedAt), cli.FormatTime(view.EndsAt), view.Moderator, view.HasSeniorRuling,
 				view.Invite.formatSummary(), view.Note,

@@ -93,7 +93,9 @@ type growingQueue struct {
 	firstSender atomic.Int32
 }
 
-func (q *growingQueue) ListQueue(_ context.Context, page *hushpb.ListQueueRequest, _ ...grpc.CallOption) (*hushpb.ListQueueResponse, error) {
+func (q *growingQueue) ListQueue(
+	_ context.Context, page *hushpb.ListQueueRequest, _ ...grpc.CallOption,
+) (*hushpb.ListQueueResponse, error) {
 	response := &hushpb.ListQueueResponse{}
 	for sender := slices.Max(append([]byte{byte(q.firstSender.Load())}, page.Token...)); sender < 60; sender++ {
 		if len(response.Groups) == int(page.Size) {

@@ -3,6 +3,7 @@ package browsertest
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"image"
 	"image/jpeg"
 	"os"
@@ -65,6 +66,17 @@ func (c *storedConsole) GetCaseFile(_ context.Context, request *hushpb.GetCaseFi
 	return file.(*hushpb.CaseFile), nil
 }
 
+// recordTone evaluates to a short WebM recording, in base64.
+const recordTone = `new Promise((resolve) => {
+	const context = new AudioContext(), tone = new OscillatorNode(context), output = new MediaStreamAudioDestinationNode(context);
+	const recorder = new MediaRecorder(tone.connect(output).stream, {mimeType: 'audio/webm'});
+	recorder.ondataavailable = async ({data}) => resolve(btoa(String.fromCharCode(...new Uint8Array(await data.arrayBuffer()))));
+	tone.onended = () => recorder.stop();
+	recorder.onstart = () => tone.stop(context.currentTime + 0.5);
+	tone.start();
+	recorder.start();
+})`
+
 func TestConsoleShowsEachKindOfContent(t *testing.T) {
 	const markup = `<svg xmlns="http://www.w3.org/2000/svg" onload="alert(1)"/>`
 	findBrowser(t)
@@ -74,7 +86,7 @@ func TestConsoleShowsEachKindOfContent(t *testing.T) {
 	console := new(storedConsole)
 	attachment := console.addFileCase("The door", franking.MediaJPEG, photo.Bytes()).Message.Attachment
 	attachment.Preview, attachment.Placeholder = attachment.File, bytes.Repeat([]byte{200, 90, 40}, franking.PlaceholderSize/3)
-	console.addFileCase("Listen", franking.MediaOggAudio, []byte("OggS\x00"))
+	console.addFileCase("Listen", franking.MediaWebMAudio, nil)
 	console.addFileCase("Disguised", franking.MediaJPEG, []byte(markup)).Message.Name = []byte("../photo.html")
 	console.addFileCase("Recent", franking.MediaJPEG, nil).ReportedUnixMs = storedConsoleUnixMs
 	console.addCase(franking.KindPoll, "Who leaves?\nUnit 4\nUnit 5")
@@ -87,7 +99,8 @@ func TestConsoleShowsEachKindOfContent(t *testing.T) {
 		page.waitUntil("([...document.querySelectorAll('.case-row')].find((row) => row.textContent.includes(%q))?.click(), true)", text)
 		page.waitUntil("hasText('.case h2', %q) && hasText('.case > .evidence', %q)", heading, text)
 	}
-	const listFilters = "[...document.querySelectorAll('.case img')].map((img) => img.naturalWidth + getComputedStyle(img).filter.slice(0, 4)).join()"
+	const listFilters = "[...document.querySelectorAll('.case img')]" +
+		".map((img) => img.naturalWidth + getComputedStyle(img).filter.slice(0, 4)).join()"
 
 	page.clickControls("Cases")
 	page.waitUntil(listFilters + " === '640blur,640blur'")
@@ -95,8 +108,12 @@ func TestConsoleShowsEachKindOfContent(t *testing.T) {
 	page.clickControls("Show photo")
 	page.waitUntil(listFilters + " === '640none,640blur'")
 
+	page.pressKeys("a") // Audio needs a user gesture.
+	recording := testutil.RequireValue(base64.StdEncoding.DecodeString(evaluateScript[string](page, recordTone)))
+	console.files.Store("Listen", &hushpb.CaseFile{Type: uint32(franking.MediaWebMAudio), Data: recording})
 	selectCase("Listen", "Reported voice note")
-	page.waitUntil("document.querySelector('.case audio[controls]')?.src.startsWith('blob:') && !document.querySelector('.case img')")
+	page.waitUntil("((audio) => audio && !document.querySelector('.case img') && (audio.currentTime > 0 || (audio.play(), false)))" +
+		"(document.querySelector('.case audio[controls]'))")
 
 	selectCase("Disguised", "Reported photo")
 	page.waitUntil("hasText('.case figure', 'cannot be shown here') && !document.querySelector('.case img, [onload]')")

@@ -81,7 +81,8 @@ func checkClaimsAndShortcuts(pair *reportingPair, page *tab) {
 	page.waitUntil("!hasText('.case-row', 'Claimed')")
 
 	page.clickControls("Cases")
-	page.waitUntil("Boolean(document.querySelector('.case-list li:first-child [aria-current]')) && document.querySelectorAll('.case-row').length === 3")
+	page.waitUntil("Boolean(document.querySelector('.case-list li:first-child [aria-current]')) && " +
+		"document.querySelectorAll('.case-row').length === 3")
 	page.pressKeys("j")
 	page.waitUntil("Boolean(document.querySelector('.case-list li:nth-child(2) [aria-current]'))")
 }
@@ -135,7 +136,8 @@ func checkInviterAndLimit(pair *reportingPair, moderator *tab) {
 	inviter.waitUntil("hasText('.flyer h3', '<b>12 Elm') && Boolean(document.querySelector('.flyer svg path'))")
 	inviter.checkScreen("console-flyer")
 	link := evaluateScript[string](inviter, "document.querySelector('.flyer code').textContent")
-	if parsed, err := joinlink.Parse(link); err != nil || parsed.GroupLink != groupLink || !strings.HasPrefix(link, "https://app.example.org/#") {
+	if parsed, err := joinlink.Parse(link); err != nil || parsed.GroupLink != groupLink ||
+		!strings.HasPrefix(link, "https://app.example.org/#") {
 		t.Fatalf("the flyer's link is %q: %v", link, err)
 	}
 

@@ -68,7 +68,8 @@ var alterations = map[string]func(bool, []byte) []byte{
 
 func TestOnlyACorrectCopyIsReturned(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		store := &fakeStore{plaintext: bytes.Repeat([]byte{7}, rapid.IntRange(1, 3*onion.ChunkSize).Draw(t, "size")), chunks: map[Address][]byte{}}
+		store := &fakeStore{plaintext: bytes.Repeat([]byte{7}, rapid.IntRange(1, 3*onion.ChunkSize).Draw(t, "size")),
+			chunks: map[Address][]byte{}}
 		kinds := rapid.SliceOfN(rapid.SampledFrom([]string{"correct", "missing", "partial", "truncated", "swapped"}), 0, 8).Draw(t, "copies")
 		for _, kind := range kinds {
 			store.addCopy(alterations[kind])

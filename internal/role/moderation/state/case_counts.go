@@ -87,7 +87,8 @@ func (v *View) scanBuckets(bounds keyRange) iter.Seq2[keyRange, counts] {
 		for key, value := range v.scanRange(start, bucketTable.buildKey(bounds.end[1:])) {
 			prefix := caseTable.buildKey(key[1:])
 			part := keyRange{
-				slices.MaxFunc([][]byte{prefix, bounds.start}, slices.Compare), slices.MinFunc([][]byte{computePrefixEnd(prefix), bounds.end}, slices.Compare),
+				slices.MaxFunc([][]byte{prefix, bounds.start}, slices.Compare),
+				slices.MinFunc([][]byte{computePrefixEnd(prefix), bounds.end}, slices.Compare),
 			}
 			if !yield(part, decodeCounts(value)) {
 				return

@@ -55,10 +55,12 @@ func TestFiltersMatchAFullScan(t *testing.T) {
 		drawAge := func(label string) uint32 {
 			return uint32(rapid.SampledFrom([]int{0, 0, 1, 24, 40}).Draw(t, label) * 3600)
 		}
-		filter := &hushpb.CaseFilter{Category: rapid.Uint32Range(0, 4).Draw(t, "category"), MinAgeSeconds: drawAge("min"), MaxAgeSeconds: drawAge("max")}
+		filter := &hushpb.CaseFilter{Category: rapid.Uint32Range(0, 4).Draw(t, "category"), MinAgeSeconds: drawAge("min"),
+			MaxAgeSeconds: drawAge("max")}
 		request := &hushpb.ListCasesRequest{
 			Filter: filter, State: hushpb.CaseState(rapid.Int32Range(0, 3).Draw(t, "state")), Overdue: rapid.IntRange(0, 3).Draw(t, "overdue") == 3,
-			Query: rapid.SampledFrom([]string{"", "evicted"}).Draw(t, "query"), Page: &hushpb.Page{Size: rapid.Uint32Range(700, 1000).Draw(t, "size")},
+			Query: rapid.SampledFrom([]string{"", "evicted"}).Draw(t, "query"),
+			Page:  &hushpb.Page{Size: rapid.Uint32Range(700, 1000).Draw(t, "size")},
 		}
 		nowUnixMs := m.nowUnixMs + rapid.Uint64Range(0, reviewMs).Draw(t, "elapsed")
 		isFiltered := func(c *hushpb.Case) bool {

@@ -141,7 +141,8 @@ func TestActionRestrictions(t *testing.T) {
 		if actual := queryView(m, func(view *View) [4]int {
 			_, err := view.GetCase(viewer, buildCaseID(1))
 			cases := view.ListCases(viewer, &hushpb.ListCasesRequest{Page: fullPage}, 0).Cases
-			return [4]int{len(view.ListQueue(viewer, fullPage, nil, m.nowUnixMs).Groups), len(cases), len(view.ListAudit(viewer, fullPage).Entries), int(status.Code(err))}
+			return [4]int{len(view.ListQueue(viewer, fullPage, nil, m.nowUnixMs).Groups), len(cases),
+				len(view.ListAudit(viewer, fullPage).Entries), int(status.Code(err))}
 		}); actual != expected {
 			t.Errorf("%s sees (groups, cases, audit entries, GetCase code) %v, expected %v", viewer.Name, actual, expected)
 		}

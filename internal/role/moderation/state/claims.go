@@ -114,7 +114,8 @@ func (t *transaction) checkClaims(cases []*hushpb.Case) error {
 	current := t.mapClaims(t.command.UnixMs)
 	for _, c := range cases {
 		if claim := current.findOtherClaim(t.command.Moderator, c); claim != nil && !t.command.Moderator.GetSenior() {
-			return status.Errorf(codes.FailedPrecondition, "%s has claimed the sender of case %s: claim the next case instead", claim.Moderator, c.Id)
+			return status.Errorf(codes.FailedPrecondition, "%s has claimed the sender of case %s: claim the next case instead", claim.Moderator,
+				c.Id)
 		}
 	}
 	return nil

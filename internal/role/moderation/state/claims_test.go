@@ -68,7 +68,8 @@ func TestClaimLastsUntilItsLeaseOrAnAction(t *testing.T) {
 		}
 	}
 	renewClaim := func(moderator *hushpb.Moderator) string {
-		return m.applyClaim(&hushpb.ModerationCommand{Moderator: moderator, Command: &hushpb.ModerationCommand_RenewClaim{RenewClaim: buildCaseID(1)}})
+		return m.applyClaim(&hushpb.ModerationCommand{Moderator: moderator,
+			Command: &hushpb.ModerationCommand_RenewClaim{RenewClaim: buildCaseID(1)}})
 	}
 	all := new(hushpb.ClaimCaseRequest)
 	expectCandidates(first, &hushpb.ClaimCaseRequest{SkippedCaseIds: []string{buildCaseID(1)}}, 3)

@@ -24,7 +24,8 @@ func (m *testMachine) buildFileReport(reporter int, file []byte) *hushpb.FiledRe
 
 func (m *testMachine) listCopySeeds() (all []rendition.Seed) {
 	return queryView(m, func(view *View) []rendition.Seed {
-		for seeds, token := view.ListCopySeeds(buildCaseID(1), nil, 2); len(seeds) > 0; seeds, token = view.ListCopySeeds(buildCaseID(1), token, 2) {
+		id := buildCaseID(1)
+		for seeds, token := view.ListCopySeeds(id, nil, 2); len(seeds) > 0; seeds, token = view.ListCopySeeds(id, token, 2) {
 			all = append(all, seeds...)
 		}
 		return all
@@ -73,7 +74,8 @@ func TestRetainedFileIsCheckedAndEndsWithItsCase(t *testing.T) {
 	expectRetained := func(expected []byte) {
 		t.Helper()
 		retained := queryView(m, func(view *View) []byte { return view.getBytes(overdue[0].buildKey()) })
-		if size := queryView(m, func(view *View) uint64 { return view.Totals.RetainedSize }); !bytes.Equal(retained, expected) || int(size) != len(expected) {
+		size := queryView(m, func(view *View) uint64 { return view.Totals.RetainedSize })
+		if !bytes.Equal(retained, expected) || int(size) != len(expected) {
 			t.Fatalf("retained %q with a total size of %d, expected %q", retained, size, expected)
 		}
 	}

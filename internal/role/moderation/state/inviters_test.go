@@ -29,7 +29,8 @@ func (m *testMachine) expectNewJoins(number int, expected ...JoinOutcome) {
 	certify := new(hushpb.ModerationCommand_Certify)
 	for range expected {
 		m.nowUnixMs++
-		certify.Joins = append(certify.Joins, &hushpb.ModerationCommand_Join{InviteId: buildCaseID(number), MemberKey: hashNumber(int(m.nowUnixMs))})
+		certify.Joins = append(certify.Joins, &hushpb.ModerationCommand_Join{InviteId: buildCaseID(number),
+			MemberKey: hashNumber(int(m.nowUnixMs))})
 	}
 	m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Certify_{Certify: certify}})
 	if !slices.Equal(m.output, expected) {

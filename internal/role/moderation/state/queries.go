@@ -50,7 +50,8 @@ func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequ
 			return nil
 		}
 		candidate := decode[hushpb.Case](reader, encoded)
-		if isSelf(viewer, candidate.Message.GetSender()) || !filter.matchCase(candidate) || cmp.Or(request.State, candidate.State) != candidate.State {
+		if isSelf(viewer, candidate.Message.GetSender()) || !filter.matchCase(candidate) ||
+			cmp.Or(request.State, candidate.State) != candidate.State {
 			return nil
 		}
 		return candidate

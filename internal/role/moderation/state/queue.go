@@ -68,7 +68,8 @@ func (t *transaction) putQueueRow(queueKey []byte, first *hushpb.Case) {
 func (v *View) scanQueue(viewer *hushpb.Moderator, filter caseFilter, token []byte) iter.Seq2[[]byte, *hushpb.SenderGroup] {
 	return func(yield func([]byte, *hushpb.SenderGroup) bool) {
 		for key, row := range v.scanRange(queueTable.buildKey(token), computePrefixEnd(queueTable.buildKey())) {
-			if mayShowOtherCase := hushpb.CaseState(row[1]) == stateEscalated && !viewer.GetSenior(); !mayShowOtherCase && !filter.matchQueueRow(row) {
+			mayShowOtherCase := hushpb.CaseState(row[1]) == stateEscalated && !viewer.GetSenior()
+			if !mayShowOtherCase && !filter.matchQueueRow(row) {
 				continue
 			}
 			first := get[hushpb.Case](v, row[:len(row)-1])
@@ -93,7 +94,9 @@ func selectRowCase(viewer *hushpb.Moderator, group *hushpb.SenderGroup) *hushpb.
 }
 
 // ListQueue returns a page of the queue as viewer sees it.
-func (v *View) ListQueue(viewer *hushpb.Moderator, page *hushpb.Page, filter *hushpb.CaseFilter, nowUnixMs uint64) *hushpb.ListQueueResponse {
+func (v *View) ListQueue(
+	viewer *hushpb.Moderator, page *hushpb.Page, filter *hushpb.CaseFilter, nowUnixMs uint64,
+) *hushpb.ListQueueResponse {
 	response, current := new(hushpb.ListQueueResponse), v.mapClaims(nowUnixMs)
 	for token, group := range v.scanQueue(viewer, newCaseFilter(filter, false, nowUnixMs), page.Token) {
 		if len(response.Groups) == int(page.Size) {

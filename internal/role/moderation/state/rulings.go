@@ -179,7 +179,8 @@ func (v *View) buildHistory(c *hushpb.Case, rulings []*hushpb.AuditEntry) (histo
 // ListSuspended returns a page of the suspended members as viewer sees them, ordered by fingerprint.
 func (v *View) ListSuspended(viewer *hushpb.Moderator, request *hushpb.ListSuspendedRequest) *hushpb.ListSuspendedResponse {
 	hidden := v.listHiddenSequences(viewer)
-	members, token := readPage(v, suspendedTable.buildKey([]byte(request.MemberPrefix)), request.Page, func(member []byte) *hushpb.SuspendedMember {
+	prefix := suspendedTable.buildKey([]byte(request.MemberPrefix))
+	members, token := readPage(v, prefix, request.Page, func(member []byte) *hushpb.SuspendedMember {
 		return v.describeSuspended(viewer, hidden, string(member))
 	})
 	return &hushpb.ListSuspendedResponse{Members: members, NextPageToken: token}

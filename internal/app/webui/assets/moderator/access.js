@@ -67,7 +67,8 @@ async function addInviter() {
   h('p', {}, 'An inviter creates and revokes their own invites, and sees no case.'),
   renderNameField(),
   renderField('People in 30 days', { name: 'quota', type: 'number', min: 1, max: 10_000, defaultValue: 100, required: true }));
-  if (added) await showSecret('Inviter credential', 'The inviter saves it in a file, and runs “hush mod ui --credential FILE”.', added.credential);
+  if (added) await showSecret('Inviter credential', 'The inviter saves it in a file, and runs “hush mod ui --credential FILE”.',
+    added.credential);
 }
 
 async function addModerator() {

@@ -61,7 +61,8 @@ export function renderActionButton(action, findTarget) {
 /** Suspends a member who may have no case, such as one whose device was stolen. */
 export function renderSuspendByIdButton() {
   /** @param {FormValues} values */
-  const onSubmit = (values) => applyChange('takeAction', { action: 'ACTION_SUSPEND', member: values.getText('member'), ...readTerms(values) });
+  const onSubmit = (values) => applyChange('takeAction',
+    { action: 'ACTION_SUSPEND', member: values.getText('member'), ...readTerms(values) });
   const openDialog = () => openFormDialog('Suspend a member', { submitLabel: 'Suspend', isDestructive: true, onSubmit },
     h('p', {}, 'The member cannot send or receive until the suspension ends. It replaces a current one.'),
     renderField('Whole member ID', { name: 'member', required: true, autofocus: true }),

@@ -34,6 +34,7 @@ export function renderCaseFilters(applyFilter = (changes) => navigateTo({ ...cha
   return [
     renderSelect('Category', state.route.category ?? '0', [['0', 'Any'], ...categoryOptions.reverse()],
       (category) => applyFilter({ category })),
-    renderSelect('Waiting for', state.route.age ?? 'Any', Object.keys(ageFilters).map((name) => [name, name]), (age) => applyFilter({ age })),
+    renderSelect('Waiting for', state.route.age ?? 'Any', Object.keys(ageFilters).map((name) => [name, name]),
+      (age) => applyFilter({ age })),
   ];
 }

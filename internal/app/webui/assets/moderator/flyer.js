@@ -23,9 +23,11 @@ export async function createFlyer(code, expiresUnixMs) {
       return { ...link, title: values.getText('title') };
     },
   },
-  renderField('Heading', { name: 'title', required: true, autofocus: true, maxLength: 80 }, 'Whoever passes by reads it, the landlord included.'),
+  renderField('Heading', { name: 'title', required: true, autofocus: true, maxLength: 80 },
+    'Whoever passes by reads it, the landlord included.'),
   renderField('Address of the web app', { name: 'app', defaultValue: appURL }, 'Without it, only Hush’s own scanner opens the code.'),
-  renderField('Group link (optional)', { name: 'group', rows: 2 }, 'A newcomer then also asks to join that group. It stays on this computer.'));
+  renderField('Group link (optional)', { name: 'group', rows: 2 },
+    'A newcomer then also asks to join that group. It stays on this computer.'));
   if (!flyer) return;
   const formatExpiry = (/** @type {string} */ locale) => new Date(Number(expiresUnixMs)).toLocaleDateString(locale, { dateStyle: 'long' });
   await openDialog('Flyer', () => [
@@ -34,7 +36,8 @@ export async function createFlyer(code, expiresUnixMs) {
       renderQRCode(flyer.qr_code, 'QR code of the link'),
       h('p', {}, appURL ? 'Point your phone’s camera at this code to join.' : 'Open Hush and scan this code to join.',
         h('small', {}, `You need no phone number. It expires on ${formatExpiry('en')}.`)),
-      h('p', { lang: 'es' }, appURL ? 'Apunta la cámara de tu teléfono a este código para unirte.' : 'Abre Hush y escanea este código para unirte.',
+      h('p', { lang: 'es' }, appURL ? 'Apunta la cámara de tu teléfono a este código para unirte.'
+        : 'Abre Hush y escanea este código para unirte.',
         h('small', {}, `No necesitas un número de teléfono. Caduca el ${formatExpiry('es')}.`)),
       h('code', {}, flyer.link)),
     renderButton('Print', () => print(), { class: 'button primary', autofocus: true }),

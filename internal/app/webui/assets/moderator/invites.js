@@ -24,7 +24,8 @@ export const invitesView = {
   isAllowed: () => true,
   pollData: () => invites.loadPage(),
   renderControls: () => [
-    h('small', {}, isInviter() ? `You can invite ${state.summary?.remaining_quota} more` : formatCount(state.summary?.member_count ?? 0, 'member')),
+    h('small', {}, isInviter() ? `You can invite ${state.summary?.remaining_quota} more`
+      : formatCount(state.summary?.member_count ?? 0, 'member')),
     renderButton('New invite', createInvite, { class: 'button primary' }),
   ],
   renderContent: () => [
@@ -87,7 +88,8 @@ function renderLimitButton(invite, label) {
   const openLimitDialog = () => void openFormDialog('Limit invite', { submitLabel: 'Save', onSubmit },
     h('p', {}, 'The code keeps working, so neighbors can still join, while someone who abuses it gets few new member IDs.'),
     renderDefinitions([['Invite', renderInviteName(invite)], ['Used', formatUses(invite)]]),
-    renderField('People a day', { name: 'daily', type: 'number', min: 0, max: 1_000_000, defaultValue: invite.daily_limit || 3, required: true },
+    renderField('People a day', { name: 'daily', type: 'number', min: 0, max: 1_000_000, defaultValue: invite.daily_limit || 3,
+      required: true },
       '0 removes this limit.'),
     renderField('People in all', { name: 'uses', type: 'number', min: 1, max: 1_000_000, defaultValue: invite.use_limit, required: true },
       'Raise it to replace the uses that were abused.'));

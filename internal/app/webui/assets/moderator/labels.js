@@ -55,7 +55,8 @@ export function formatAction(action) {
 
 /** @param {AuditEntry} entry Returns what it told the member, other than an answer. */
 export function formatTerms({ reason, duration_seconds }) {
-  return [reason > 1 && reasonLabels[reason], duration_seconds > 0 && `For ${formatDuration(duration_seconds, true)}`].filter(Boolean).join(' · ');
+  const length = duration_seconds > 0 && `For ${formatDuration(duration_seconds, true)}`;
+  return [reason > 1 && reasonLabels[reason], length].filter(Boolean).join(' · ');
 }
 
 /** @param {Standing} standing */
