@@ -6,11 +6,8 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
-
-	"github.com/coder/websocket"
 
 	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/net/identitytls"
@@ -44,19 +41,17 @@ func (r *webSocketRelays) dialMember(ctx context.Context, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{
-		DialContext:     func(context.Context, string, string) (net.Conn, error) { return raw, nil },
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, //nolint:gosec // The relay is in this process, and the inner TLS is pinned.
-	}
-	tunnel, _, err := websocket.Dial(ctx, "wss://"+relayAddress, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	config := &tls.Config{InsecureSkipVerify: true} //nolint:gosec // The relay is in this process, and the inner TLS is pinned.
+	tunnel, err := wstunnel.NewClientConn(tls.Client(raw, config), relayAddress)
 	if err != nil {
 		raw.Close()
 		return nil, err
 	}
-	return tunnelConn{websocket.NetConn(r.lifetime, tunnel, websocket.MessageBinary), raw}, nil
+	return tunnelConn{tunnel, raw}, nil
 }
 
-// tunnelConn closes without the WebSocket's closing handshake, for which a phone without its address would wait.
+// tunnelConn closes without the outer TLS alert, for which a phone without its address would wait.
 type tunnelConn struct {
 	net.Conn
 	raw net.Conn

@@ -50,7 +50,7 @@ func NewServerConn(raw net.Conn, config *tls.Config) net.Conn {
 		if errors.Is(err, io.EOF) {
 			err = fmt.Errorf("the upgrade request is incomplete, or exceeds %d bytes", maxRequestSize)
 		}
-		return newFrameStream(outer), err
+		return newFrameStream(outer, ws.StateServerSide), err
 	})
 	return c
 }

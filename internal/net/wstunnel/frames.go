@@ -18,12 +18,13 @@ var errTextFrame = errors.New("the peer has sent a text frame, expected binary f
 // frameBuffers lends a buffer for the duration of one write, so that an idle connection holds none.
 var frameBuffers bytepool.Pool
 
-// frameStream is the server's side of the payload of binary frames. After a temporary error of carrier, the next Read
+// frameStream is one side of the payload of binary frames. After a temporary error of carrier, the next Read
 // continues the frame, so a poller can drive it. One goroutine may read while any number write.
 type frameStream struct {
 	carrier io.ReadWriter
 	prefix  replayReader
-	state   ws.State
+	// Only the reader uses state, which adds ws.StateFragmented to side.
+	side, state ws.State
 	// header is that of the newest data frame, of whose payload offset bytes have been read.
 	header ws.Header
 	offset int64
@@ -32,8 +33,9 @@ type frameStream struct {
 	isCloseSent bool
 }
 
-func newFrameStream(carrier io.ReadWriter) *frameStream {
-	return &frameStream{carrier: carrier, prefix: replayReader{source: carrier}, state: ws.StateServerSide}
+// newFrameStream takes ws.StateServerSide or ws.StateClientSide.
+func newFrameStream(carrier io.ReadWriter, side ws.State) *frameStream {
+	return &frameStream{carrier: carrier, prefix: replayReader{source: carrier}, side: side, state: side}
 }
 
 // Read returns io.EOF after a close frame.
@@ -60,7 +62,7 @@ func (s *frameStream) readPrefix() error {
 	case ws.OpText:
 		return errTextFrame
 	case ws.OpBinary, ws.OpContinuation:
-		if s.header, s.offset, s.state = header, 0, ws.StateServerSide; !header.Fin {
+		if s.header, s.offset, s.state = header, 0, s.side; !header.Fin {
 			s.state |= ws.StateFragmented
 		}
 	default:
@@ -98,6 +100,9 @@ func (s *frameStream) Write(data []byte) (int, error) {
 
 // writeFrame makes one write, so that concurrent frames do not interleave.
 func (s *frameStream) writeFrame(frame ws.Frame) error {
+	if s.side.ClientSide() {
+		frame = ws.MaskFrame(frame)
+	}
 	buffer := frameBuffers.AcquireBuffer(ws.MaxHeaderSize + len(frame.Payload))
 	defer frameBuffers.ReleaseBuffer(buffer)
 	encoded := bytes.NewBuffer(*buffer)

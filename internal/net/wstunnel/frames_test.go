@@ -39,7 +39,7 @@ func (c *stutteringCarrier) Write(data []byte) (int, error) { return c.output.Wr
 // readFrames returns the payload of input, and what the server has answered.
 func readFrames(input []byte, stepSize int) (payload, answers []byte, err error) {
 	carrier := &stutteringCarrier{input: bytes.NewReader(input), stepSize: stepSize}
-	stream := newFrameStream(carrier)
+	stream := newFrameStream(carrier, ws.StateServerSide)
 	for err = netpoll.ErrWouldBlock; errors.Is(err, netpoll.ErrWouldBlock); {
 		var part []byte
 		part, err = io.ReadAll(stream)
@@ -131,7 +131,7 @@ func TestPollerServesATunnel(t *testing.T) {
 // The inner TLS connection writes an alert when it closes. A browser logs an error for any frame after the close frame.
 func TestNoFrameFollowsTheCloseFrame(t *testing.T) {
 	carrier := &stutteringCarrier{input: bytes.NewReader(encodeMasked(ws.NewCloseFrame(nil)))}
-	stream := newFrameStream(carrier)
+	stream := newFrameStream(carrier, ws.StateServerSide)
 	testutil.RequireValue(io.ReadAll(stream))
 	if _, err := stream.Write([]byte("alert")); !errors.Is(err, net.ErrClosed) || !bytes.Equal(carrier.output.Bytes(), ws.CompiledClose) {
 		t.Errorf("the error is %v and the output %q, expected net.ErrClosed and only a close frame", err, carrier.output.Bytes())

@@ -3,13 +3,13 @@
 package memberapi
 
 import (
+	"context"
+	"encoding/json"
 	"net/http"
 	"strings"
 
-	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
-
 	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/net/wstunnel"
 )
 
 // ServeHTTP makes API the handler for webui.Listen. Each method is "POST /api/NAME", and the events are a WebSocket.
@@ -32,11 +32,17 @@ func (a *API) streamEvents(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, errNotOpen.Error(), http.StatusConflict)
 		return
 	}
-	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: request.Header.Values("Sec-WebSocket-Protocol")})
+	socket, err := wstunnel.UpgradeRequest(writer, request)
 	if err != nil {
-		return // Accept has sent the error.
+		return
 	}
-	defer socket.Close(websocket.StatusGoingAway, "")
-	ctx := socket.CloseRead(request.Context())
-	a.FollowEvents(ctx, func(batch EventBatch) error { return wsjson.Write(ctx, socket, batch) })
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	context.AfterFunc(ctx, func() { socket.Close() }) // It also ends a write to a page that does not read.
+	go func() {
+		defer cancel()
+		_, _ = socket.Read(make([]byte, 1)) // The page sends only a close frame.
+	}()
+	encoder := json.NewEncoder(socket) // It writes once for each value.
+	a.FollowEvents(ctx, func(batch EventBatch) error { return encoder.Encode(batch) })
 }

@@ -54,6 +54,7 @@ async function postRequest(pageToken, method, body) {
  */
 function followStream(pageToken, method, onMessage) {
   const socket = new WebSocket(`ws://${location.host}/api/${method}`, `bearer.${pageToken}`);
+  socket.binaryType = 'arraybuffer';
   return new Promise((resolve) => {
     const closeStream = () => {
       socket.onmessage = null;
@@ -65,7 +66,7 @@ function followStream(pageToken, method, onMessage) {
     socket.onmessage = ({ data }) => {
       clearTimeout(timer);
       timer = setTimeout(closeStream, streamTimeoutMs);
-      onMessage(JSON.parse(data));
+      onMessage(JSON.parse(new TextDecoder().decode(data)));
     };
   });
 }
