@@ -32,6 +32,8 @@ const (
 	pollInterval                = 20 * time.Millisecond
 	desktopWidth, desktopHeight = 1200, 760
 	phoneWidth, phoneHeight     = 375, 760
+	// unusedFeatures starts with chromedp's own. The address bar's popups are hidden pages that take two thirds of a launch's CPU time.
+	unusedFeatures = "Translate,BlinkGenPropertyTrees,WebUIOmniboxPopup,WebUIOmniboxAimPopup,SpareRendererForSitePerProcess"
 )
 
 var (
@@ -82,6 +84,7 @@ func startBrowser(t testing.TB, url string, serve func(context.Context) error, e
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(t)), chromedp.StartTimeout(stepTimeout),
 		chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("accept-lang", "en-US"),
 		chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+		chromedp.Flag("disable-features", unusedFeatures),
 		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	ctx, closeTab := chromedp.NewContext(ctx)
