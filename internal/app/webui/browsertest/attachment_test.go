@@ -116,7 +116,7 @@ func TestAttachments(t *testing.T) {
 
 	page.checkPhotoSizes()
 	photo := page.sendCameraPhoto(tenant, chatID, 240, 180)
-	testutil.RequireValue(tenant.ForwardFile(photo.ID, chatID, "Mine says the same"))
+	returned := testutil.RequireValue(tenant.ForwardFile(photo.ID, chatID, "Mine says the same"))
 	page.checkReceivedPhoto(testutil.RequireValue(tenant.ReadFile(photo.ID)))
 	page.holdElement(".message.in .bubble", "Mine says the same")
 	page.clickControls("Forward", "Building 4")
@@ -135,11 +135,14 @@ func TestAttachments(t *testing.T) {
 	page.waitUntil("/Downloading · about \\d+ \\w+ left/.test(document.querySelector('.transfer')?.textContent)")
 	page.waitUntil("document.querySelector('.transfer progress').value > 0")
 
-	page.holdElement(".message.in .bubble", "Mine says the same")
+	// An edit's report holds only the caption, so the photo needs its own.
+	testutil.RequireValue(tenant.EditMessage(returned.ID, "A harmless caption"))
+	page.holdElement(".message.in .bubble", "A harmless caption")
 	page.clickControls("Report")
-	page.waitUntil("hasText('dialog dd', 'Photo') && hasText('dialog', 'can identify you')")
+	page.waitUntil("hasText('dialog dd', 'Photo') && hasText('dialog', 'can identify you') && hasText('dialog .evidence', 'A harmless')")
 	page.checkPhoneScreen("report-photo")
-	page.submitDialog("Send report")
+	page.submitDialog("Send 2 reports")
+	page.waitForText(".message.in:has(.photo)", "Reported")
 	page.clickControls("Back", "Reports", "Upload the file now")
 	page.submitDialog("Upload the file now")
 	page.waitForText(".report-card", "copy of the file is uploaded")

@@ -8,9 +8,8 @@ import { renderEvents } from './history_events.js';
 import { MessageRow } from './message.js';
 import { showsSenderId } from './names.js';
 import { groupGaps, renderGap } from './recovery.js';
-import { isReported } from './report_dialog.js';
+import { isReported, listReportIds } from './report_dialog.js';
 import { isScrolledToNewest } from './scroll.js';
-import { getReportId } from './selection.js';
 import { state } from './state.js';
 import { markVisibleRead, openConversation, refreshState } from './store.js';
 import { strings } from './strings/index.js';
@@ -55,7 +54,7 @@ export function renderHistory(chat, conversation) {
       isFirstUnread && h('li', { key: 'unread', class: 'divider unread' }, strings.newMessages),
       h(MessageRow, {
         key: message.id, message, startsRun, isGroup: conversation.is_group, canSend: conversation.can_send, language: getLanguage(),
-        isActive: message.id === activeId, isReported: message.direction === 'in' && isReported(getReportId(message)),
+        isActive: message.id === activeId, isReported: message.direction === 'in' && listReportIds(message).every(isReported),
         isSelected: chat.selection?.has(message.id), isPinned: pinnedIds.has(message.id), isAdmin: Boolean(conversation.is_admin),
         canRespond: conversation.state === 'active' && !conversation.is_blocked && !state.status?.is_suspended,
         isReportable: Date.parse(message.reportable_until ?? '') > Date.now(), isTouchScreen: touchQuery.matches,

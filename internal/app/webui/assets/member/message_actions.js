@@ -11,8 +11,8 @@ import { openForwardDialog } from './forward.js';
 import { renderPreview } from './message_summary.js';
 import { setPinned } from './pins.js';
 import { renderReactionPicker } from './reactions.js';
-import { openReportDialog } from './report_dialog.js';
-import { getReportId, toggleSelection } from './selection.js';
+import { listReportIds, openReportDialog } from './report_dialog.js';
+import { toggleSelection } from './selection.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 import { openMenu } from './touch.js';
@@ -55,7 +55,7 @@ function listMessageActions(props) {
   const { id, state, text, attachment, poll, is_deleted } = message;
   const isFinal = state === 'delivered' || isUnsent(state), isOwn = message.direction === 'out';
   const copyText = () => navigator.clipboard.writeText(text).then(() => showToast(sharedStrings.copied));
-  const reportMessage = () => (is_deleted ? reportDeletedMessage(message) : openReportDialog(getReportId(message)));
+  const reportMessage = () => (is_deleted ? reportDeletedMessage(message) : openReportDialog(...listReportIds(message)));
   const canForward = !is_deleted && !poll && (!attachment || hasFile(attachment));
   const canPin = isAdmin && isPublished(message) && !isPinned && !message.timer_seconds;
   /** @type {[isAvailable: unknown, name: string, icon: IconName, label: string, run: () => unknown][]} */

@@ -8,8 +8,7 @@ import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { summarizeMessage } from './message_summary.js';
 import { renderAuthor } from './names.js';
-import { renderReportButton } from './report_dialog.js';
-import { getReportId } from './selection.js';
+import { listReportIds, renderReportButton } from './report_dialog.js';
 import { findConversation, state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
@@ -88,7 +87,7 @@ function renderPin(pin, isAdmin, buttons) {
     message && h('p', { class: 'row wrap' }, renderAuthor(message), h('small', {}, formatTime(message.time))),
     h('p', { class: message ? 'evidence' : 'hint' }, renderText(summary, findLinkSpans(summary, 0))),
     isAdmin && pin.is_unshared && renderBanner('neutral', strings.unsharedPin),
-    h('div', { class: 'row wrap' }, buttons, message?.direction === 'in' && renderReportButton(getReportId(message))),
+    h('div', { class: 'row wrap' }, buttons, message?.direction === 'in' && renderReportButton(listReportIds(message))),
   ];
 }
 

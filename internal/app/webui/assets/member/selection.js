@@ -6,24 +6,19 @@ import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { summarizeMessage } from './message_summary.js';
-import { openReportDialog } from './report_dialog.js';
+import { listReportIds, openReportDialog } from './report_dialog.js';
 import { state } from './state.js';
 import { strings } from './strings/index.js';
 /** @import { Message } from './api.js' */
 
 const maxSelectedCount = 20;
 
-/** @param {Message} message Returns the ID that reports what its bubble shows. */
-export function getReportId({ id, edit_id }) {
-  return edit_id ?? id;
-}
-
 /** @param {Message} message It starts the selection if there is none. An edit does not change which version is selected. */
 export function toggleSelection(message) {
   if (!state.chat) return;
   const selection = state.chat.selection ??= new Map();
   if (selection.has(message.id)) selection.delete(message.id);
-  else if (selection.size < maxSelectedCount) selection.set(message.id, getReportId(message));
+  else if (selection.size < maxSelectedCount) selection.set(message.id, listReportIds(message));
   else showToast(strings.selectionFull(maxSelectedCount));
   renderPage();
 }
@@ -48,13 +43,13 @@ export function renderSelectionBox(message, checked) {
     h('input', { type: 'checkbox', checked, 'aria-label': isolateText(summarizeMessage(message)) || strings.deletedMessage, onChange }));
 }
 
-/** @param {Map<string, string>} selection */
+/** @param {Map<string, string[]>} selection */
 export function renderSelectionBar(selection) {
   const reportSelected = async () => {
     const deletedIds = await callMethod('findDeletedMessages', { message_ids: [...selection.keys()] });
     for (const id of deletedIds) selection.delete(id);
     if (deletedIds.length > 0) showToast(strings.errors.not_found);
-    else if (await openReportDialog(...selection.values())) endSelection();
+    else if (await openReportDialog(...[...selection.values()].flat())) endSelection();
   };
   return h('div', { class: 'composer row selection-bar' },
     h('strong', { class: 'grow', role: 'status' }, strings.selectedCount(selection.size)),

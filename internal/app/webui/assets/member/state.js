@@ -10,7 +10,7 @@
  * @property {History} history
  * @property {string} [firstUnreadId] As of opening, so that the divider stays while the member reads.
  * @property {string} [activeMessageId] The one message whose buttons are in the tab order.
- * @property {Map<string, string>} [selection] Set while the member selects messages: by each one's ID, the ID that reports it.
+ * @property {Map<string, string[]>} [selection] Set while the member selects messages: by each one's ID, the IDs that report it.
  * @property {Details} [details] Set while the details dialog is open.
  */
 /** @typedef {{text: string, replyTo?: Message}} Draft */
