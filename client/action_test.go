@@ -306,12 +306,25 @@ func TestPinnedCopyFollowsEditsAndDeletions(t *testing.T) {
 	for _, m := range s.members {
 		expectEqual(t, "pinned text", testutil.RequireValue(m.GetGroupPins(id)).Posts[0].Message.Text, "at seven")
 	}
-	alice.deleteForEveryone(post)
+	alice.isOffline = true
+	bob.deleteForEveryone(post)
 	s.runUntilIdle()
 	for range 3 {
-		for _, m := range s.members {
-			expectEqual(t, "state of the pin", testutil.RequireValue(m.GetGroupPins(id)).Posts[0].State, PinUnavailable)
-		}
+		s.expectPins(id, "(unavailable)", bob, carol)
 		s.skipDaysWithExpiry(20)
 	}
+}
+
+func TestAdminsUnpinADeletedPostWithOneChange(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	id := s.createGroup(alice, bob)
+	s.addAdmin(id, alice, "Carol")
+	s.addAdmin(id, alice, "Dan")
+	post := s.pinNewPost(id, alice, bob, "at six")
+	version := bob.getGroup(id).State.Version
+	bob.deleteForEveryone(post)
+	s.runRounds(10)
+	s.runUntilIdle()
+	s.expectPins(id, "", s.members...)
+	expectEqual(t, "the number of changes", bob.getGroup(id).State.Version-version, 1)
 }

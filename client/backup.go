@@ -51,7 +51,8 @@ func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) e
 	// The copy keeps a slow output from holding the profile lock.
 	items, err := database.Evaluate(&c.env.DB, func() (items []backupItem, _ error) {
 		for key, value := range c.env.DB.Scan(store.Span{Start: schema.TableProfile.BuildKey(), End: []byte{0xff}}) {
-			if (isMove || schema.Table(key[0]) != schema.TableDrafts) && schema.Table(key[0]) != schema.TableExpiredTexts {
+			if table := schema.Table(key[0]); (isMove || table != schema.TableDrafts) &&
+				table != schema.TableExpiredTexts && table != schema.TableExpiredParts {
 				items = append(items, backupItem{Key: key, Value: value})
 			}
 		}

@@ -64,7 +64,9 @@ func (p *presenter) presentVersion(stored *schema.Message, cache history.Cache) 
 	if stored.Content.Kind == franking.KindPoll {
 		presentPoll(&message, stored.Annotations)
 	}
-	message.TargetID = schema.ID(stored.Target.ID).String()
+	if stored.IsAction() {
+		message.TargetID = schema.ID(stored.Target.ID).String()
+	}
 	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
 	if stored.ExpiryMs != 0 {
 		message.ExpiresAt = time.UnixMilli(stored.ExpiryMs)

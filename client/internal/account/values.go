@@ -155,7 +155,12 @@ func ParseTextSubject(key Key, conversationID ID) (messageID ID, isOfConversatio
 func (s *State) IsTextDeleted(conversationID, messageID ID, round uint64) bool {
 	deletion, isChatDeleted := Decode[ChatDeletion](s.Find(NewKey(KindChatDeletion, conversationID[:])))
 	return isChatDeleted && round <= deletion.ThroughRound || slices.Contains(deletion.LaterIDs, messageID) ||
-		s.Find(NewKey(KindTextDeletion, BuildTextSubject(conversationID, messageID))) != nil
+		s.HasTextDeletion(conversationID, messageID)
+}
+
+// HasTextDeletion is IsTextDeleted without the deletion of the whole chat.
+func (s *State) HasTextDeletion(conversationID, messageID ID) bool {
+	return s.Find(NewKey(KindTextDeletion, BuildTextSubject(conversationID, messageID))) != nil
 }
 
 // RetainedTexts is written at an upgrade from a release that logged no readings and no deletions. It holds the IDs of

@@ -56,7 +56,7 @@ type Message struct {
 	IsCollapsed bool `cbor:",omitzero"`
 	// IsMention is client.Message.MentionsMe.
 	IsMention bool `cbor:",omitzero"`
-	// Target and Option are those of an action's update.
+	// Target and Option are those of an action's update. The Target of a pin's copy is that pin.
 	Target update.Reference `cbor:",omitzero"`
 	Option uint8            `cbor:",omitzero"`
 	// Annotations caches the effect of the actions on a text. UnsentActionID is that of client.Message.UnsentAction.

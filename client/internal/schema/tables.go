@@ -51,6 +51,7 @@ const (
 	TableActionReviews    Table = 111 // round, action -> action
 	TableUnreadMentions   Table = 112 // conversation, message -> 1
 	TableExpiredTexts     Table = 90  // conversation, message -> messages.expiredText
+	TableExpiredParts     Table = 91  // the same -> messages.expiredParts
 	TableBufferedRecords  Table = 70  // the key in TableCursors, index -> onion.Record
 	TableGroupPins        Table = 120 // conversation, group.Pin -> groupannounce.pinRecord
 	TableDrafts           Table = 80  // conversation -> Draft

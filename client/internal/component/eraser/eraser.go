@@ -38,10 +38,10 @@ func (e *Eraser) DeleteContent(conversation *schema.Conversation) {
 	}
 	e.requests.TakeRequests(id)
 	e.DB.DeletePrefix(messages.BuildDeferredPrefix(id))
-	e.DB.DeletePrefix(schema.TableExpiredTexts.BuildKey(id[:]))
 	for _, t := range []schema.Table{
 		schema.TableUpdates, schema.TableGaps, schema.TableHeld, schema.TableAuthors, schema.TableSentEnvelopes,
 		schema.TableHistoryEvents, schema.TableGroupOutcomes, schema.TableGroupPins, schema.TableDrafts,
+		schema.TableExpiredTexts, schema.TableExpiredParts,
 	} {
 		e.DB.DeletePrefix(t.BuildKey(id[:]))
 	}

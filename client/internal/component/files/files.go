@@ -87,6 +87,16 @@ func (t *Table) EraseFile(id schema.ID) {
 	}
 }
 
+// RestoreFile undoes EraseFile, except for the pages of an unfinished download.
+func (t *Table) RestoreFile(file *schema.File, plaintexts schema.Plaintexts) {
+	for index, plaintext := range plaintexts {
+		if file.Renditions[index].ReceivedSize = 0; file.Renditions[index].State == schema.RenditionHeld {
+			t.HoldRendition(file, index, plaintext)
+		}
+	}
+	t.SaveFile(file)
+}
+
 // HoldRendition retains plaintext, which the caller has checked. The caller then saves file.
 func (t *Table) HoldRendition(file *schema.File, index int, plaintext []byte) {
 	file.Renditions[index] = schema.Rendition{State: schema.RenditionHeld, Size: len(plaintext)}

@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/update"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/media"
 )
@@ -36,6 +37,10 @@ type pinRecord struct {
 	DescriptionMs int64  `cbor:",omitzero"`
 	// SentDigest is the SHA-256 of the text of this member's newest copy. It is zero if some member may lack that.
 	SentDigest [sha256.Size]byte `cbor:",omitzero"`
+	// IsErased means that this member has deleted the post. It outlasts the register of that deletion.
+	IsErased bool `cbor:",omitzero"`
+	// UnpinnedRound is that of the first sweep since the group last had the pin, or 0.
+	UnpinnedRound uint64 `cbor:",omitzero"`
 }
 
 // Pins sends and stores the texts of a group's description and pinned posts.
@@ -86,8 +91,16 @@ func (p *Pins) FindPost(conversation *schema.Conversation, pin group.Pin) *schem
 
 // IsDeleted reports whether the post that pin names has been deleted, by this member or for everyone.
 func (p *Pins) IsDeleted(conversation *schema.Conversation, pin group.Pin) bool {
-	return !pin.IsDescription && (p.messages.IsErased(conversation.ID, pin.ID) ||
-		p.messages.IsDeletedForEveryone(conversation.ID, update.Reference{Author: pin.Author, ID: pin.ID}))
+	return p.isErased(conversation, pin) || p.IsDeletedForEveryone(conversation, pin)
+}
+
+// isErased ignores a deletion of the whole chat, after which a returning member is a new one.
+func (p *Pins) isErased(conversation *schema.Conversation, pin group.Pin) bool {
+	return !pin.IsDescription && (p.Account.HasTextDeletion(conversation.ID, pin.ID) || p.loadRecord(conversation, pin).IsErased)
+}
+
+func (p *Pins) IsDeletedForEveryone(conversation *schema.Conversation, pin group.Pin) bool {
+	return !pin.IsDescription && p.messages.IsDeletedForEveryone(conversation.ID, update.Reference{Author: pin.Author, ID: pin.ID})
 }
 
 // FindText returns the message that is shown for pin, or nil.
@@ -141,6 +154,7 @@ func (p *Pins) ReceiveCopy(conversation *schema.Conversation, pin group.Pin, cop
 	if previous != nil && previous.Content == copied.Content && previous.Round <= copied.Round {
 		p.messages.DeleteMessage(previous)
 	}
+	copied.Target = update.Reference{Author: pin.Author, ID: pin.ID}
 	p.messages.InsertPinCopy(conversation, copied)
 	record.MessageID = copied.ID
 	p.DB.PutValue(buildPinKey(conversation, pin), record)
@@ -161,13 +175,14 @@ func (p *Pins) ApplyDeferredCopies(conversation *schema.Conversation) {
 	}
 }
 
-// EraseCopy follows this member's deletion of post.
-func (p *Pins) EraseCopy(conversation *schema.Conversation, post *schema.Message) {
+// EraseCopies follows the erasure of post.
+func (p *Pins) EraseCopies(conversation *schema.Conversation, post *schema.Message) {
 	pin := group.Pin{Author: post.Author, ID: post.ID}
-	if copied := p.messages.FindMessage(p.loadRecord(conversation, pin).MessageID); copied != nil {
-		p.messages.DeleteMessage(copied)
+	if !p.DB.HasKey(buildPinKey(conversation, pin)) {
+		return
 	}
-	p.DB.Delete(buildPinKey(conversation, pin))
+	p.eraseCopies(conversation, func(copied *schema.Message) bool { return copied.Target == post.GetReference() })
+	p.DB.PutValue(buildPinKey(conversation, pin), pinRecord{IsErased: post.IsDeleted() || p.isErased(conversation, pin)})
 	p.withdrawCopies(conversation, func(queued group.Pin) bool { return queued == pin })
 }
 
@@ -180,10 +195,11 @@ func (p *Pins) ResetNewPins(conversation *schema.Conversation, previous *group.S
 	}
 }
 
-// resetRecord keeps only this member's description.
+// resetRecord keeps only this member's description or deletion.
 func (p *Pins) resetRecord(conversation *schema.Conversation, pin group.Pin) {
 	record := p.loadRecord(conversation, pin)
-	p.DB.PutValue(buildPinKey(conversation, pin), pinRecord{Description: record.Description, DescriptionMs: record.DescriptionMs})
+	p.DB.PutValue(buildPinKey(conversation, pin),
+		pinRecord{Description: record.Description, DescriptionMs: record.DescriptionMs, IsErased: record.IsErased})
 }
 
 func (p *Pins) listOwnPins(conversation *schema.Conversation) (pins []group.Pin) {
@@ -249,19 +265,43 @@ func (p *Pins) withdrawCopies(conversation *schema.Conversation, isMatch func(gr
 	})...)
 }
 
-// SweepCopies erases the copies that are neither shown nor reportable.
+// SweepCopies erases the copies that are neither shown nor reportable, and the record of a pin that no loss can return.
 func (p *Pins) SweepCopies(conversation *schema.Conversation) {
-	if conversation.Group.State == nil || len(p.DB.ListKeys(schema.TableGroupPins.BuildKey(conversation.ID[:]))) == 0 {
-		return
+	pinsByKey, round := map[string]group.Pin{}, p.Clock.IndexRound
+	if state := conversation.Group.State; state != nil {
+		for _, pin := range state.Pins {
+			pinsByKey[string(buildPinKey(conversation, pin))] = pin
+		}
 	}
-	isShown := map[schema.ID]bool{}
-	for _, pin := range conversation.Group.State.Pins {
-		isShown[p.loadRecord(conversation, pin).MessageID] = true
+	keys, isShown := p.DB.ListKeys(schema.TableGroupPins.BuildKey(conversation.ID[:])), map[schema.ID]bool{}
+	for _, key := range keys {
+		var record pinRecord
+		p.DB.LoadValue(key, &record)
+		switch pin, isPinned := pinsByKey[string(key)]; {
+		case isPinned:
+			record.UnpinnedRound, record.IsErased, isShown[record.MessageID] = 0, p.isErased(conversation, pin), !p.IsDeleted(conversation, pin)
+		case record.UnpinnedRound == 0 || round < record.UnpinnedRound+p.Network.CountRounds(directory.ReportWindow):
+			record.UnpinnedRound = cmp.Or(record.UnpinnedRound, round)
+			isShown[record.MessageID] = conversation.Group.State == nil // This member's removal may yet be discarded.
+		default:
+			p.DB.Delete(key)
+			continue
+		}
+		if record.Deferred != nil && p.Clock.IsExpired(record.Deferred.Round) {
+			record.Deferred, record.DeferredEvidence = nil, nil
+		}
+		p.DB.PutValue(key, record)
 	}
+	if len(keys) > 0 {
+		p.eraseCopies(conversation, func(copied *schema.Message) bool { return !isShown[copied.ID] && !p.messages.CanReport(copied) })
+	}
+}
+
+func (p *Pins) eraseCopies(conversation *schema.Conversation, isMatch func(*schema.Message) bool) {
 	for _, message := range database.ListValues[schema.Message](&p.DB, schema.TableNames.BuildKey(conversation.ID[:])) {
-		isCopy := message.Content.Kind == franking.KindPinnedText || message.Content.Kind == franking.KindGroupDescription
-		if isCopy && !isShown[message.ID] && p.Clock.IsExpired(message.Round) {
+		if kind := message.Content.Kind; (kind == franking.KindPinnedText || kind == franking.KindGroupDescription) && isMatch(message) {
 			p.messages.DeleteMessage(message)
+			p.messages.ErasePostFragments(message)
 		}
 	}
 }

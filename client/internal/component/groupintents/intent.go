@@ -234,6 +234,7 @@ func (gi *Intents) failImpossibleIntents(conversation *schema.Conversation) {
 	isMember := func(i schema.Intent) bool {
 		return g.HasMember(i.Member.MemberKey) && !slices.Contains(g.Departed, i.Member.MemberKey)
 	}
+	gi.finishSettledUnpins(conversation)
 	gi.failExcessPins(conversation)
 	gi.failExcessLinkIntents(conversation)
 	gi.outcomes.FinishIntents(conversation, schema.CauseNotMember, func(i schema.Intent) bool {

@@ -103,7 +103,7 @@ func (gi *Intents) failExcessPins(conversation *schema.Conversation) {
 	gi.outcomes.FinishIntents(conversation, schema.CauseTooManyPins, func(i schema.Intent) bool { return slices.Contains(refused, i.PinEdit) })
 }
 
-// ReconcilePins sends this member's copies, once it has read the posts of its absence.
+// ReconcilePins sends this member's copies and unpins the deleted posts, once it has read the posts of its absence.
 func (gi *Intents) ReconcilePins(conversation *schema.Conversation) {
 	g := conversation.Group
 	if conversation.State != schema.ConversationActive || len(g.State.Pins) == 0 {
@@ -112,5 +112,32 @@ func (gi *Intents) ReconcilePins(conversation *schema.Conversation) {
 	gi.pins.ApplyDeferredCopies(conversation)
 	if g.Removal == nil && !gi.Profile.IsSuspended && gi.groupOrder.HasReadPosts(conversation, gi.Connection.Status.SyncRound) {
 		gi.pins.SendCopies(conversation)
+		gi.unpinDeletedPost(conversation)
 	}
+}
+
+// unpinDeletedPost ends a pin whose post is deleted for everyone. A later member lacks that deletion, so the author could
+// otherwise show it any text, which no admin sees.
+func (gi *Intents) unpinDeletedPost(conversation *schema.Conversation) {
+	if gi.Profile.CheckCanAdminister(conversation) != nil {
+		return
+	}
+	g := conversation.Group
+	for _, pin := range g.State.Pins {
+		if !gi.pins.IsDeletedForEveryone(conversation, pin) || !slices.Contains(listIntendedPins(g), pin) {
+			continue
+		}
+		if post := gi.pins.FindPost(conversation, pin); post == nil || post.UnsentActionID.IsZero() {
+			gi.AddIntent(conversation, schema.Intent{Kind: schema.IntentPin, PinEdit: group.PinEdit{Pin: pin}}) // It reconciles the other pins.
+			return
+		}
+	}
+}
+
+// finishSettledUnpins follows a race among the admins who have read one deletion. The first change serves all of them.
+func (gi *Intents) finishSettledUnpins(conversation *schema.Conversation) {
+	gi.outcomes.FinishIntents(conversation, "", func(i schema.Intent) bool {
+		return i.Kind == schema.IntentPin && !i.PinEdit.IsPinned && !slices.Contains(conversation.Group.State.Pins, i.PinEdit.Pin) &&
+			gi.pins.IsDeletedForEveryone(conversation, i.PinEdit.Pin)
+	})
 }

@@ -151,7 +151,7 @@ func (ri *Inbox) EraseText(message *schema.Message) {
 	ri.messages.DeleteMessage(message)
 	if conversation := ri.conversations.ByID[message.ConversationID]; conversation.Group != nil {
 		ri.messages.ErasePostFragments(message)
-		ri.pins.EraseCopy(conversation, message)
+		ri.pins.EraseCopies(conversation, message)
 	}
 	if requestErr == nil {
 		ri.requests.TakeRequest(message.ConversationID, message.Author)

@@ -21,8 +21,8 @@ func (t *Table) scheduleReview(action *schema.Message, delay time.Duration) {
 	t.DB.Put(schema.TableActionReviews.BuildKey(schema.EncodeUint64(round), action.ID[:]), action.ID[:])
 }
 
-// ReviewActions reviews the actions that are due in round.
-func (t *Table) ReviewActions(round uint64) {
+// ReviewActions reviews the actions that are due in round. eraseText also removes a text from the tables that refer to it.
+func (t *Table) ReviewActions(round uint64, eraseText func(*schema.Message)) {
 	due := store.Span{Start: schema.TableActionReviews.BuildKey(), End: schema.TableActionReviews.BuildKey(schema.EncodeUint64(round + 1))}
 	var keys [][]byte
 	for key := range t.DB.Scan(due) {
@@ -30,14 +30,14 @@ func (t *Table) ReviewActions(round uint64) {
 	}
 	for _, key := range keys {
 		action := t.FindMessage(schema.ID(t.DB.Get(key)))
-		if t.DB.Delete(key); action != nil && action.IsAction() && !t.reviewAction(action) {
+		if t.DB.Delete(key); action != nil && action.IsAction() && !t.reviewAction(action, eraseText) {
 			t.scheduleReview(action, 24*time.Hour)
 		}
 	}
 }
 
 // reviewAction reports whether action needs no further review.
-func (t *Table) reviewAction(action *schema.Message) bool {
+func (t *Table) reviewAction(action *schema.Message, eraseText func(*schema.Message)) bool {
 	target := t.findTarget(action)
 	switch {
 	case !action.State.IsFinal() || action.State == schema.MessageHeld || t.CanReport(action):
@@ -50,8 +50,7 @@ func (t *Table) reviewAction(action *schema.Message) bool {
 		if !target.State.IsFinal() || t.CanReport(target) || slices.ContainsFunc(t.ListActions(target, update.ActionKinds...), t.CanReport) {
 			return false
 		}
-		t.DeleteMessage(target)
-		t.ErasePostFragments(target)
+		eraseText(target)
 	case action.Content.Kind != franking.KindEdit: // Earlier versions stay with their text.
 		t.eraseReplacedActions(action)
 	}

@@ -82,11 +82,10 @@ func (t *Table) changeTarget(action *schema.Message, change func(update.Update, 
 	switch {
 	case target.IsDeleted():
 		t.clearUnread(target)
-	case target.Author != t.Profile.MemberKey && target.IsInHistory() && !target.IsUnread && target.TimerSeconds != 0 &&
-		(target.ExpiryMs == 0 || target.GetEditID() != previousEditID):
-		// An edit just before the expiry would otherwise leave no time for a report. A deletion may have failed.
-		t.DB.Delete(buildExpiryKey(target))
+	case target.Author != t.Profile.MemberKey && target.IsInHistory() && !target.IsUnread && target.ExpiryMs == 0: // A deletion has failed.
 		t.StartTimer(target)
+	case target.GetEditID() != previousEditID:
+		t.ExtendTimer(target)
 	}
 	if !action.IsResponse() {
 		t.updateMention(t.conversations.ByID[target.ConversationID], target)
@@ -143,8 +142,12 @@ func (t *Table) ListOwnActions(conversation *schema.Conversation) []*schema.Mess
 // eraseActions follows the erasure of text.
 func (t *Table) eraseActions(text *schema.Message) {
 	for _, action := range t.ListActions(text, update.ActionKinds...) {
-		if !t.outlivesTarget(action) {
-			t.DeleteMessage(action)
+		if t.outlivesTarget(action) {
+			continue
+		}
+		t.DeleteMessage(action)
+		if action.Content.Kind == franking.KindEdit && t.conversations.ByID[text.ConversationID].Group != nil {
+			t.ErasePostFragments(action)
 		}
 	}
 }

@@ -27,6 +27,18 @@ func (t *Table) startTimerAtLeast(message *schema.Message, minDuration time.Dura
 	t.setExpiry(message, t.Clock.GetNetworkTime().Add(max(time.Duration(message.TimerSeconds)*time.Second, minDuration)).UnixMilli())
 }
 
+// ExtendTimer gives an incoming text whose timer runs at least its whole timer from now. It reports whether the caller must store text.
+// Whatever a text shows anew, its recipient thus has that long to read and to report.
+func (t *Table) ExtendTimer(text *schema.Message) bool {
+	expiryMs := t.Clock.GetNetworkTime().UnixMilli() + 1000*int64(text.TimerSeconds)
+	if text.Author == t.Profile.MemberKey || text.ExpiryMs == 0 || text.ExpiryMs >= expiryMs {
+		return false
+	}
+	t.DB.Delete(buildExpiryKey(text))
+	t.setExpiry(text, expiryMs)
+	return true
+}
+
 func (t *Table) setExpiry(message *schema.Message, expiryMs int64) {
 	id := message.ID
 	message.ExpiryMs = expiryMs
@@ -74,6 +86,47 @@ func (e *expiredText) buildKey() []byte {
 	return schema.TableExpiredTexts.BuildKey(e.Message.ConversationID[:], e.Message.ID[:])
 }
 
+// expiredParts holds the actions and the file of an expiredText. Unlike that, it is not decoded in each transaction.
+type expiredParts struct {
+	Actions    []expiredAction
+	File       *schema.File
+	Plaintexts schema.Plaintexts
+}
+
+type expiredAction struct {
+	Message  *schema.Message
+	Evidence []byte
+}
+
+func buildPartsKey(text *schema.Message) []byte {
+	return schema.TableExpiredParts.BuildKey(text.ConversationID[:], text.ID[:])
+}
+
+func (t *Table) saveParts(text *schema.Message) {
+	parts := expiredParts{File: t.files.FindFile(text.FileID), Plaintexts: t.files.LoadPlaintexts(text.FileID)}
+	for _, action := range t.ListActions(text, update.ActionKinds...) {
+		if !t.outlivesTarget(action) {
+			parts.Actions = append(parts.Actions, expiredAction{action, t.LoadEvidence(action)})
+		}
+	}
+	t.DB.PutValue(buildPartsKey(text), parts)
+}
+
+// restoreParts precedes the insertion of text.
+func (t *Table) restoreParts(text *schema.Message) {
+	var parts expiredParts
+	t.DB.LoadValue(buildPartsKey(text), &parts)
+	t.DB.Delete(buildPartsKey(text))
+	if parts.File != nil {
+		t.files.RestoreFile(parts.File, parts.Plaintexts)
+	}
+	for _, action := range parts.Actions {
+		action.Message.Evidence = action.Evidence
+		t.insertRow(t.conversations.ByID[text.ConversationID], action.Message, action.Message.Position)
+		t.storeAction(action.Message)
+	}
+}
+
 func (t *Table) expireText(message *schema.Message) {
 	if t.conversations.ByID[message.ConversationID].Group != nil {
 		t.ErasePostFragments(message)
@@ -82,8 +135,7 @@ func (t *Table) expireText(message *schema.Message) {
 		expired := expiredText{message, t.LoadUpdate(message), t.LoadEvidence(message), minMs + ExpiredTextRetention.Milliseconds()}
 		t.DB.PutValue(expired.buildKey(), expired)
 		t.Clock.HasExpiredTexts = true
-		t.deleteRow(message)
-		return
+		t.saveParts(message)
 	}
 	t.DeleteMessage(message)
 }
@@ -96,7 +148,7 @@ func (t *Table) eraseExpiredTexts() {
 	for _, expired := range database.ListValues[expiredText](&t.DB, schema.TableExpiredTexts.BuildKey()) {
 		if t.Clock.Estimator.IsConfirmed() || t.Clock.Estimator.GetMinMs() >= min(expired.ErasureMs, expired.Message.ExpiryMs) {
 			t.DB.Delete(expired.buildKey())
-			t.eraseActions(expired.Message)
+			t.DB.Delete(buildPartsKey(expired.Message))
 		} else {
 			t.Clock.HasExpiredTexts = true
 		}
@@ -120,6 +172,7 @@ func (t *Table) RedateTimers(correction *networktime.Correction) {
 		message.Evidence = expired.Evidence
 		t.DB.Delete(expired.buildKey())
 		t.setExpiry(message, message.ExpiryMs)
+		t.restoreParts(message)
 		t.reinsertText(message, expired.Update)
 	}
 }

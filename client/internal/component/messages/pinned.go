@@ -6,8 +6,3 @@ import "hushmarket.example/hush/client/internal/schema"
 func (t *Table) InsertPinCopy(conversation *schema.Conversation, copied *schema.Message) {
 	t.insertRow(conversation, copied, copied.Round)
 }
-
-// IsErased reports whether this member has deleted the text with messageID, or its timer has ended.
-func (t *Table) IsErased(conversationID, messageID schema.ID) bool {
-	return t.DB.HasKey(buildTombstoneKey(conversationID, messageID))
-}

@@ -27,13 +27,18 @@ func (t *Table) recordReadMark(message *schema.Message) {
 func (t *Table) ScreenDisappearedText(conversation *schema.Conversation, message *schema.Message) bool {
 	timerSeconds := conversation.Contact.SelectTimer(message)
 	if t.IsDeletedText(conversation, message) || t.hasDisappeared(conversation, message, timerSeconds) {
-		message.ConversationID = conversation.ID
-		t.recordTombstone(conversation, message.ID) // Its edits must not be stored either.
-		t.eraseActions(message)
+		t.dropText(conversation, message)
 		return true
 	}
 	t.noteReturnedText(conversation, message, timerSeconds)
 	return false
+}
+
+// dropText takes a new text that must not be stored, and so neither may its earlier and later actions.
+func (t *Table) dropText(conversation *schema.Conversation, message *schema.Message) {
+	message.ConversationID = conversation.ID
+	t.recordTombstone(conversation, message.ID)
+	t.eraseActions(message)
 }
 
 // noteReturnedText takes each unread text that a restore keeps. A reading without a connection leaves no trace in the log.

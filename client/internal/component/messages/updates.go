@@ -23,8 +23,7 @@ func (t *Table) InsertText(conversation *schema.Conversation, message *schema.Me
 	}
 	if message.Round != 0 && (t.DB.HasKey(buildTombstoneKey(conversation.ID, message.ID)) || t.IsDeletedText(conversation, message) ||
 		conversation.Group != nil && t.hasPostDisappeared(conversation, message)) {
-		message.ConversationID = conversation.ID
-		t.eraseActions(message)
+		t.dropText(conversation, message)
 		if conversation.Group != nil {
 			t.ErasePostFragments(message)
 		}

@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/groupchanges"
 	"hushmarket.example/hush/client/internal/component/groupintents"
+	"hushmarket.example/hush/client/internal/component/inbox"
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/component/rollback"
@@ -42,6 +43,7 @@ type IndexFollower struct {
 	consumer      *RecordConsumer
 	rollback      *rollback.Detector
 	changes       *groupchanges.Changes
+	inbox         *inbox.Inbox
 
 	// ReceivedIndexRound ends the newest index of the member's bucket. After a crash, it may be below clock.Progress.IndexRound.
 	ReceivedIndexRound uint64
@@ -185,7 +187,7 @@ func (f *IndexFollower) SweepTransients() {
 	f.DB.DeleteTransients(store.Span{Start: schema.TableIdleCursors.BuildKey(), End: schema.TableEnd.BuildKey()},
 		round-min(round, f.Network.CountRounds(directory.ReportWindow)))
 	f.contacts.SweepDismissed()
-	f.consumer.messages.ReviewActions(round)
+	f.consumer.messages.ReviewActions(round, f.inbox.EraseText)
 	f.Account.EvictExpiredRegisters()
 	f.Clock.SweepRound = round
 	f.Clock.SaveProgress()

@@ -59,5 +59,6 @@ func (c *Components) Wire(
 		Environment: env, notices: &conversations.Notices, conversations: &conversations.Table, live: &readers.Live, readers: &readers.Table,
 		readPolicy: &readpolicy.Policy, contacts: &contacts.Sync, versions: &groupintents.Versions, groupChecks: &groupchanges.Checks,
 		consumer: &c.Consumer, rollback: rollback, changes: &groupchanges.Changes,
+		inbox: inbox,
 	}
 }

@@ -144,6 +144,9 @@ func (d *Downloads) finishRead(id renditionID, current *fetch, blockIndex int, r
 	default:
 		d.DB.Put(append(buildPagePrefix(id), schema.EncodeUint64(uint64(blockIndex))...), slices.Clone(page.Data))
 		state.ReceivedSize += min(len(page.Data), state.Size-blockIndex*onion.ChunkBlockSize)
+		if d.messages.ExtendTimer(message) {
+			d.messages.PutMessage(message)
+		}
 		if len(current.queue)+current.pendingCount == 0 {
 			d.finishFetch(file, id, message, current.locator)
 		} else {
