@@ -199,8 +199,10 @@ func TestLostLaneIsLeftOutOfItsRound(t *testing.T) {
 		reads := survivor.buildReads(round, onion.Operation{})
 		survivor.sendReads(reads)
 		lost.sendReads(lost.buildReads(round, onion.Operation{}))
-		nodetest.WaitUntil(t, "the other lane is sealed or refused", func() bool {
-			return len(isPeeling) > 0 || cluster.GetMetric("hop1-3", "hush_read_lane_submissions_total", "") > 0
+		// A replica that closes the link neither seals nor counts the submission. Such an attempt is repeated.
+		nodetest.WaitUntil(t, "the other lane is sealed or refused, or its round has passed", func() bool {
+			isRefused := cluster.GetMetric("hop1-3", "hush_read_lane_submissions_total", "") > 0
+			return len(isPeeling) > 0 || isRefused || survivor.getCurrentRound() > round+40
 		})
 		wasPlanned := len(isPeeling) > 0
 		cluster.StopNode("hop1-3")
