@@ -29,3 +29,65 @@ No machine was left out. The hosts withheld a tenth of all CPU time, and 30 to 6
 | A phone in a catch-up gets no merged frames, and no catch-up ended | Sending indexes took 11% of a replica's CPU time | |
 
 The last three steps each add load in response to a delay, so the network did not recover. The model of the read capacity had tested only a queue whose delay follows its load.
+
+## Where the time goes at full size
+
+Commit b44663ec carried the whole alert on 336 server cores: 100,000 opens, 8,000 deliveries/s, 104,000 submissions/s and 1,975 verdicts/s. No round was skipped or aborted, and 0.8% of the submissions were refused.
+There were 24 entry replicas of 4 cores, 18 workers of 2 cores in each hop with P = 16, and 6 mailbox replicas of 4 cores. The phones were 90 ms away, with 0.5% loss. The servers' round trips were 2 ms, through tunnels that use their own cores.
+Each of the 24 histories was checked by itself. No answer was wrong or missing, but 26 of 18,412 photo uploads had not ended after a drain of 75 s.
+
+| Time | Typical | Slowest 1% | Limit of the typical one | How the limit is counted |
+| --- | --- | --- | --- | --- |
+| Close to the last index | 0.81 s | 1.26 s | 0.17 s | A seal of 20 ms; 9 transfers of 3.7 MB at 400 MB/s; 5 peels of 3,500 × 5.6 µs on 2 cores; 7 commits of 3 ms |
+| Close to the last page | 1.52 s | 2.84 s | 0.21 s | The seal; 9 transfers of 0.4 MB and 9 of 5.9 MB; 5 peels of 1,900 × 3.7 µs; 10 commits |
+| Send to read, 558,768 deliveries | 3.92 s | 17.1 s | 1.6 s | Two waits of 0.5 s for a slot, four links of 45 ms, and both passes |
+| Open to current, 63,594 opens | 2.24 s | 8.0 s, and 4.98 s at p95 | 1.0 s | [The round trips and one wait for a round](newest-first.md#what-is-missed-and-why), and a read pass |
+| A phone's verdict | 6.3 s | 9.7 s | | |
+
+A machine of 1, 2, 4 and 8 cores received 200, 375 to 440, 325 to 450 and 585 MB/s. So small machines move the most bytes for each core.
+
+The phases are from the 80 rounds at the peak, whose median had 55,882 writes and 30,049 reads. Times are ms after the close, in the median round. The last four columns are the means of the tasks up to the 90%.
+
+| Write round | Half | 90% | Last | Compute | Transfer | Raft and disk | Wait for input | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seal, 24 machines | 26 | 57 | 94 | 0 | 0 | | 34 | It waits for its members or its leader. In 21%, a machine that lost 54% of its CPU time |
+| Hop 1: peel, 24 | 39 | 79 | 115 | 12 | 0 | 0 | 6 | A late seal |
+| Hop 1: shuffle, 16 | 129 | 135 | 152 | 0 | 4 | 0 | 120 | All wait for the last lane |
+| Hop 2: peel; shuffle | 180; 273 | 212; 282 | 255; 298 | 31; 1 | 10; 8 | 5; 0 | 5; 67 | Slower computation, on one machine in 26%. All shuffles wait for it |
+| Hop 3 | 339; 428 | 373; 451 | 408; 462 | 33; 1 | 13; 11 | 13; 0 | 6; 83 | The same, in 30% |
+| Hop 4 | 501; 579 | 534; 587 | 545; 591 | 32; 1 | 21; 9 | 7; 0 | 5; 69 | The same, in 15% |
+| Exit | 617 | 630 | 635 | 26 | 19 | 3 | 6 | The same, in 20% |
+| Staging, 2 | 666 | 693 | 693 | 2 | 7 | 31 | 32 | One shard's commit, in 71% |
+| Decision and indexes, 24 | 733 | 742 | 806 | 0 | 13 | | 44 | Writes to members, in 26% on the starved machine |
+| Results and the exit's replies | 752 | 755 | 761 | 13 | 3 | 20 | 55 | |
+| Replies at hop 4: unshuffle; wrap | 791; 868 | 808; 878 | 843; 878 | 5; 0 | 21; 10 | 9; 0 | 6; 76 | A slower transfer, on no particular machine |
+| Hop 3 | 911; 1,072 | 963; 1,083 | 1,028; 1,093 | 6; 0 | 40; 12 | 11; 0 | 11; 112 | The same, on one machine in 28% |
+| Hop 2 | 1,124; 1,224 | 1,154; 1,238 | 1,176; 1,239 | 5; 0 | 43; 9 | 3; 0 | 10; 90 | The same, in 19% |
+| Hop 1 | 1,260; 1,305 | 1,281; 1,318 | 1,292; 1,378 | 5; 0 | 34; 2 | 1; 0 | 7; 58 | The same, in 20% |
+| Answers, 24 | 1,328 | 1,360 | 1,474 | 0 | 19 | | 4 | The starved machine, in 35% |
+
+| Read round | Half | 90% | Last | Compute | Transfer | Raft and disk | Wait for input; for writes | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seal and peel, 24 | 42 | 79 | 138 | 6 | 0 | 0 | 43; 8 | The starved machine, in 34% |
+| Hop 1: shuffle, 16 | 166 | 177 | 191 | 1 | 2 | 9 | 141; 0 | All wait for the last lane |
+| Hops 2 to 4, until the shuffles | 282, 438, 557 | 295, 448, 585 | 311, 451, 585 | 15 each | 4 to 8 each | 4 to 11 each | 70 to 97; 20 each | A wait for the write round's peel on that machine |
+| Exit | 603 | 617 | 630 | 8 | 3 | 5 | 7; 18 | The same |
+| Pages and the exit's replies | 703 | 711 | 712 | 41 | 8 | 12 | 73; 0 | A shard's lookups |
+| Replies at hops 4 to 1 | 866, 1,113, 1,273, 1,422 | 875, 1,124, 1,292, 1,433 | 882, 1,128, 1,299, 1,464 | 7 each | 39 to 75 each | 1 to 7 each | 81 to 143; 0 to 8 each | A slower transfer, on one machine in 14 to 25% |
+| Answers, 24 | 1,440 | 1,469 | 1,520 | 0 | 12 | | 5; 0 | No particular machine |
+
+| Machines, at the peak | Cores each | Busy | Of that, Hush | Withheld by the host: median; worst | Sent, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Entry replicas | 4 | 1.8 | 0.7 | 3%; 54% | 41, in 35,000 packets/s both ways |
+| Workers of hop 1; of the exit | 2 | 0.5; 0.4 | 0.2 | 2%; 17% | 29; 21 |
+| Workers of hops 2 to 4 | 2 | 0.8 | 0.4 | 3%; 20% | 55 |
+| Mailbox replicas | 4 | 0.6 | 0.4 | 3%; 32% | 7 |
+| All 141 | 336 | 109 | 46 | 18 cores | 4,642 |
+
+All machines together waited for their disks for 2 cores' time, and a log write took 1 to 2 ms. The tunnels and the kernel took more CPU time than Hush did.
+
+- **The machines mostly wait, because a round is at one hop at a time.** A worker of hops 2 to 4 is busy for 200 ms of both cores in each round, and all of that work is on the path to the pages: both classes cross each hop together. That explains about 0.9 s of the 1.5.
+- **The tail of each stage is most of the rest.** A hop's last peel ends 45 to 75 ms after the median one, and no worker was last in over 30% of the rounds. The hosts stall a machine for 50 to 100 ms at a time, and a round has 18 stages that wait for 16 machines.
+- **The starved entry replica changed its outlier level 13 times,** because its lag vanishes when it has no work.
+- **One noisy round cut the read capacity,** which capped 143,000 reads of catch-ups, and refused all uploads for 35 s. A photo's upload took 28 s in the median, and the accumulated ones then tripled the class's rounds.
+- **The slowest 1% of messages wait at the busiest phones** for their own slots. Messages whose two phones had no other had a p99 of 5.5 s.
