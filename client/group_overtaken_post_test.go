@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/base64"
 	"slices"
 	"testing"
 	"time"
@@ -53,5 +54,38 @@ func TestOvertakenPostReachesOnlyTheMembersOfItsPosition(t *testing.T) {
 				s.expectTexts(removed, id, "second")
 			}
 		})
+	}
+}
+
+func TestInterruptedPostThatAnAdditionOvertakesHasOnePosition(t *testing.T) {
+	s := newSimulation(t)
+	admin, author, newcomer := s.addMember("Admin"), s.addMember("Author"), s.addMember("Newcomer")
+	id := s.createGroup(admin, author)
+	author.slotCount = 1
+	long := author.sendText(id, base64.StdEncoding.EncodeToString(generateBytes(1, 450)))
+	entry := author.outbox.Entries[len(author.outbox.Entries)-1]
+	s.runUntil(func() bool { return entry.Fragments[0].IsStored })
+	author.isOffline = true
+	s.sendDelivered(admin, id, "meanwhile")
+	s.joinGroup(id, admin, newcomer)
+	s.reconnectMember(author)
+	s.runUntilIdle()
+	s.expectTexts(admin, id, "meanwhile", long.Text)
+	s.expectTexts(author, id, "meanwhile", long.Text)
+}
+
+func TestHeldPostThatTheLostProfileInterruptedHasOnePosition(t *testing.T) {
+	s := newSimulation(t)
+	admin, author := s.addMember("Admin"), s.addMember("Author")
+	id := s.createGroup(admin, author)
+	author.slotCount = 1
+	long := author.sendText(id, base64.StdEncoding.EncodeToString(generateBytes(1, 450)))
+	entry, backup := author.outbox.Entries[len(author.outbox.Entries)-1], author.takeBackup()
+	s.runUntil(func() bool { return entry.Fragments[0].IsStored })
+	author.isOffline = true
+	s.sendDelivered(admin, id, "meanwhile")
+	s.reconnectMember(author)
+	for _, m := range []*member{s.replaceProfile(author, backup), admin} {
+		s.expectTexts(m, id, "meanwhile", long.Text)
 	}
 }

@@ -80,7 +80,8 @@ func (t *Table) refreshPosition(message *schema.Message) bool {
 // PutMessage stores a change of the local state of message.
 func (t *Table) PutMessage(message *schema.Message) {
 	isOwn := message.Author == t.Profile.MemberKey
-	if isOwn && message.State != schema.MessageSaved && message.State != schema.MessageRetrying {
+	// A post that awaits its copy for a new member is retrying, and already has the rounds by which its readers order it.
+	if isOwn && (message.Round != 0 || message.State != schema.MessageSaved && message.State != schema.MessageRetrying) {
 		t.syncOwnText(message)
 	}
 	if !t.refreshPosition(message) {
