@@ -43,3 +43,10 @@ func TestTimersAgreeRightAfterAnUnblocking(t *testing.T) {
 	}
 	testutil.RequireNoError(t, checkErr)
 }
+
+func TestSleepOfOneRoundDoesNotDelayAnEarlierBlock(t *testing.T) {
+	const a, d = 0, 3
+	checkScheduleInBothReadModes(t, []modelAction{
+		{"suspend", a, d, 0}, {kind: "run"}, {"toggleBlock", a, d, 0}, {"suspend", a, d, 6}, {"post", d, a, 0}, {kind: "run"},
+	})
+}

@@ -90,7 +90,8 @@ func (c *Clock) Advance(reading Reading) (isNewSpan bool) {
 	last := c.getLastSpan()
 	if c.isRunning {
 		last.DurationMs = max(last.DurationMs, reading.MonotonicMs-c.startMonotonicMs)
-		if isClose(reading.WallMs, last.WallMs+last.DurationMs) {
+		// A sleep within a span would make a Correction date the span's earlier estimates too late.
+		if leadMs := reading.WallMs - last.WallMs - last.DurationMs; -ToleranceMs <= leadMs && leadMs <= maxIgnoredShiftMs {
 			return false
 		}
 	}
