@@ -26,7 +26,8 @@ type modelWorld struct {
 	isLossy, isOutage bool
 	absenceCount      int
 	// linkCodes holds each member's newest contact link, which may be used or revoked.
-	linkCodes map[*member]string
+	linkCodes       map[*member]string
+	hasSteppedClock map[*member]bool
 }
 
 type modelProfileCopy struct {
@@ -37,7 +38,7 @@ type modelProfileCopy struct {
 
 func newModelWorld(areContacts bool) *modelWorld {
 	w := &modelWorld{simulation: newSimulation(modelTester{}), profileCopies: map[*member]modelProfileCopy{}, linkCodes: map[*member]string{}}
-	w.oracle = newModelOracle(w.simulation)
+	w.oracle, w.hasSteppedClock = newModelOracle(w.simulation), map[*member]bool{}
 	for index := range modelMemberCount {
 		added := w.addMember(string(rune('A' + index)))
 		for _, other := range w.members[:index] {
@@ -290,6 +291,7 @@ func (w *modelWorld) settleMembers() {
 	w.isLossy = false
 	w.advanceUntilIdle()
 	w.isLossy = wasLossy
+	w.expandCollapsedTexts()
 	w.oracle.checkSettledMembers()
 }
 

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
 
 // modelSuspensionSteps are the points of a round at which a device can be suspended. The first is between two rounds.
 var modelSuspensionSteps = []struct {
@@ -56,5 +60,25 @@ func (w *modelWorld) stepClock(m *member, parameter int) {
 		w.recordCall(nil, "the clock of %v has an error of %v", getModelName(m), wallError)
 		w.oracle.mayBeAhead[m] = w.oracle.mayBeAhead[m] || wallError > m.device.wallError
 		w.setClockError(m, wallError)
+		w.hasSteppedClock[m] = true
+	}
+}
+
+// expandCollapsedTexts expands the texts that restored files wrote under a wrong clock, and could not seal again because
+// another copy may have sent them. The oracle then judges them as shown. Any other collapsed text counts as lost.
+func (w *modelWorld) expandCollapsedTexts() {
+	for _, message := range w.oracle.messages {
+		if !w.hasSteppedClock[message.author] || !w.oracle.hasRestored[message.author] {
+			continue
+		}
+		for _, m := range w.members {
+			events, _ := m.ListHistoryEvents(message.conversationID, Page{}) // The profile may lack the conversation.
+			for _, event := range events {
+				if event.Kind == HistoryCollapsed && testutil.RequireValue(m.GetMessage(event.MessageID)).Text == message.text {
+					w.recordCall(getError(m.ExpandMessage(event.MessageID)), "%v expands %s", getModelName(m), message.label)
+					w.oracle.observeMembers()
+				}
+			}
+		}
 	}
 }

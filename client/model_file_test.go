@@ -59,6 +59,7 @@ func (w *modelWorld) checkFiles() {
 	w.advanceRounds(30)
 	for _, m := range w.members {
 		for _, message := range m.listFileMessages() {
+			message = w.oracle.restoreOriginalText(message)
 			data, _ := m.ReadFile(message.ID)
 			index := slices.IndexFunc(w.oracle.messages, func(sent *modelMessage) bool { return sent.text == message.Text })
 			mayBeLost := w.oracle.hasRestored[w.oracle.messages[index].author] && (w.oracle.hasRolledBack || len(w.losses) > 0)

@@ -21,6 +21,7 @@ func init() {
 	} {
 		addModelMix("modifications"+name, base, modifications, settings)
 	}
+	addModelMix("allFeatures", "memberRestores", modifications, settings, map[string]int{"togglePin": 10, "joinShared": 4, "sendFile": 10})
 }
 
 // modelModification is one action of a member on a message.
@@ -111,7 +112,8 @@ func (w *modelWorld) modifyMessage(actor *member, conversationID, kind string, p
 	}
 }
 
-// listAllowedValues returns what viewer may show for actor's modifications of kind: the last delivered one, or a later one that may be stored.
+// listAllowedValues returns what viewer may show for actor's modifications of kind: the last delivered one, or a later one
+// that may be stored.
 func (o *modelOracle) listAllowedValues(viewer, actor *member, target Message, kind string) []string {
 	values := []string{""}
 	for _, modification := range o.modifications.byTarget[target.ID] {

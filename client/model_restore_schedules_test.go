@@ -85,3 +85,11 @@ func TestReplayedChatDeletionKeepsALaterUndecryptableText(t *testing.T) {
 		}, hasLiveReads))
 	}
 }
+
+func TestUndatedTextOfRestoredFilesIsCollapsedAfterABlock(t *testing.T) {
+	const a, b = 0, 1
+	checkScheduleInBothReadModes(t, []modelAction{
+		{"stepClock", b, a, 5}, {"toggleBlock", a, b, 0}, {kind: "settle"}, {"toggleBlock", a, b, 0}, {"restoreFiles", b, a, 0},
+		{"send", b, a, 4}, {"copyProfile", b, a, 1},
+	})
+}
