@@ -19,7 +19,8 @@ func TestUnreadMentionsFollowEditsDeletionsAndReading(t *testing.T) {
 	first, second, third := bob.sendText(id, "@alice, the keys"), bob.sendText(id, "the keys"), bob.sendText(id, "@Alice @Bob")
 	direct := bob.sendText(contactID, "@Alice")
 	expectMentionCount(2)
-	expectEqual(t, "MentionsMe", [3]bool{alice.getMessage(third).MentionsMe, bob.getMessage(third).MentionsMe, alice.getMessage(direct).MentionsMe},
+	expectEqual(t, "MentionsMe",
+		[3]bool{alice.getMessage(third).MentionsMe, bob.getMessage(third).MentionsMe, alice.getMessage(direct).MentionsMe},
 		[3]bool{true, false, false})
 	bob.editText(second, "the keys, @Alice")
 	expectMentionCount(3)

@@ -36,7 +36,8 @@ func presentReactions(annotations projection.Annotations) []ReactionCount {
 		if cmp.Or(cmp.Compare(len(spelling), len(reaction.Emoji)), cmp.Compare(spelling, reaction.Emoji)) > 0 {
 			reaction.Emoji = spelling
 		}
-		merged[emoji.Fold(spelling)] = ReactionCount{reaction.Emoji, reaction.Count + count, reaction.IsOwn || spelling == annotations.OwnReaction}
+		reaction.Count, reaction.IsOwn = reaction.Count+count, reaction.IsOwn || spelling == annotations.OwnReaction
+		merged[emoji.Fold(spelling)] = reaction
 	}
 	return slices.SortedFunc(maps.Values(merged), func(a, b ReactionCount) int {
 		return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Emoji, b.Emoji))
@@ -69,7 +70,8 @@ func (p *presenter) listResponses(messageID string) ([]Response, error) {
 			IsReplaced: isReplaced || target.IsDeleted(),
 		}
 		switch {
-		case action.Content.Kind == franking.KindReaction && (!response.IsReplaced || shown.Direction == Incoming && p.messages.CanReport(action)):
+		case action.Content.Kind == franking.KindReaction &&
+			(!response.IsReplaced || shown.Direction == Incoming && p.messages.CanReport(action)):
 			response.Emoji = shown.Text
 		case action.Content.Kind == franking.KindVote && !response.IsReplaced && target.Content.Kind == franking.KindPoll &&
 			int(action.Option) <= len(poll.Options):

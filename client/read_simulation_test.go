@@ -57,7 +57,8 @@ func readMailbox(records []onion.Record, startIndex uint64, maxCount int) onion.
 
 // expectRoomForOverlay checks that a write slot reads only beside a page that leaves room for its record.
 func (s *simulation) expectRoomForOverlay(offer session.Offer, writeSlots []session.Slot, pages *session.Outcome) {
-	if !offer.OverlaysReply || pages == nil || !slices.ContainsFunc(writeSlots, func(slot session.Slot) bool { return isRead(slot.Operation) }) {
+	if !offer.OverlaysReply || pages == nil ||
+		!slices.ContainsFunc(writeSlots, func(slot session.Slot) bool { return isRead(slot.Operation) }) {
 		return
 	}
 	if page := pages.Results[0]; len(page.Records) == s.keys.GetLayout(onion.ClassRead).RecordsPerReply || page.Data != nil {

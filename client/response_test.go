@@ -85,7 +85,8 @@ func TestEachMembersLastResponseCounts(t *testing.T) {
 		isThreat := func(response Response) bool {
 			return response.ID == threat.ID && response.IsReplaced && response.SenderName == "Bob"
 		}
-		expectEqual(t, "the withdrawn reaction is listed", slices.ContainsFunc(testutil.RequireValue(alice.ListResponses(poll.ID)), isThreat), true)
+		expectEqual(t, "the withdrawn reaction is listed",
+			slices.ContainsFunc(testutil.RequireValue(alice.ListResponses(poll.ID)), isThreat), true)
 		s.skipDaysWithExpiry(20)
 		s.skipDaysWithExpiry(20)
 		expectEqual(t, "tables with the withdrawn reaction", string(alice.listTablesWith("🔪")), "")

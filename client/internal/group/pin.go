@@ -42,7 +42,7 @@ func (e PinEdit) Apply(pins []Pin) (_ []Pin, ok bool) {
 func ListPinEdits(previous, next []Pin) (edits []PinEdit) {
 	hasDescription := slices.ContainsFunc(next, func(pin Pin) bool { return pin.IsDescription })
 	for _, pin := range previous {
-		if !slices.Contains(next, pin) && !(pin.IsDescription && hasDescription) {
+		if !slices.Contains(next, pin) && (!pin.IsDescription || !hasDescription) {
 			edits = append(edits, PinEdit{pin, false})
 		}
 	}

@@ -23,7 +23,8 @@ func FindPostTimer(written, current *State) uint32 {
 	return cmp.Or(current.TimerSeconds, written.TimerSeconds)
 }
 
-// findTimerReproposal returns the timer that discarded has set, or nil if a version of later, the chain since then, has had it or has set another.
+// findTimerReproposal returns the timer that discarded has set, or nil if a version of later, the chain since then, has had it
+// or has set another.
 func findTimerReproposal(discarded *Version, later []*Version) *uint32 {
 	if slices.ContainsFunc(later, func(version *Version) bool {
 		return version.TimerSeconds == discarded.TimerSeconds || version != later[0] && version.Change.TimerSeconds != nil

@@ -44,7 +44,7 @@ func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slot
 			continue
 		}
 		plan := &Plan{Round: offer.Round, Keys: offer.Keys, Class: class, minAsOf: s.newestAsOf}
-		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads && !(offer.OverlaysReply && s.mayFillPage(offer.Round))
+		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads && (!offer.OverlaysReply || !s.mayFillPage(offer.Round))
 		planFlows, planDeferred := plan.selectFlows(flows), plan.selectFlows(deferred)
 		if plan.IsIdleWriteSlot = class == onion.ClassWrite && offer.PrefersWrites; plan.IsIdleWriteSlot {
 			planFlows, planDeferred = rankReadsAfterWrites(planFlows, planDeferred)

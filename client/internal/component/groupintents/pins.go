@@ -70,7 +70,8 @@ func listIntendedPins(g *schema.Group) []group.Pin {
 func applyPinIntents(pins []group.Pin, intents []schema.Intent) (_ []group.Pin, refused []group.PinEdit) {
 	for _, isPinned := range []bool{false, true} {
 		for _, i := range intents {
-			if ok := true; i.EditsPins() && i.PinEdit.IsPinned == isPinned {
+			if i.EditsPins() && i.PinEdit.IsPinned == isPinned {
+				var ok bool
 				if pins, ok = i.PinEdit.Apply(pins); !ok {
 					refused = append(refused, i.PinEdit)
 				}

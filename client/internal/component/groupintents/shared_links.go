@@ -63,7 +63,8 @@ func (gi *Intents) applyLinkIntents(g *schema.Group, intents []schema.Intent) (l
 	links = slices.Clone(g.ListSharedLinks(gi.Profile.MemberKey))
 	for _, isClosure := range []bool{true, false} { // A closure makes room.
 		for _, i := range intents {
-			if ok := true; i.Kind == schema.IntentSetLink && i.Link.IsClosed == isClosure {
+			if i.Kind == schema.IntentSetLink && i.Link.IsClosed == isClosure {
+				var ok bool
 				if links, ok = group.MergeLink(links, *i.Link); !ok {
 					refused = append(refused, i)
 				}

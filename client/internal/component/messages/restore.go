@@ -17,7 +17,8 @@ func (t *Table) IsDeletedText(conversation *schema.Conversation, message *schema
 // recordReadMark follows the start of an incoming text's timer.
 func (t *Table) recordReadMark(message *schema.Message) {
 	// A mark would cover a group's backlog too, which a restore would then drop unread.
-	if conversation := t.conversations.ByID[message.ConversationID]; message.TimerSeconds != 0 && (conversation.Group == nil || !conversation.IsBehind) {
+	conversation := t.conversations.ByID[message.ConversationID]
+	if message.TimerSeconds != 0 && (conversation.Group == nil || !conversation.IsBehind) {
 		t.Account.RaiseMark(message.ConversationID.BuildRegisterKey(account.KindReadMark), message.GetMark())
 	}
 }

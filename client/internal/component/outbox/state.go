@@ -103,7 +103,8 @@ func (o *Outbox) FinishEntry(entry *schema.OutboxEntry, state schema.MessageStat
 	}
 	o.SetMessageState(entry, state)
 	if entry.Route.Kind == schema.RouteResponse && state == schema.MessageDelivered && entry.HasLostFragment() {
-		o.RequeueResponses(o.conversations.ByID[entry.ConversationID], schema.RoundRange{FirstRound: entry.StoredRound, LastRound: entry.StoredRound})
+		o.RequeueResponses(o.conversations.ByID[entry.ConversationID],
+			schema.RoundRange{FirstRound: entry.StoredRound, LastRound: entry.StoredRound})
 	}
 	o.observer.HandleFinishedEntry(entry, state)
 }

@@ -20,7 +20,8 @@ func (s *Sender) SendPoll(conversationID, question string, options []string) (*s
 	}
 	poll := franking.Poll{Question: strings.TrimSpace(question)}
 	for _, option := range options {
-		if option = strings.TrimSpace(option); slices.ContainsFunc(poll.Options, func(other string) bool { return strings.EqualFold(other, option) }) {
+		option = strings.TrimSpace(option)
+		if slices.ContainsFunc(poll.Options, func(other string) bool { return strings.EqualFold(other, option) }) {
 			return nil, fmt.Errorf("%w: option %d repeats an earlier one", schema.ErrInvalidArgument, len(poll.Options)+1)
 		}
 		poll.Options = append(poll.Options, option)
