@@ -2,7 +2,6 @@ package nodetest
 
 import (
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,9 +13,17 @@ import (
 // minRaceRoundIntervalMs is the shortest round interval that a replicated network sustains under the race detector.
 const minRaceRoundIntervalMs = 500
 
-// raceMutex is held by the one replicated network that a process runs at a time under the race detector. The
-// detector's cost for each goroutine grows with their number, so the nodes of two networks never become ready.
-var raceMutex sync.Mutex
+// replicatedNetworks has an element for each replicated network that this process runs.
+var replicatedNetworks = make(chan struct{}, getReplicatedNetworkLimit())
+
+func getReplicatedNetworkLimit() int {
+	if testutil.IsRaceEnabled() {
+		// The detector's cost for each goroutine grows with their number, so the nodes of two networks never become ready.
+		return 1
+	}
+	// Each holds about 1,300 file descriptors, and twelve have exceeded a limit of 20,000.
+	return 6
+}
 
 // ReplicateUnderRace returns a value for Options.ReplicatedOperators: operators under the race detector, with which
 // 21 nodes need 3 cores when idle, and otherwise every operator.
@@ -34,21 +41,26 @@ func (o *Options) countControlReplicas(operator directory.Operator) int {
 	return provision.ShardReplicaCount
 }
 
-func (o *Options) acquireSlots() (release func()) {
+func (o *Options) getClusterSize() testutil.ClusterSize {
 	switch {
-	case testutil.IsRaceEnabled() && !o.IsUnreplicated:
-		raceMutex.Lock()
-		releaseSlots := testutil.AcquireClusterSlots(testutil.ClusterLarge)
-		return func() {
-			releaseSlots()
-			raceMutex.Unlock()
-		}
-	case o.IsExclusive:
-		return testutil.AcquireClusterSlots(testutil.ClusterLarge)
+	case o.IsExclusive, testutil.IsRaceEnabled() && !o.IsUnreplicated:
+		return testutil.ClusterLarge
 	case o.IsUnreplicated:
-		return testutil.AcquireClusterSlots(testutil.ClusterSmall)
+		return testutil.ClusterSmall
 	default:
-		return testutil.AcquireClusterSlots(testutil.ClusterMedium)
+		return testutil.ClusterMedium
+	}
+}
+
+func (o *Options) acquireSlots() (release func()) {
+	if o.IsUnreplicated {
+		return testutil.AcquireClusterSlots(o.getClusterSize())
+	}
+	replicatedNetworks <- struct{}{}
+	releaseSlots := testutil.AcquireClusterSlots(o.getClusterSize())
+	return func() {
+		releaseSlots()
+		<-replicatedNetworks
 	}
 }
 

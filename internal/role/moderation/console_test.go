@@ -37,8 +37,8 @@ func TestConsoleClosesIdleConnection(t *testing.T) {
 	}
 }
 
+// The test is not parallel, because its connections have a deadline.
 func TestOneSourceCannotExcludeModerators(t *testing.T) {
-	t.Parallel()
 	// The count exceeds the console's limit. The timeout ends before the console closes idle connections.
 	const connectionCount, timeout = 520, 9 * time.Second
 	credential := modclient.NewCredential(startFakeNetwork(t).Store, [modclient.TokenSize]byte{})
