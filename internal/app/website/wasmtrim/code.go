@@ -1,17 +1,24 @@
 package wasmtrim
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 )
 
 // The opcodes that this package treats individually.
 const (
-	opNop, opBlock, opLoop, opIf, opEnd  = 0x01, 0x02, 0x03, 0x04, 0x0b
+	opUnreachable, opNop, opReturn       = 0x00, 0x01, 0x0f
+	opBlock, opLoop, opIf, opElse, opEnd = 0x02, 0x03, 0x04, 0x05, 0x0b
 	opBranch, opBranchIf, opBranchTable  = 0x0c, 0x0d, 0x0e
 	opCall, opCallIndirect               = 0x10, 0x11
-	opLocalGet, opLocalSet               = 0x20, 0x21
+	opDrop, opSelect                     = 0x1a, 0x1b
+	opLocalGet, opLocalSet, opLocalTee   = 0x20, 0x21, 0x22
+	opGlobalGet, opGlobalSet             = 0x23, 0x24
+	opI32IsLess, opI32IsAtLeastSigned    = 0x49, 0x4e
+	opI32Add, opI32Subtract              = 0x6a, 0x6b
 	opI32Const, opI64Const               = 0x41, 0x42
 	opF32Const, opF64Const               = 0x43, 0x44
 	opI32WrapI64, opI64ExtendI32U        = 0xa7, 0xad
@@ -31,14 +38,47 @@ func (i instruction) matches(opcode byte, operand int) bool {
 	return i.opcode == opcode && i.operand == operand
 }
 
-func newBranch(opcode byte, label int) instruction {
-	return instruction{opcode: opcode, operand: label, encoded: binary.AppendUvarint([]byte{opcode}, uint64(label))}
+func (i instruction) getDepthChange() int {
+	switch i.opcode {
+	case opBlock, opLoop, opIf:
+		return 1
+	case opEnd:
+		return -1
+	}
+	return 0
+}
+
+// newInstruction encodes its operands as unsigned.
+func newInstruction(opcode byte, operands ...int) instruction {
+	built := instruction{opcode: opcode, encoded: []byte{opcode}}
+	for _, operand := range operands {
+		built.operand, built.encoded = operands[0], binary.AppendUvarint(built.encoded, uint64(operand))
+	}
+	return built
+}
+
+// newConstant takes a value that is not negative.
+func newConstant(value int) instruction {
+	built := newInstruction(opI32Const, value)
+	if last := &built.encoded[len(built.encoded)-1]; *last&0x40 != 0 { // That would be the sign.
+		*last |= 0x80
+		built.encoded = append(built.encoded, 0)
+	}
+	return built
+}
+
+// newTable takes the default label last.
+func newTable(targets []int) instruction {
+	built := newInstruction(opBranchTable, append([]int{len(targets) - 1}, targets...)...)
+	built.targets = targets
+	return built
 }
 
 func readInstruction(r *reader) (read instruction) {
 	start := r.data
 	switch read.opcode = r.readByte(); read.opcode {
-	case opBlock, opLoop, opIf, opBranch, opBranchIf, opCall, opLocalGet, opLocalSet, 0x22, 0x23, 0x24, 0x3f, 0x40, opI32Const, opI64Const:
+	case opBlock, opLoop, opIf, opBranch, opBranchIf, opCall, opLocalGet, opLocalSet, opLocalTee, opGlobalGet, opGlobalSet, 0x3f, 0x40,
+		opI32Const, opI64Const:
 		read.operand = r.readInteger()
 	case opBranchTable:
 		for count := r.readInteger(); count >= 0 && r.err == nil; count-- {
@@ -53,7 +93,7 @@ func readInstruction(r *reader) (read instruction) {
 			r.fail(fmt.Errorf("the instruction 0xfc %d is unknown", read.operand))
 		}
 		r.readBytes(map[int]int{opMemoryCopy: 2, opMemoryFill: 1}[read.operand])
-	case 0x00, opNop, 0x05, opEnd, 0x0f, 0x1a, 0x1b:
+	case opUnreachable, opNop, opElse, opEnd, opReturn, opDrop, opSelect:
 	default:
 		if isMemoryAccess := 0x28 <= read.opcode && read.opcode <= 0x3e; isMemoryAccess || read.opcode == opCallIndirect {
 			read.operand, _ = r.readInteger(), r.readInteger()
@@ -65,100 +105,61 @@ func readInstruction(r *reader) (read instruction) {
 	return read
 }
 
-// dispatch is the head of a function that has jumps. Go compiles every jump to "i32.const PC, local.set 0, br LOOP", in this frame:
-//
-//	loop  block … block  local.get 0  br_table  end  CODE  end  CODE …  end
-type dispatch struct {
-	// loopDepth is the number of open constructs, with the loop. It is 0 if the function has no dispatch.
-	loopDepth int
-	// targets is the table. Of the blockCount blocks within the loop, the outer openCount have not ended.
-	targets               []int
-	blockCount, openCount int
+// maxLocalCount exceeds Go's number of registers.
+const maxLocalCount = 256
+
+type function struct {
+	// declarations is the encoding of localTypes, which omits the parameters.
+	declarations, localTypes []byte
+	code                     []instruction
 }
 
-// parseDispatch takes the code before a br_table, and the depth there.
-func parseDispatch(code []instruction, targets []int, depth int) (parsed dispatch) {
-	if len(code) == 0 || !code[len(code)-1].matches(opLocalGet, 0) {
-		return parsed
-	}
-	for _, previous := range slices.Backward(code[:len(code)-1]) {
-		if previous.opcode == opLoop {
-			return dispatch{depth - parsed.blockCount, targets, parsed.blockCount, parsed.blockCount}
-		} else if previous.opcode != opBlock {
-			break
-		}
-		parsed.blockCount++
-	}
-	return dispatch{}
-}
-
-// findForwardLabel returns the label that leads directly to where the jump at the end of code leads, if that lies ahead.
-func (d dispatch) findForwardLabel(code []instruction, depth int) (label int, isFound bool) {
-	if d.loopDepth == 0 || len(code) < 3 {
-		return 0, false
-	}
-	jump := code[len(code)-3:]
-	if jump[0].opcode != opI32Const || !jump[1].matches(opLocalSet, 0) || !jump[2].matches(opBranch, depth-d.loopDepth) {
-		return 0, false
-	}
-	blockDepth := d.blockCount - d.targets[min(jump[0].operand, len(d.targets)-1)]
-	return depth - d.loopDepth - blockDepth, 1 <= blockDepth && blockDepth <= d.openCount
-}
-
-// rewriteFunction turns each forward jump into a branch, which is shorter and bypasses the table.
-func rewriteFunction(r *reader) []byte {
+// readFunction drops each nop.
+func readFunction(r *reader) (read function) {
 	start := r.data
 	for count := r.readInteger(); count > 0 && r.err == nil; count-- {
-		_, _ = r.readInteger(), r.readByte()
-	}
-	output := slices.Clone(start[:len(start)-len(r.data)])
-	var code []instruction
-	var head dispatch
-	for depth := 0; len(r.data) > 0; {
-		next := readInstruction(r)
-		switch next.opcode {
-		case opNop:
-			continue
-		case opBlock, opLoop, opIf:
-			depth++
-		case opEnd:
-			depth--
-			head.openCount = min(head.openCount, depth-head.loopDepth)
-		case opBranchTable:
-			head = parseDispatch(code, next.targets, depth)
+		if localCount, localType := r.readInteger(), r.readByte(); localCount > maxLocalCount-len(read.localTypes) {
+			r.fail(fmt.Errorf("it has over %d locals", maxLocalCount))
+		} else {
+			read.localTypes = append(read.localTypes, bytes.Repeat([]byte{localType}, localCount)...)
 		}
-		code = append(code, next)
-		if label, isFound := head.findForwardLabel(code, depth); isFound {
-			code = append(code[:len(code)-3], newBranch(opBranch, label))
+	}
+	read.declarations = start[:len(start)-len(r.data)]
+	for len(r.data) > 0 {
+		if next := readInstruction(r); next.opcode != opNop {
+			read.code = append(read.code, next)
 		}
-		code = simplifyTail(code)
 	}
-	for _, kept := range code {
-		output = append(output, kept.encoded...)
-	}
-	return output
+	return read
 }
 
-// simplifyTail replaces "if, br, end" with br_if, and drops a conversion to 64 bits and back.
-func simplifyTail(code []instruction) []instruction {
-	switch tail := code[max(len(code)-3, 0):]; {
-	case len(tail) < 3:
-	case tail[0].opcode == opIf && tail[1].opcode == opBranch && tail[1].operand > 0 && tail[2].opcode == opEnd:
-		return append(code[:len(code)-3], newBranch(opBranchIf, tail[1].operand-1))
-	case tail[1].opcode == opI64ExtendI32U && tail[2].opcode == opI32WrapI64:
-		return code[:len(code)-2]
+func (f function) encodeBody() []byte {
+	body := slices.Clone(f.declarations)
+	for _, next := range f.code {
+		body = append(body, next.encoded...)
 	}
-	return code
+	return body
 }
 
-func rewriteCode(section *reader) []byte {
+func measureCode(code []instruction) (size int) {
+	for _, next := range code {
+		size += len(next.encoded)
+	}
+	return size
+}
+
+// rewriteCode returns the section without the parts that splitter gains. typeIndexes is the function section.
+func rewriteCode(section, typeIndexes *reader, splitter *splitter) []byte {
 	count := section.readInteger()
+	typeIndexes.readInteger()
 	output := binary.AppendUvarint(nil, uint64(count))
 	for index := 0; index < count && section.err == nil; index++ {
 		body := &reader{data: section.readBytes(section.readInteger())}
-		if output = appendSized(output, rewriteFunction(body)); body.err != nil {
-			section.fail(fmt.Errorf("function %d: %w", index, body.err))
+		rewritten, err := splitter.splitFunction(readFunction(body), typeIndexes.readInteger())
+		if err = errors.Join(body.err, typeIndexes.err, err); err != nil {
+			section.fail(fmt.Errorf("function %d: %w", index, err))
 		}
+		output = appendSized(output, rewritten.rewriteJumps().encodeBody())
 	}
 	return output
 }
