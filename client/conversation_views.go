@@ -9,6 +9,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/groupjoins"
 	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/requests"
@@ -28,6 +29,7 @@ type conversationViews struct {
 	resends       *resends.Table
 	timeline      *conversations.Timeline
 	requests      *requests.Table
+	admissions    *groupjoins.Admissions
 	presenter     *presenter
 }
 
@@ -154,10 +156,12 @@ func (v *conversationViews) listGroupMembers(groupID string) (members []GroupMem
 }
 
 func (v *conversationViews) listRequests() ([]Request, error) {
-	requests := []Request{}
+	requests, isAutomatic := []Request{}, v.admissions.FindAutomaticRequests()
 	for _, request := range v.requests.ListRequests() {
 		if stored := v.messages.FindMessage(request.MessageID); stored != nil && !v.Profile.IsBlocked(stored.Author) {
-			requests = append(requests, v.presentRequest(stored, request))
+			presented := v.presentRequest(stored, request)
+			presented.IsAutomatic = isAutomatic[stored.ID]
+			requests = append(requests, presented)
 		}
 	}
 	slices.SortStableFunc(requests, func(a, b Request) int { return a.Time.Compare(b.Time) })

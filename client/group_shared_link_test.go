@@ -229,3 +229,22 @@ func TestFortyApprovalsTakeUnderFifteenSeconds(t *testing.T) {
 		}), false)
 	}
 }
+
+func TestOnlyARequestThatNeedsAnAnswerIsListedAsSuch(t *testing.T) {
+	s := newSimulation(t)
+	admin := s.addMember("Admin")
+	id := s.createGroup(admin)
+	link := s.createSharedLink(id, admin, 2)
+	for _, name := range []string{"A", "B", "C"} {
+		testutil.RequireValue(s.addMember(name).JoinGroup(link.Code, "", ""))
+	}
+	names := map[bool]map[string]bool{true: {}, false: {}} // By IsAutomatic.
+	s.runUntil(func() bool {
+		for _, request := range testutil.RequireValue(admin.ListRequests()) {
+			names[request.IsAutomatic][request.Name] = true
+		}
+		return admin.findConversation(id).MemberCount == 3
+	})
+	expectEqual(t, "automatic requests", len(names[true]), 2)
+	expectEqual(t, "other requests", len(names[false]), 1)
+}

@@ -280,8 +280,10 @@ type Request struct {
 	// Note is the request's note, or the text of a contact whose conversation was deleted.
 	Note string `json:"note"`
 	// WasRemoved means that an admin has removed Member from this group before.
-	WasRemoved bool      `json:"was_removed,omitempty"`
-	Time       time.Time `json:"time"`
+	WasRemoved bool `json:"was_removed,omitempty"`
+	// IsAutomatic means that the request needs no answer: its link admits Member without approval.
+	IsAutomatic bool      `json:"is_automatic,omitempty"`
+	Time        time.Time `json:"time"`
 	// Earlier holds the member's previous unanswered requests, oldest first. Each is reportable.
 	Earlier []Message `json:"earlier,omitempty"`
 }

@@ -23,6 +23,7 @@ func (c *Client) wireViews(env *environment.Environment) {
 	c.views = conversationViews{
 		Environment: env, conversations: &c.conversations.Table, authors: &c.conversations.Authors, messages: &c.messages,
 		readers: &c.readers.Table, resends: &c.resends, requests: &c.requests, timeline: &c.conversations.Timeline, presenter: &c.presenter,
+		admissions: &c.groupjoins.Admissions,
 	}
 	c.pages = historyReader{Environment: env, conversations: &c.conversations.Table, messages: &c.messages, presenter: &c.presenter}
 }

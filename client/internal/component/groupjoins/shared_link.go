@@ -3,6 +3,7 @@ package groupjoins
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/linkstatus"
 	"hushmarket.example/hush/client/internal/payloads"
@@ -52,24 +53,46 @@ func (a *Admissions) AdmitRequests() {
 			!a.groupOrder.HasReadChanges(conversation, a.Connection.Status.SyncRound) {
 			continue
 		}
-		g, shared := conversation.Group, group.FindLink(a.intents.ListIntendedLinks(conversation), root)
-		if shared == nil || shared.IsClosed {
-			continue
-		}
-		for _, request := range a.requests.ListAdmissibleRequests(conversation.ID, root) {
-			memberKey := a.messages.FindMessage(request.MessageID).Author
-			if shared.AdmittedCount >= shared.AdmissionLimit {
-				break
-			}
-			if a.authors.WasRemoved(conversation, memberKey) || a.Profile.IsBlocked(memberKey) ||
-				g.HasMember(memberKey) && !slices.Contains(g.Departed, memberKey) ||
-				slices.ContainsFunc(g.Intents, func(i schema.Intent) bool { return i.Member.MemberKey == memberKey }) {
-				continue
-			}
-			if a.approveRequest(conversation, memberKey, *request, root) != nil {
+		for _, request := range a.selectAdmissions(conversation, root) {
+			if a.approveRequest(conversation, a.messages.FindMessage(request.MessageID).Author, *request, root) != nil {
 				break // The group is full.
 			}
-			shared.AdmittedCount++
 		}
 	}
+}
+
+// selectAdmissions returns the requests through the link with root that have no approval yet, and fit its limit.
+func (a *Admissions) selectAdmissions(conversation *schema.Conversation, root group.LinkSeed) []*requests.RequestRecord {
+	g, shared := conversation.Group, group.FindLink(a.intents.ListIntendedLinks(conversation), root)
+	if shared == nil || shared.IsClosed || shared.AdmittedCount >= shared.AdmissionLimit {
+		return nil
+	}
+	selected := slices.DeleteFunc(a.requests.ListAdmissibleRequests(conversation.ID, root), func(request *requests.RequestRecord) bool {
+		memberKey := a.messages.FindMessage(request.MessageID).Author
+		return a.authors.WasRemoved(conversation, memberKey) || a.Profile.IsBlocked(memberKey) ||
+			g.HasMember(memberKey) && !slices.Contains(g.Departed, memberKey) ||
+			slices.ContainsFunc(g.Intents, func(i schema.Intent) bool { return i.Member.MemberKey == memberKey })
+	})
+	return selected[:min(len(selected), int(shared.AdmissionLimit-shared.AdmittedCount))]
+}
+
+// FindAutomaticRequests returns the set of the IDs of the requests that AdmitRequests has approved, or will.
+func (a *Admissions) FindAutomaticRequests() map[schema.ID]bool {
+	ids := map[schema.ID]bool{}
+	for _, link := range a.links.ListAdmittingLinks() {
+		conversation, root := a.conversations.ByID[link.GroupID], link.Shared.Seeds[0]
+		if a.requests.Count == 0 || a.Profile.CheckCanAdminister(conversation) != nil ||
+			len(conversation.Group.State.Roster) >= schema.MaxGroupSize {
+			continue
+		}
+		for _, request := range a.selectAdmissions(conversation, root) {
+			ids[request.MessageID] = true
+		}
+		for _, intent := range conversation.Group.Intents {
+			if request := a.requests.FindRequest(conversation.ID, intent.Member.MemberKey); request != nil && intent.AdmissionSeed == root {
+				ids[request.MessageID] = true
+			}
+		}
+	}
+	return ids
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"image"
 	"image/color"
+	"image/draw"
 	"image/jpeg"
 	"math/rand/v2"
 	"os"
@@ -15,9 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/app/webui"
-	"hushmarket.example/hush/internal/app/webui/memberapi"
-	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -34,6 +33,12 @@ func (b *tab) chooseFile(picker, name string, contents []byte) {
 	b.runActions(chromedp.SetUploadFiles(chromedp.CSS("#pick-"+picker), []string{path}))
 }
 
+func encodeJPEG(picture image.Image) []byte {
+	var encoded bytes.Buffer
+	testutil.PanicOnError(jpeg.Encode(&encoded, picture, nil))
+	return encoded.Bytes()
+}
+
 // encodeCameraPhoto returns a JPEG whose left half is red and noisy. Its EXIF orientation turns that half to the top.
 func encodeCameraPhoto(width, height int) []byte {
 	picture, random := image.NewRGBA(image.Rect(0, 0, width, height)), rand.New(rand.NewPCG(1, 2))
@@ -44,11 +49,9 @@ func encodeCameraPhoto(width, height int) []byte {
 		}
 		picture.SetRGBA(index%width, index/width, pixel)
 	}
-	var encoded bytes.Buffer
-	testutil.PanicOnError(jpeg.Encode(&encoded, picture, nil))
 	exif := "Exif\x00\x00MM\x00\x2a\x00\x00\x00\x08\x00\x01" + "\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00" + "\x00\x00\x00\x00" +
 		cameraMetadata
-	return slices.Insert(encoded.Bytes(), 2, append([]byte{0xff, 0xe1, 0, byte(len(exif) + 2)}, exif...)...)
+	return slices.Insert(encodeJPEG(picture), 2, append([]byte{0xff, 0xe1, 0, byte(len(exif) + 2)}, exif...)...)
 }
 
 // waitForMessage returns the newest message of a conversation, once it satisfies isExpected.
@@ -99,31 +102,33 @@ func (b *tab) sendCameraPhoto(recipient *client.Client, conversationID string, w
 }
 
 func TestAttachments(t *testing.T) {
-	_, console := startNetwork(t)
-	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
-	groupID := testutil.RequireValue(harness.IntroduceGroup("Building 4", steward, []*client.Client{tenant}))
-	chatID := testutil.RequireValue(harness.Introduce(steward, tenant))
-	testutil.PanicOnError(steward.SetLocalName(chatID, "Tenant"))
-	runMember(t, func() *client.Client { return tenant })
-	api := memberapi.New(t.TempDir(), steward)
-	runAPI(t, api)
-	server := testutil.RequireValue(webui.Listen(0, webui.MemberPage, api))
-	page := startBrowser(t, server.URL(), server.Serve,
-		chromedp.Flag("use-fake-device-for-media-stream", true), chromedp.Flag("use-fake-ui-for-media-stream", true))
-	page.emulatePhone()
-	page.runActions(chromedp.Navigate(page.url))
-	page.openChat("Tenant")
+	g := openGroupOnPhone(t, chromedp.Flag("use-fake-device-for-media-stream", true), chromedp.Flag("use-fake-ui-for-media-stream", true))
+	page, tenant, groupID := g.tab, g.tenant, g.id
+	page.clickControls("Back")
+	chatID := page.addContact(tenant)
+	page.waitForText("main h1", tenantName)
 
 	page.checkPhotoSizes()
 	photo := page.sendCameraPhoto(tenant, chatID, 240, 180)
-	returned := testutil.RequireValue(tenant.ForwardFile(photo.ID, chatID, "Mine says the same"))
-	page.checkReceivedPhoto(testutil.RequireValue(tenant.ReadFile(photo.ID)))
+	// Its preview and the last pixel of its placeholder are white, which the photo is not.
+	whitePreview, placeholder := image.NewGray(image.Rect(0, 0, 18, 24)), slices.Clone(photo.Attachment.Placeholder)
+	draw.Draw(whitePreview, whitePreview.Rect, image.White, image.Point{}, draw.Src)
+	copy(placeholder[len(placeholder)-3:], "\xff\xff\xff")
+	file := client.PreparedFile{Data: testutil.RequireValue(tenant.ReadFile(photo.ID)), Preview: encodeJPEG(whitePreview), Placeholder: placeholder}
+	returned := testutil.RequireValue(tenant.SendFile(chatID, file, "Mine says the same", ""))
+	page.checkReceivedPhoto(file.Data)
 	page.holdElement(".message.in .bubble", "Mine says the same")
 	page.clickControls("Forward", "Building 4")
 	page.checkPhoneScreen("forward")
 	page.submitDialog("Send")
-	if forwarded := waitForAttachment(t, tenant, groupID, client.AttachmentPhoto); forwarded.Sender != steward.GetProfile().Member {
-		t.Errorf("the forwarded photo is from %s, expected the steward", forwarded.Sender)
+	forwarded := waitForAttachment(t, tenant, groupID, client.AttachmentPhoto)
+	if forwarded.Sender != g.adminFingerprint || forwarded.Text != "Mine says the same" {
+		t.Errorf("the forwarded photo is from %s with the caption %q, expected the admin and the same caption", forwarded.Sender, forwarded.Text)
+	}
+	var preview []byte
+	nodetest.WaitUntil(t, "the preview arrives", func() bool { preview, _ = tenant.ReadPreview(forwarded.ID); return len(preview) > 0 })
+	if bytes.Equal(preview, file.Preview) || forwarded.Attachment.Placeholder[len(placeholder)-3] > 100 {
+		t.Error("the forwarded photo has the preview or the placeholder that its first sender chose")
 	}
 	page.checkPhotoQualities(tenant, groupID)
 	page.checkOtherFiles(tenant, chatID)
@@ -138,7 +143,7 @@ func TestAttachments(t *testing.T) {
 	// An edit's report holds only the caption, so the photo needs its own.
 	testutil.RequireValue(tenant.EditMessage(returned.ID, "A harmless caption"))
 	page.holdElement(".message.in .bubble", "A harmless caption")
-	page.clickControls("Report")
+	page.clickControls("Report", "Photo · Mine says the same", "A harmless caption", "Continue")
 	page.waitUntil("hasText('dialog dd', 'Photo') && hasText('dialog', 'can identify you') && hasText('dialog .evidence', 'A harmless')")
 	page.checkPhoneScreen("report-photo")
 	page.submitDialog("Send 2 reports")
@@ -150,15 +155,15 @@ func TestAttachments(t *testing.T) {
 
 // checkPhotoSizes prepares a picture of noise, which is the least compressible, and one of too many pixels.
 func (b *tab) checkPhotoSizes() {
-	sizes := evaluateScript[[]int](b, `import('/member/photo.js').then(async ({ preparePhoto }) => {
+	sizes := evaluateScript[[]int](b, `import('/member/photo.js').then(async ({ preparePhotos }) => {
 		const canvas = new OffscreenCanvas(2000, 1000), pixels = new ImageData(2000, 1000);
 		pixels.data.forEach((_, index) => { pixels.data[index] = index % 4 === 3 ? 255 : Math.random() * 256; });
 		canvas.getContext('2d').putImageData(pixels, 0, 0);
-		const { data, preview } = await preparePhoto(await canvas.convertToBlob({ type: 'image/jpeg' }));
+		const [{ data, preview }] = await preparePhotos(await canvas.convertToBlob({ type: 'image/jpeg' }));
 		const createGIF = (side) => new Blob(['GIF89a', new Uint16Array([side, side]), new Uint8Array(
 			[0x80, 0, 0, 0, 0, 0, 9, 9, 9, 0x2c, 0, 0, 0, 0, 1, 0, 1, 0, 0, 2, 2, 0x44, 1, 0, 0x3b])]);
 		window.decodedSides = [];
-		for (const side of [1, 11000]) if (await preparePhoto(createGIF(side))) decodedSides.push(side);
+		for (const side of [1, 11000]) if ((await preparePhotos(createGIF(side))).length) decodedSides.push(side);
 		return [data.size, preview.size];
 	})`)
 	if sizes[0] > client.TargetPhotoSize || sizes[0] < client.TargetPhotoSize/2 || sizes[1] > client.TargetPreviewSize {
@@ -170,7 +175,7 @@ func (b *tab) checkPhotoSizes() {
 	}
 }
 
-// checkPhotoQualities starts and ends in the chat with Tenant.
+// checkPhotoQualities starts and ends in the direct chat.
 func (b *tab) checkPhotoQualities(recipient *client.Client, groupID string) {
 	b.clickControls("Back")
 	b.openChat("Building 4")
@@ -189,8 +194,26 @@ func (b *tab) checkPhotoQualities(recipient *client.Client, groupID string) {
 		b.submitDialog("Send")
 		waitForMessage(b.t, recipient, groupID, func(message client.Message) bool { return isExpected(message.Attachment) })
 	}
+	b.checkScrollingScreenshot(recipient, groupID)
 	b.clickControls("Back")
-	b.openChat("Tenant")
+	b.openContactChat(tenantName)
+}
+
+func (b *tab) checkScrollingScreenshot(recipient *client.Client, groupID string) {
+	const width, height, sliceCount = 300, 5000, 3
+	b.chooseFile("image", "screenshot.jpg", encodeJPEG(image.NewGray(image.Rect(0, 0, width, height))))
+	b.waitUntil("hasText('dialog', 'several parts') && document.querySelectorAll('dialog img').length === %d", sliceCount)
+	b.checkPhoneScreen("send-screenshot")
+	b.submitDialog("Send")
+	nodetest.WaitUntil(b.t, "the recipient has all rows of the screenshot, at its width", func() bool {
+		rowCount := 0
+		for _, message := range testutil.RequireValue(recipient.ListMessages(groupID, client.Page{Limit: sliceCount})) {
+			if message.Attachment != nil && message.Attachment.Width == width {
+				rowCount += message.Attachment.Height
+			}
+		}
+		return rowCount > height
+	})
 }
 
 func (b *tab) checkReceivedPhoto(expected []byte) {
@@ -216,7 +239,7 @@ func (b *tab) checkOtherFiles(contact *client.Client, chatID string) {
 		"new ClipboardEvent('paste', { clipboardData: transfer, bubbles: true })"))
 	b.waitForText("dialog", "lease.pdf")
 	b.clickControls("Send")
-	b.waitForText(".form-error", "over the limit of 4 MB")
+	b.waitUntil("hasText('.chosen-files', 'over the limit of 4 MB') && hasText('.form-error', 'Nothing was sent')")
 	b.submitDialog("Cancel")
 
 	evaluateScript[bool](b, fmt.Sprintf(transferFile, fmt.Sprintf("new File([%q], 'plan.svg', { type: 'image/svg+xml' })", scriptedSVG),

@@ -72,9 +72,9 @@ func findBrowser(t testing.TB) string {
 }
 
 // openTab serves a page until the test ends, and opens it.
-func openTab(t testing.TB, served webui.Page, api http.Handler) *tab {
+func openTab(t testing.TB, served webui.Page, api http.Handler, options ...chromedp.ExecAllocatorOption) *tab {
 	server := testutil.RequireValue(webui.Listen(0, served, api))
-	b := startBrowser(t, server.URL(), server.Serve)
+	b := startBrowser(t, server.URL(), server.Serve, options...)
 	b.runActions(chromedp.EmulateViewport(desktopWidth, desktopHeight), chromedp.Navigate(b.url))
 	return b
 }

@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -131,4 +132,33 @@ func (b *tab) sendMessage(text string) {
 	b.t.Helper()
 	b.fillField("Write a message", text)
 	b.runActions(chromedp.KeyEvent(kb.Enter))
+}
+
+func (b *tab) addContact(contact *client.Client) (conversationID string) {
+	b.fillRequest(testutil.RequireValue(contact.CreateLink(client.LinkOptions{})).Code, "From 4B")
+	b.submitDialog("Send request")
+	return b.acceptRequest(contact).ID
+}
+
+// acceptRequest waits for the page's request to recipient.
+func (b *tab) acceptRequest(recipient *client.Client) client.Conversation {
+	var requests []client.Request
+	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool { requests, _ = recipient.ListRequests(); return len(requests) > 0 }) {
+		b.t.Fatal("the page's request did not arrive")
+	}
+	return testutil.RequireValue(recipient.AcceptRequest(requests[0].ID, ""))
+}
+
+// runCall returns the result of a JavaScript expression in which call(method, parameters) reaches the client.
+func runCall[T any](b *tab, format string, arguments ...any) T {
+	b.t.Helper()
+	return evaluateScript[T](b, "import('/shared/rpc.js').then(async ({postJSON: call}) => "+fmt.Sprintf(format, arguments...)+")")
+}
+
+// openContactChat does not search the rows' whole text, because the group's row can name the contact too.
+func (b *tab) openContactChat(name string) {
+	b.t.Helper()
+	b.waitUntil("listDisplayed('.list-row strong').find((title) => title.textContent.includes(%q))", name)
+	evaluateScript[chromedp.Void](b, "result.click()")
+	b.waitForText("main h1", name)
 }

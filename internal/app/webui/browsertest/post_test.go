@@ -4,32 +4,65 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/modclient"
-	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/memberapi"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
+const tenantName = "Marcus Lee"
+
 // openGroup is the phone of a group's admin, with that group's chat open.
 type openGroup struct {
 	*tab
-	t             *testing.T
-	console       *modclient.Client
-	admin, tenant *client.Client
-	id            string
+	t                    *testing.T
+	console              *modclient.Client
+	tenant               *client.Client
+	id, adminFingerprint string
+}
+
+// openGroupOnPhone runs the built web app. The race detector cannot see into that, and so gets the page of hush ui.
+func openGroupOnPhone(t *testing.T, options ...chromedp.ExecAllocatorOption) *openGroup {
+	g := &openGroup{t: t}
+	if testutil.IsRaceEnabled() {
+		_, g.console = startNetwork(t)
+		api := memberapi.New(t.TempDir(), nil)
+		runAPI(t, api)
+		g.tab = openTab(t, webui.MemberPage, api, options...)
+		g.emulatePhone()
+	} else {
+		p := newPhone(t)
+		_, g.console = startNetwork(t)
+		p.browserOptions = options
+		p.startBrowser()
+		g.tab = p.tab
+	}
+	g.tenant = joinMember(t, g.console, tenantName)
+	runMember(t, func() *client.Client { return g.tenant })
+	g.joinNetwork(testutil.RequireValue(g.console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code, "Dolores")
+	g.clickControls("New chat", "Create a group")
+	g.fillField("Group name", "Building 4")
+	g.submitDialog("Create")
+	g.waitForText("main h1", "Building 4")
+	runCall[any](g.tab, "call('setDataUsage', {data_usage: 'normal'})") // It shortens the test.
+	g.adminFingerprint = runCall[string](g.tab, "(await call('getOverview', {})).profile.member")
+	g.clickControls("Invite", "Single use")
+	g.submitDialog("Create link")
+	g.id = testutil.RequireValue(g.tenant.JoinGroup(g.readCode(), "", "")).ID
+	g.clickControls("Review", "Accept")
+	g.waitForText(".pane-header", "2 members")
+	nodetest.WaitUntil(t, "the tenant can post", func() bool { return testutil.RequireValue(g.tenant.FindConversation(g.id)).CanSend })
+	return g
 }
 
 // TestOrganizerTools shares one network and one browser among its steps, each of which ends in the chat.
 func TestOrganizerTools(t *testing.T) {
-	_, console := startNetwork(t)
-	g := &openGroup{t: t, console: console, admin: joinMember(t, console, "Dolores"), tenant: joinMember(t, console, "Marcus Lee")}
-	g.id = testutil.RequireValue(harness.IntroduceGroup("Building 4", g.admin, []*client.Client{g.tenant}))
-	runMember(t, func() *client.Client { return g.tenant })
-	g.tab = openMemberTab(t, t.TempDir(), g.admin)
-	g.emulatePhone()
-	g.openChat("Building 4")
+	g := openGroupOnPhone(t)
 	g.checkEditAndPin()
 	g.checkReactions()
 	g.checkPoll()
@@ -104,19 +137,21 @@ func (g *openGroup) checkDeletedThreat() {
 	testutil.RequireValue(g.tenant.EditMessage(post.ID, "See you on Thursday."))
 	g.waitForText(".message.in", "See you on Thursday.")
 	g.holdElement(".bubble", "See you on Thursday.")
-	g.clickControls("Report")
-	g.waitForText("dialog .evidence", "See you on Thursday.")
+	g.clickControls("Report", "Continue")
+	g.waitUntil("hasText('.form-error', 'Choose at least one') && hasText('dialog .versions', 'I know where you live.')")
+	g.clickControls("See you on Thursday.")
+	g.submitDialog("Continue")
+	g.waitUntil("hasText('dialog .evidence', 'See you on Thursday.') && !hasText('dialog', 'where you live')")
 	g.submitDialog("Send report")
 	g.waitForText(".message.in", "Reported")
 	testutil.RequireValue(g.tenant.DeleteForEveryone(post.ID))
 	g.waitUntil("hasText('.message.in', 'This message was deleted') && !document.body.textContent.includes('See you on')")
 	g.holdElement(".bubble", "was deleted")
 	g.clickControls("Report")
-	g.waitForText("dialog .versions", "I know where you live.")
+	g.waitForText("dialog .versions label:has(:disabled)", "Reported")
 	g.checkPhoneScreen("versions")
-	g.clickControls("Report")
+	g.clickControls("I know where you live.", "Continue")
 	g.submitDialog("Send report")
-	g.submitDialog("Close")
 	g.waitForCases("I know where you live.", "See you on Thursday.")
 
 	g.receivePost("Priya in 4B is behind on her rent.")
@@ -129,14 +164,15 @@ func (g *openGroup) checkDeletedThreat() {
 }
 
 func (g *openGroup) checkSeveralReports() {
-	for _, text := range []string{"First insult", "Harmless", "Second insult"} {
-		g.receivePost(text)
-	}
+	g.receivePost("First insult")
+	g.receivePost("Harmless")
+	testutil.RequireValue(g.tenant.EditMessage(g.receivePost("Second insult").ID, "Have a nice day"))
+	g.waitForText(".message.in", "Have a nice day")
 	g.holdElement(".bubble", "First insult")
 	g.submitDialog("Select several to report")
 	g.waitUntil("(document.querySelector('.message:last-child .selection-box')?.click(), hasText('.composer', '2 selected'))")
 	g.checkPhoneScreen("selection")
-	g.clickControls("Report")
+	g.clickControls("Report", "Second insult", "Continue")
 	g.waitUntil("hasText('dialog .banner', 'can suggest who reported') && !hasText('dialog', 'Harmless')")
 	g.checkPhoneScreen("several-reports")
 	g.submitDialog("Send 2 reports")
@@ -154,7 +190,8 @@ func (g *openGroup) checkLinkWithoutApproval() {
 	g.checkPhoneScreen("link-options")
 	g.submitDialog("Create link")
 	link := g.readCode()
-	if links := testutil.RequireValue(g.admin.ListLinks()); len(links) != 1 || !links[0].IsShared || links[0].AdmissionLimit != 1 {
+	links := runCall[[]client.Link](g.tab, "(await call('getOverview', {})).links.filter(({ code }) => code === %q)", link)
+	if len(links) != 1 || !links[0].IsShared || links[0].AdmissionLimit != 1 {
 		g.t.Fatalf("the links are %+v, expected a shared one that admits 1", links)
 	}
 	requestMembership := func(name string) {
@@ -162,8 +199,13 @@ func (g *openGroup) checkLinkWithoutApproval() {
 		runMember(g.t, func() *client.Client { return newcomer })
 		testutil.RequireValue(newcomer.JoinGroup(link, "", ""))
 	}
+	evaluateScript[chromedp.Void](g.tab, `new MutationObserver(() => { window.hadRequest ||= hasText('main .banner', 'to join is waiting'); })
+		.observe(document.body, { childList: true, subtree: true })`)
 	requestMembership("Priya")
 	g.waitForText(".pane-header", "3 members")
+	if evaluateScript[bool](g.tab, "hadRequest") {
+		g.t.Error("the page showed a request that needed no answer")
+	}
 	requestMembership("Omar")
 	g.waitForText("main .banner", "1 request to join is waiting")
 	g.clickControls("Back", "My links")
@@ -172,11 +214,10 @@ func (g *openGroup) checkLinkWithoutApproval() {
 	g.openChat("Building 4")
 }
 
-// checkAppeal leaves the admin suspended.
-func (g *openGroup) checkAppeal() {
-	member := g.admin.GetProfile().Member
+// appealSuspension suspends the admin, who appeals. A senior then answers with action.
+func (g *openGroup) appealSuspension(action hushpb.Action, answer string) {
 	testutil.RequireValue(g.console.TakeAction(g.t.Context(),
-		&hushpb.TakeActionRequest{Action: hushpb.Action_ACTION_SUSPEND, Member: member, DurationSeconds: 7 * 86400}))
+		&hushpb.TakeActionRequest{Action: hushpb.Action_ACTION_SUSPEND, Member: g.adminFingerprint, DurationSeconds: 7 * 86400}))
 	g.waitForText(".banners", "It ends on")
 	g.checkPhoneScreen("suspended")
 	g.clickControls("Appeal")
@@ -185,7 +226,17 @@ func (g *openGroup) checkAppeal() {
 	g.waitUntil("hasText('dialog', 'waiting for a senior moderator') && hasText('dialog .evidence', 'quoting the landlord')")
 	g.submitDialog("Close")
 	testutil.RequireValue(g.console.TakeAction(g.t.Context(),
-		&hushpb.TakeActionRequest{Action: hushpb.Action_ACTION_UPHOLD, Member: member, AppealAnswer: "<b>It was no quote.</b>"}))
+		&hushpb.TakeActionRequest{Action: action, Member: g.adminFingerprint, AppealAnswer: answer}))
+}
+
+// checkAppeal leaves the admin suspended.
+func (g *openGroup) checkAppeal() {
+	g.appealSuspension(hushpb.Action_ACTION_REINSTATE, "We misread it.")
+	g.clickControls("Answer to an appeal")
+	g.waitUntil("hasText('dialog .evidence', 'We misread it.') && !hasText('.banners', 'has ended')")
+	g.submitDialog("Close")
+
+	g.appealSuspension(hushpb.Action_ACTION_UPHOLD, "<b>It was no quote.</b>")
 	g.clickControls("Appeal")
 	g.waitUntil("hasText('dialog', 'kept the suspension') && hasText('dialog .evidence', '<b>It was no quote.</b>')")
 	g.checkPhoneScreen("appeal")

@@ -28,7 +28,7 @@ func (g *openGroup) checkPoll() {
 	g.clickControls("Attach", "Create a poll")
 	g.fillField("Question", "Do we withhold February's rent?")
 	g.fillField("Option 1", "Yes")
-	g.fillField("Option 2", " Yes ")
+	g.fillField("Option 2", " yes ")
 	g.clickControls("Send")
 	g.waitForText(".form-error", "all different")
 	g.fillField("Option 2", "No")

@@ -104,7 +104,7 @@ func TestWebAppHoldsEachQueryForTheReleaseDelay(t *testing.T) {
 	p.startBrowser()
 	p.joinNetwork(testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code, "Tenant")
 	p.waitUntil("findControl('New chat')")
-	runCall[any](p, "call('setDataUsage', {data_usage: 'normal'})")
+	runCall[any](p.tab, "call('setDataUsage', {data_usage: 'normal'})")
 	var delays []time.Duration
 	isComplete := testutil.PollUntil(stepTimeout, 0, func() bool {
 		releaseAt, interval := time.Now(), cluster.Network.RoundInterval
@@ -158,7 +158,7 @@ func measureSendTimes(b *testing.B, p *phone, lead time.Duration) {
 	p.relayEntry(cluster, relay.forwardConnection)
 	p.startBrowser()
 	contact, conversationID := p.joinWithContact(console)
-	runCall[any](p, "call('setDataUsage', {data_usage: 'normal'})")
+	runCall[any](p.tab, "call('setDataUsage', {data_usage: 'normal'})")
 	p.exchangeMessages(contact, conversationID, "first")
 	time.Sleep(10 * time.Second) // The catch-up ends.
 	evaluateScript[bool](p.tab, `import('/shared/rpc.js').then(({followStream}) => {

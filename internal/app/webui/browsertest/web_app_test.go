@@ -69,21 +69,6 @@ func (p *phone) joinWithContact(console *modclient.Client) (contact *client.Clie
 	return contact, p.addContact(contact)
 }
 
-func (p *phone) addContact(contact *client.Client) (conversationID string) {
-	p.fillRequest(testutil.RequireValue(contact.CreateLink(client.LinkOptions{})).Code, "From 4B")
-	p.submitDialog("Send request")
-	return p.acceptRequest(contact).ID
-}
-
-// acceptRequest waits for the phone's request to recipient.
-func (p *phone) acceptRequest(recipient *client.Client) client.Conversation {
-	var requests []client.Request
-	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool { requests, _ = recipient.ListRequests(); return len(requests) > 0 }) {
-		p.t.Fatal("the phone's request did not arrive")
-	}
-	return testutil.RequireValue(recipient.AcceptRequest(requests[0].ID, ""))
-}
-
 // joinByLink opens a join link of a group whose admin is Steward, and ends in that group's chat.
 func (p *phone) joinByLink(console *modclient.Client) (admin *client.Client) {
 	admin = joinMember(p.t, console, "Steward")
@@ -131,20 +116,6 @@ func (p *phone) listRenderers() (processIDs []int) {
 	return processIDs
 }
 
-// runCall returns the result of a JavaScript expression in which call(method, parameters) reaches the client.
-func runCall[T any](p *phone, format string, arguments ...any) T {
-	p.t.Helper()
-	return evaluateScript[T](p.tab, "import('/shared/rpc.js').then(async ({postJSON: call}) => "+fmt.Sprintf(format, arguments...)+")")
-}
-
-// openContactChat does not search the rows' whole text, because the group's row can name Steward too.
-func (p *phone) openContactChat() {
-	p.t.Helper()
-	p.waitUntil("listDisplayed('.list-row strong').find((title) => title.textContent.includes('Steward'))")
-	evaluateScript[chromedp.Void](p.tab, "result.click()")
-	p.waitForText("main h1", "Steward")
-}
-
 func (p *phone) readDataUsage() string {
 	return evaluateScript[string](p.tab, `import('/shared/rpc.js').then(({followStream}) =>
 		new Promise((resolve) => followStream('watchEvents', ({events}) => resolve(events?.[0].status?.data_usage))))`)
@@ -152,7 +123,7 @@ func (p *phone) readDataUsage() string {
 
 // startWrites keeps raising the number in a draft, and window.savedNumber with each confirmation.
 func (p *phone) startWrites(conversationID string) {
-	runCall[bool](p, `{
+	runCall[bool](p.tab, `{
 		let text = (await call('listDrafts', {}))[%[1]q]?.text ?? '';
 		window.savedNumber = window.firstNumber = parseInt(text) || 0;
 		(async () => {
@@ -168,7 +139,7 @@ func (p *phone) startWrites(conversationID string) {
 
 func (p *phone) checkSavedNumber(conversationID string, confirmed int) {
 	p.t.Helper()
-	if saved := runCall[int](p, "parseInt((await call('listDrafts', {}))[%q].text)", conversationID); saved < confirmed {
+	if saved := runCall[int](p.tab, "parseInt((await call('listDrafts', {}))[%q].text)", conversationID); saved < confirmed {
 		p.t.Errorf("the draft has number %d, expected at least the confirmed %d", saved, confirmed)
 	}
 }
@@ -199,11 +170,11 @@ func (p *phone) checkSecondTab() {
 
 // checkFullQuota queues texts until the space that the browser has reserved for the open files is used up.
 func (p *phone) checkFullQuota(conversationID string) {
-	runCall[string](p, "call('sendMessage', {conversation_id: %q, text: 'x'.repeat(8000)})", conversationID)
+	runCall[string](p.tab, "call('sendMessage', {conversation_id: %q, text: 'x'.repeat(8000)})", conversationID)
 	p.waitUntil("!dispatchEvent(new Event('beforeunload', {cancelable: true}))") // Closing the app would leave that text unsent.
 	origin := evaluateScript[string](p.tab, "location.origin")
 	callCommand(p.tab, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: origin, QuotaSize: new(1.0)})
-	confirmedIDs := runCall[[]string](p, `{
+	confirmedIDs := runCall[[]string](p.tab, `{
 		const ids = [];
 		for (;;) {
 			const id = await call('sendMessage', {conversation_id: %q, text: 'x'.repeat(4000)}).catch((error) => { window.writeError = error.code + ": " + error.message; });
@@ -224,7 +195,7 @@ func (p *phone) checkFullQuota(conversationID string) {
 	p.runActions(chromedp.Reload())
 	p.unlockProfile()
 	encodedIDs := testutil.RequireValue(json.Marshal(confirmedIDs))
-	if lostIDs := runCall[[]string](p, "await call('findDeletedMessages', {message_ids: %s}) ?? []", encodedIDs); len(lostIDs) > 0 {
+	if lostIDs := runCall[[]string](p.tab, "await call('findDeletedMessages', {message_ids: %s}) ?? []", encodedIDs); len(lostIDs) > 0 {
 		p.t.Errorf("%d of %d confirmed texts are lost", len(lostIDs), len(confirmedIDs))
 	}
 }
@@ -245,7 +216,7 @@ func (p *phone) checkEviction() {
 	p.clickControls("Restore")
 	p.waitForText(".banners", "You restored a backup of")
 	p.clickControls("Back")
-	p.openContactChat()
+	p.openContactChat("Steward")
 	p.waitForText(".message.in", "While the browser was closed")
 }
 
@@ -289,16 +260,16 @@ func TestWebApp(t *testing.T) {
 	p.clickControls("Unlock")
 	p.waitForText(".form-error", "passphrase")
 	p.unlockProfile()
-	p.openContactChat()
+	p.openContactChat("Steward")
 	p.waitUntil("hasText('.message.out', 'From the phone, first') && hasText('.message.in', 'While the browser was closed')")
 	p.clickControls("Back")
 
 	// A change of the passphrase renames a file over another.
-	runCall[any](p, "call('changePassphrase', {passphrase: %[1]q, new_passphrase: %[1]q})", passphrase)
+	runCall[any](p.tab, "call('changePassphrase', {passphrase: %[1]q, new_passphrase: %[1]q})", passphrase)
 	for range *killCount {
 		p.killDuringWrites(conversationID)
 	}
-	p.openContactChat()
+	p.openContactChat("Steward")
 	p.exchangeMessages(contact, conversationID, "after the kills")
 	p.checkEviction()
 	p.checkFullQuota(conversationID)

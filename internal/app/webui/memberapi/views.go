@@ -80,6 +80,7 @@ func getOverview(c call) (any, error) {
 		}
 	}
 	if view.Requests != nil {
+		view.Requests = slices.DeleteFunc(view.Requests, func(request client.Request) bool { return request.IsAutomatic })
 		view.RequestCount, view.Requests = new(len(view.Requests)), view.Requests[:min(len(view.Requests), pageSize)]
 	}
 	return view, err

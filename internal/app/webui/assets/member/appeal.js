@@ -1,14 +1,26 @@
 // A suspended member's appeal. The entry limits the calls, so the page asks for its state only on a click.
 
-import { renderBanner, renderField, renderForm } from '../shared/controls.js';
+import { renderBanner, renderButton, renderField, renderForm } from '../shared/controls.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog, renderPage } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
+import { state } from './state.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Appeal } from './api.js' */
+
+export function renderReinstatement() {
+  const dismissBanner = () => {
+    state.isReinstated = false;
+    renderPage();
+  };
+  return state.isReinstated && renderBanner('success', strings.appealStates.reinstated, [
+    renderButton(strings.readAppealAnswer, () => openAppealDialog().then(dismissBanner), { class: 'button small slow' }),
+    renderButton(strings.dismiss, dismissBanner, { class: 'button small' }),
+  ]);
+}
 
 export async function openAppealDialog() {
   let appeal = await callMethod('getAppeal', {});
@@ -24,10 +36,10 @@ export async function openAppealDialog() {
 }
 
 /** @param {Appeal} appeal */
-function renderAppeal({ state, text, answer, submitted_at, decided_at }) {
+function renderAppeal({ state: appealState, text, answer, submitted_at, decided_at }) {
   const time = decided_at ?? submitted_at, shownText = answer || text;
   return [
-    h('div', { role: 'status' }, renderBanner(state === 'upheld' ? 'warning' : 'success', strings.appealStates[state])),
+    h('div', { role: 'status' }, renderBanner(appealState === 'upheld' ? 'warning' : 'success', strings.appealStates[appealState])),
     time && h('small', {}, formatTime(time)),
     shownText && h('p', { class: 'evidence' }, renderText(shownText)),
   ];

@@ -35,7 +35,7 @@ export function hasFile({ state }) {
  * @param {string} id
  * @param {string} type
  */
-async function readRendition(method, id, type) {
+export async function readRendition(method, id, type) {
   return new Blob([await (await postRequest(method, JSON.stringify({ id }))).arrayBuffer()], { type });
 }
 

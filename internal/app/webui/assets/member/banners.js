@@ -8,7 +8,7 @@ import { platform } from '../shared/platform.js';
 import { isClientInPage } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
-import { openAppealDialog } from './appeal.js';
+import { openAppealDialog, renderReinstatement } from './appeal.js';
 import { openBackupDialog } from './backup.js';
 import { renderOtherUnsentTexts } from './conversation.js';
 import { renderUpdateButton } from './install.js';
@@ -24,7 +24,7 @@ import { phoneWidthQuery } from './touch.js';
 export function renderBanners() {
   return h('div', { class: 'banners', role: 'status', 'aria-atomic': 'false' },
     state.disconnection ? renderDisconnection(state.disconnection)
-      : state.status && [renderUnsent(state.status), renderStatusBanner(state.status)],
+      : state.status && [renderUnsent(state.status), renderStatusBanner(state.status), renderReinstatement()],
     Boolean(state.disconnection) && renderOtherUnsentTexts(),
     phoneWidthQuery.matches && state.view !== 'home' ? renderNoticeSummary() : renderNotices(),
     state.isLoaded && state.view === 'home' && renderReminders());

@@ -1,13 +1,13 @@
 // Editing a message, deleting it for everyone, and its earlier versions, each of which can be reported.
 
-import { confirmAction, openFormDialog, renderField } from '../shared/controls.js';
+import { InputError, confirmAction, openFormDialog, renderCheckbox, renderField } from '../shared/controls.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
 import { renderPreview, summarizeMessage } from './message_summary.js';
-import { openReportDialog, renderReportButton } from './report_dialog.js';
+import { isReported, openReportDialog, renderReportButton } from './report_dialog.js';
 import { findMessage } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -32,26 +32,45 @@ export function confirmDeletionForEveryone(message) {
   confirmAction(strings.deleteForEveryone, strings.deleteForEveryoneHint, deleteMessage, renderPreview(message));
 }
 
-/** @param {Message} message */
-export async function reportDeletedMessage(message) {
-  const versions = await callMethod('listMessageVersions', { id: message.id });
-  await (versions.length > 1 ? showVersions(message, versions) : openReportDialog(versions[0]?.id ?? message.id));
-}
-
-/** @param {Message} message */
-export async function openVersionsDialog(message) {
-  await showVersions(message, await callMethod('listMessageVersions', { id: message.id }));
-}
-
 /**
- * @param {Message} message
- * @param {Message[]} versions
+ * Returns whether the member sent the reports. An edit's report holds only its text, so the member first chooses among the versions.
+ * @param {string[]} ids Those of messages.
  */
-function showVersions({ id, direction }, versions) {
+export async function reportMessages(...ids) {
+  const histories = await Promise.all(ids.map((id) => callMethod('listMessageVersions', { id })));
+  const plainIds = ids.flatMap((id, index) => (histories[index]?.[1] ? [] : histories[index]?.[0]?.id ?? id));
+  const edited = histories.filter((versions) => versions.length > 1 && !versions.every(({ id }) => isReported(id)));
+  const chosenIds = edited.length > 0 ? await chooseVersions(edited) : [];
+  return chosenIds ? openReportDialog(...chosenIds, ...plainIds) : false;
+}
+
+/** @param {Message[][]} histories The versions of each message. */
+function chooseVersions(histories) {
+  /** @param {FormValues} values */
+  const onSubmit = async (values) => {
+    const ids = values.getAll('version').map(String);
+    if (!histories.every((versions) => versions.some(({ id }) => ids.includes(id)))) throw new InputError(strings.chooseVersion);
+    return ids;
+  };
+  const renderChoice = (/** @type {Message} */ version) => renderCheckbox(renderVersionText(version),
+    { name: 'version', value: version.id, disabled: isReported(version.id) },
+    [formatTime(version.time), isReported(version.id) && strings.reported].filter(Boolean).join(' · '));
+  return openFormDialog(strings.reportTitle, { submitLabel: strings.continueReport, onSubmit }, histories.map((versions) =>
+    h('fieldset', { class: 'stack compact versions' }, h('legend', {}, strings.versionsToReport), versions.map(renderChoice))));
+}
+
+/** @param {Message} version */
+function renderVersionText(version) {
+  return h('span', { class: 'evidence' }, renderText(summarizeMessage({ ...version, is_deleted: false })));
+}
+
+/** @param {Message} message */
+export async function openVersionsDialog({ id, direction }) {
+  const versions = await callMethod('listMessageVersions', { id });
   const renderVersion = (/** @type {Message} */ version) => h('li', { key: version.id, class: 'stack compact' },
     h('div', { class: 'row' }, h('small', { class: 'grow' }, formatTime(version.time)),
       direction === 'in' && renderReportButton(version.id)),
-    h('p', { class: 'evidence' }, renderText(summarizeMessage({ ...version, is_deleted: false }))));
-  return openDialog(strings.versions, () => (findMessage(id)
+    renderVersionText(version));
+  await openDialog(strings.versions, () => (findMessage(id)
     ? h('ol', { class: 'stack versions' }, versions.toReversed().map(renderVersion)) : h('p', {}, strings.errors.not_found)));
 }

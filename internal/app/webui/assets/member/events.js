@@ -115,6 +115,7 @@ function ignoreCallError(error) {
 
 /** @param {Status} status */
 function applyStatus(status) {
+  state.isReinstated = !status.is_suspended && (state.isReinstated || Boolean(state.status?.is_suspended));
   state.status = status;
   if (status.outbox_size > 0) {
     unsentTimer ||= setTimeout(() => {

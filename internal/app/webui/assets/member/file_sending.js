@@ -10,7 +10,7 @@ import { h } from '../shared/vendor/preact.js';
 import { useBlobURL } from './blob_url.js';
 import { showSentMessage } from './composer.js';
 import { updateDraft } from './drafts.js';
-import { preparePhoto } from './photo.js';
+import { preparePhotos } from './photo.js';
 import { findConversation, getDraft, state } from './state.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
@@ -18,7 +18,7 @@ import { strings } from './strings/index.js';
 /** @import { MenuAction } from './touch.js' */
 
 /** @typedef {{name: string, data: Blob, preview?: Blob, placeholder?: string, durationMs?: number}} PreparedFile */
-/** @typedef {{file: File, photo?: Photo, isPrepared: boolean}} ChosenFile */
+/** @typedef {{file: File, photos?: Photo[], sentCount: number}} ChosenFile It has photos, or an empty list, once it is prepared. */
 
 /** client.MaxFileSize. */
 export const maxFileSize = 4 << 20;
@@ -82,25 +82,28 @@ async function openFilesDialog(conversationId, files) {
   if (files.length === 0) return;
   if (files.length > maxFileCount) return showToast(strings.tooManyFiles(maxFileCount), 'toast danger');
   /** @type {ChosenFile[]} Those that are not yet sent. */
-  let chosen = files.map((file) => ({ file, isPrepared: false }));
+  let chosen = files.map((file) => ({ file, sentCount: 0 }));
   let quality = 'standard', preparation = prepareFiles(chosen, false);
-  /** @type {(item: ChosenFile) => PreparedFile} A camera's file name has the time, so a photo has none. */
-  const getPrepared = ({ file, photo }) =>
-    (photo && quality !== 'original' ? { name: '', ...photo } : { name: file.name, data: file });
+  /** @type {(item: ChosenFile) => PreparedFile[]} A camera's file name has the time, so a photo has none. */
+  const listPrepared = ({ file, photos, sentCount }) => (photos?.length && quality !== 'original'
+    ? photos.slice(sentCount).map((photo) => ({ name: '', ...photo })) : [{ name: file.name, data: file }]);
   const removeFile = (/** @type {ChosenFile} */ item) => {
     chosen = chosen.filter((other) => other !== item);
     renderPage();
   };
+  const hasPhoto = () => chosen.some(({ photos }) => photos?.length);
   let isCaptionSent = false;
   /** @param {FormValues} values */
   const onSubmit = async (values) => {
     await preparation;
-    const problem = chosen.map((item) => describeProblem(getPrepared(item))).find(Boolean);
-    if (problem) throw new InputError(problem);
-    for (const item of chosen) {
-      await sendFile(conversationId, getPrepared(item), isCaptionSent ? '' : values.getText('caption'));
-      isCaptionSent = true;
-      if (chosen.length > 1) removeFile(item); // A second submission, after a refusal, sends only the rest.
+    if (chosen.flatMap(listPrepared).some(describeProblem)) throw new InputError(strings.unsendableFile);
+    for (const item of chosen) { // A second submission, after a refusal, sends only the rest.
+      for (const prepared of listPrepared(item)) {
+        await sendDraftFile(conversationId, prepared, isCaptionSent ? '' : values.getText('caption'));
+        isCaptionSent = true;
+        item.sentCount++;
+      }
+      if (chosen.length > 1) removeFile(item);
     }
     return true;
   };
@@ -111,12 +114,13 @@ async function openFilesDialog(conversationId, files) {
   };
   const isSent = await openFormDialog(strings.sendFiles, { submitLabel: strings.send, onSubmit }, () => [
     h('ul', { class: 'stack compact chosen-files' }, chosen.map((item) => h('li', { key: files.indexOf(item.file), class: 'row' },
-      item.isPrepared ? renderPreparedFile(getPrepared(item)) : h('progress', { class: 'grow', 'aria-label': strings.preparingFile }),
+      item.photos ? listPrepared(item).map(renderPreparedFile) : h('progress', { class: 'grow', 'aria-label': strings.preparingFile }),
       chosen.length > 1 && renderIconButton('close', strings.removeFile, () => removeFile(item))))),
-    chosen.some((item) => item.isPrepared && !getPrepared(item).preview) ? renderBanner('warning', strings.metadataWarning)
-      : chosen.some(({ photo }) => photo) && h('small', {}, strings.metadataRemoved),
+    chosen.some((item) => listPrepared(item).length > 1) && h('small', {}, strings.slicedPicture),
+    chosen.some((item) => item.photos && listPrepared(item).some(({ preview }) => !preview))
+      ? renderBanner('warning', strings.metadataWarning) : hasPhoto() && h('small', {}, strings.metadataRemoved),
     renderField(strings.caption, { name: 'caption', rows: 1, class: 'growing' }),
-    chosen.some(({ photo }) => photo) && renderSelect(strings.photoQuality, quality, Object.entries(strings.photoQualities), setQuality),
+    hasPhoto() && renderSelect(strings.photoQuality, quality, Object.entries(strings.photoQualities), setQuality),
   ]);
   if (isSent) await showSentMessage(conversationId);
 }
@@ -128,7 +132,7 @@ async function openFilesDialog(conversationId, files) {
  */
 async function prepareFiles(chosen, isDetailed) {
   for (const item of chosen) {
-    Object.assign(item, { photo: await preparePhoto(item.file, isDetailed), isPrepared: true });
+    item.photos = await preparePhotos(item.file, isDetailed);
     renderPage();
   }
 }
@@ -145,7 +149,7 @@ function renderPreparedFile(file) {
   return preview ? h(PreparedPhoto, { data }) : [
     h('span', { class: 'avatar color-0' }, renderIcon('file')),
     h('span', { class: 'grow' }, renderText(name), h('small', {}, formatSize(data.size)),
-      h('small', { class: 'failure' }, describeProblem(file))),
+      h('small', { class: 'failure', role: 'alert' }, describeProblem(file))),
   ];
 }
 
@@ -156,14 +160,25 @@ function PreparedPhoto({ data }) {
 }
 
 /**
- * Resolves once the client has stored the file. It answers the message that the conversation's draft quotes.
+ * Resolves once the client has stored the file.
  * @param {string} conversation_id
  * @param {PreparedFile} file
  * @param {string} text The caption.
+ * @param {string} [reply_to]
  */
-export async function sendFile(conversation_id, { name, data, preview, placeholder, durationMs = 0 }, text) {
-  const reply_to = getDraft(conversation_id).replyTo?.id;
+export async function sendFile(conversation_id, { name, data, preview, placeholder, durationMs = 0 }, text, reply_to) {
   const header = { conversation_id, name, text, reply_to, placeholder, preview_size: preview?.size, duration_ms: Math.ceil(durationMs) };
   await postRequest('sendFile', new Blob([JSON.stringify(header), preview ?? '', data]));
-  if (reply_to) updateDraft(conversation_id, { replyTo: undefined });
+}
+
+/**
+ * Sends a file that answers the message that the conversation's draft quotes.
+ * @param {string} conversationId
+ * @param {PreparedFile} file
+ * @param {string} text
+ */
+export async function sendDraftFile(conversationId, file, text) {
+  const { replyTo } = getDraft(conversationId);
+  await sendFile(conversationId, file, text, replyTo?.id);
+  if (replyTo) updateDraft(conversationId, { replyTo: undefined });
 }

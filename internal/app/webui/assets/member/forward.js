@@ -4,10 +4,12 @@ import { InputError, getInputValue, openFormDialog, renderCheckbox, renderField 
 import { renderPage, showToast } from '../shared/page.js';
 import { isolateText, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
-import { canAttach } from './file_sending.js';
+import { readRendition } from './attachment.js';
+import { canAttach, sendFile } from './file_sending.js';
 import { matchesQuery } from './fold.js';
 import { renderPreview } from './message_summary.js';
 import { getConversationName, renderContactId } from './names.js';
+import { photoLimits, preparePhotos } from './photo.js';
 import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -31,7 +33,8 @@ export async function openForwardDialog(message) {
   const onSubmit = async (values) => {
     const conversation_id = values.getText('target');
     if (!conversation_id) throw new InputError(strings.chooseChat);
-    await applyChange('forwardMessage', { id: message.id, conversation_id });
+    if (message.direction === 'in' && message.attachment?.kind === 'photo') await forwardPhoto(message, conversation_id);
+    else await applyChange('forwardMessage', { id: message.id, conversation_id });
     return findConversation(conversation_id);
   };
   const target = await openFormDialog(strings.forward, { submitLabel: strings.send, onSubmit },
@@ -44,4 +47,16 @@ export async function openForwardDialog(message) {
           [renderText(getConversationName(conversation)), ' ', renderContactId(conversation)],
           { type: 'radio', name: 'target', value: conversation.id }))))));
   if (target) showToast(strings.forwardedTo(isolateText(getConversationName(target))));
+}
+
+/**
+ * The member becomes reportable for all that is sent. So the preview and the placeholder come from the photo, and not from its sender.
+ * @param {Message} message
+ * @param {string} conversationId
+ */
+async function forwardPhoto({ id, text }, conversationId) {
+  const file = await readRendition('readFile', id, 'image/jpeg');
+  const photos = await preparePhotos(file, file.size > photoLimits.maxSize);
+  if (photos.length === 0) throw new InputError(strings.attachmentFailures.invalid);
+  for (const [index, photo] of photos.entries()) await sendFile(conversationId, { name: '', ...photo }, index === 0 ? text : '');
 }

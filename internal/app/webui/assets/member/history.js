@@ -8,7 +8,7 @@ import { renderEvents } from './history_events.js';
 import { MessageRow } from './message.js';
 import { showsSenderId } from './names.js';
 import { groupGaps, renderGap } from './recovery.js';
-import { isReported, listReportIds } from './report_dialog.js';
+import { isReported } from './report_dialog.js';
 import { isScrolledToNewest } from './scroll.js';
 import { state } from './state.js';
 import { markVisibleRead, openConversation, refreshState } from './store.js';
@@ -54,7 +54,7 @@ export function renderHistory(chat, conversation) {
       isFirstUnread && h('li', { key: 'unread', class: 'divider unread' }, strings.newMessages),
       h(MessageRow, {
         key: message.id, message, startsRun, isGroup: conversation.is_group, canSend: conversation.can_send, language: getLanguage(),
-        isActive: message.id === activeId, isReported: message.direction === 'in' && listReportIds(message).every(isReported),
+        isActive: message.id === activeId, isReported: message.direction === 'in' && [message.id, message.edit_id ?? ''].some(isReported),
         isSelected: chat.selection?.has(message.id), isPinned: pinnedIds.has(message.id), isAdmin: Boolean(conversation.is_admin),
         canRespond: conversation.state === 'active' && !conversation.is_blocked && !state.status?.is_suspended,
         isReportable: Date.parse(message.reportable_until ?? '') > Date.now(), isTouchScreen: touchQuery.matches,

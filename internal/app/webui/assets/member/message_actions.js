@@ -6,12 +6,11 @@ import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { hasFile, saveFile } from './attachment.js';
 import { updateDraft } from './drafts.js';
-import { confirmDeletionForEveryone, openEditDialog, openVersionsDialog, reportDeletedMessage } from './edits.js';
+import { confirmDeletionForEveryone, openEditDialog, openVersionsDialog, reportMessages } from './edits.js';
 import { openForwardDialog } from './forward.js';
 import { renderPreview } from './message_summary.js';
 import { setPinned } from './pins.js';
 import { renderReactionPicker } from './reactions.js';
-import { listReportIds, openReportDialog } from './report_dialog.js';
 import { toggleSelection } from './selection.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -32,7 +31,7 @@ export function isUnsent(state) {
 /** @param {MessageProps} props */
 export function canReport({ message, isReported, isReportable }) {
   if (message.direction === 'out') return false;
-  return message.is_deleted ? isReportable : !isReported; // A deleted message's versions are reported one by one.
+  return message.is_deleted ? isReportable : !isReported || Boolean(message.edit_id); // Each version has its own report.
 }
 
 /** @param {Message} message Others know of it, and still see it. */
@@ -55,7 +54,6 @@ function listMessageActions(props) {
   const { id, state, text, attachment, poll, is_deleted } = message;
   const isFinal = state === 'delivered' || isUnsent(state), isOwn = message.direction === 'out';
   const copyText = () => navigator.clipboard.writeText(text).then(() => showToast(sharedStrings.copied));
-  const reportMessage = () => (is_deleted ? reportDeletedMessage(message) : openReportDialog(...listReportIds(message)));
   const canForward = !is_deleted && !poll && (!attachment || hasFile(attachment));
   const canPin = isAdmin && isPublished(message) && !isPinned && !message.timer_seconds;
   /** @type {[isAvailable: unknown, name: string, icon: IconName, label: string, run: () => unknown][]} */
@@ -68,7 +66,7 @@ function listMessageActions(props) {
     [canPin, 'pin', 'pin', strings.pinMessage, () => setPinned(message.conversation_id, id, true)],
     [isAdmin && isPinned, 'unpin', 'pin', strings.unpinMessage, () => setPinned(message.conversation_id, id, false)],
     [message.edit_id && !is_deleted, 'versions', 'clock', strings.versions, () => openVersionsDialog(message)],
-    [canReport(props), 'report', 'flag', strings.report, reportMessage],
+    [canReport(props), 'report', 'flag', strings.report, () => reportMessages(id)],
     [canReport(props), 'select', 'list', strings.selectMessages, () => toggleSelection(message)],
     [!isFinal && !message.is_cancelling, 'cancel', 'close', strings.cancelMessage, () => applyChange('cancelMessage', { id })],
     [isFinal, 'delete', 'trash', strings.deleteMessage, () => confirmDeletion(message)],

@@ -4,45 +4,67 @@
 /** @typedef {{data: Blob, preview: Blob, placeholder: string}} Photo The placeholder is RGB, in base64. */
 
 /** The size is client.TargetPhotoSize. The others keep small print legible: see journal/page-attachments.md. */
-const photoLimits = { maxSize: 104_448, maxSidePixels: 1800, qualities: [0.25, 0.35, 0.5, 0.7, 0.85] };
+export const photoLimits = { maxSize: 104_448, maxSidePixels: 1800, qualities: [0.25, 0.35, 0.5, 0.7, 0.85] };
 /** The size is client.DetailedPhotoSize. */
 const detailedLimits = { ...photoLimits, maxSize: 168_960 };
 /** The size is client.TargetPreviewSize. */
 const previewLimits = { maxSize: 9216, maxSidePixels: 400, qualities: [0.35, 0.5, 0.7] };
 /** A decoded picture takes 4 bytes for each pixel. A phone's camera makes up to 108 million by default. */
 const maxSourcePixelCount = 110_000_000;
+/** A phone's screen is up to this much taller than wide. A taller picture is sliced, because a photo's sides are limited. */
+const maxSliceAspectRatio = 2.5, maxSliceCount = 10;
 export const placeholderSidePixels = 4;
 
 /**
- * Returns undefined if file is no picture that this browser decodes, or has too many pixels.
- * @param {Blob} file
+ * Returns one photo, or several for a scrolling screenshot. Returns none if file is no picture that this browser decodes, or has too
+ * many pixels.
+ * @param {Blob} file Its content decides its type. Without a declared type, a browser accepts raster formats, and never SVG.
  * @param {boolean} isDetailed
- * @returns {Promise<Photo | undefined>}
  */
-export async function preparePhoto(file, isDetailed = false) {
-  const canvas = await decodePicture(file);
-  if (!canvas) return undefined;
-  const data = await encodeRendition(canvas, isDetailed ? detailedLimits : photoLimits);
-  const preview = await encodeRendition(canvas, previewLimits);
-  const side = placeholderSidePixels;
-  const pixels = getContext(scaleCanvas(canvas, side, side)).getImageData(0, 0, side, side).data;
-  return { data, preview, placeholder: btoa(String.fromCharCode(...pixels.filter((_, index) => index % 4 < 3))) };
-}
-
-/** @param {Blob} file Its content decides its type. Without a declared type, a browser accepts raster formats, and never SVG. */
-async function decodePicture(file) {
+export async function preparePhotos(file, isDetailed = false) {
   const image = new Image();
   image.src = URL.createObjectURL(file.slice(0, file.size, 'application/octet-stream'));
   try {
     // Loading reads only the header, and drawing applies the orientation.
     await new Promise((resolve, reject) => Object.assign(image, { onload: resolve, onerror: reject }));
-    if (image.naturalWidth * image.naturalHeight > maxSourcePixelCount) return undefined;
-    return drawScaled(image, ...fitSize(image.naturalWidth, image.naturalHeight, photoLimits.maxSidePixels));
+    const { naturalWidth: width, naturalHeight: height } = image;
+    if (width * height > maxSourcePixelCount) return [];
+    const photos = [];
+    for (const [top, sliceHeight] of listSlices(width, height)) {
+      const canvas = drawScaled(image, [0, top, width, sliceHeight], ...fitSize(width, sliceHeight, photoLimits.maxSidePixels));
+      photos.push(await encodePhoto(canvas, isDetailed ? detailedLimits : photoLimits));
+    }
+    return photos;
   } catch {
-    return undefined;
+    return [];
   } finally {
     URL.revokeObjectURL(image.src);
   }
+}
+
+/**
+ * Consecutive slices overlap, so that each line of text is whole in one of them.
+ * @param {number} width
+ * @param {number} height
+ * @returns {[top: number, height: number][]}
+ */
+function listSlices(width, height) {
+  const maxHeight = Math.max(maxSliceAspectRatio * width, photoLimits.maxSidePixels);
+  const count = Math.min(Math.ceil(height / maxHeight), maxSliceCount), overlap = Math.ceil(width / 10);
+  const step = (height - overlap) / count;
+  return Array.from({ length: count }, (_, index) => [Math.floor(index * step), Math.round(step + overlap)]);
+}
+
+/**
+ * @param {OffscreenCanvas} canvas
+ * @param {RenditionLimits} limits
+ * @returns {Promise<Photo>}
+ */
+async function encodePhoto(canvas, limits) {
+  const data = await encodeRendition(canvas, limits), preview = await encodeRendition(canvas, previewLimits);
+  const side = placeholderSidePixels;
+  const pixels = getContext(scaleCanvas(canvas, side, side)).getImageData(0, 0, side, side).data;
+  return { data, preview, placeholder: btoa(String.fromCharCode(...pixels.filter((_, index) => index % 4 < 3))) };
 }
 
 /**
@@ -87,21 +109,23 @@ function fitSize(width, height, maxSide) {
 function scaleCanvas(source, width, height) {
   let canvas = source;
   while (canvas.width !== width || canvas.height !== height) {
-    canvas = drawScaled(canvas, Math.max(width, Math.ceil(canvas.width / 2)), Math.max(height, Math.ceil(canvas.height / 2)));
+    canvas = drawScaled(canvas, [0, 0, canvas.width, canvas.height],
+      Math.max(width, Math.ceil(canvas.width / 2)), Math.max(height, Math.ceil(canvas.height / 2)));
   }
   return canvas;
 }
 
 /**
  * @param {CanvasImageSource} source
+ * @param {[left: number, top: number, width: number, height: number]} region
  * @param {number} width
  * @param {number} height
  */
-function drawScaled(source, width, height) {
+function drawScaled(source, region, width, height) {
   const canvas = new OffscreenCanvas(width, height), context = getContext(canvas);
   Object.assign(context, { fillStyle: 'white', imageSmoothingQuality: 'high' }); // JPEG would show a transparent area as black.
   context.fillRect(0, 0, width, height);
-  context.drawImage(source, 0, 0, width, height);
+  context.drawImage(source, ...region, 0, 0, width, height);
   return canvas;
 }
 

@@ -6,9 +6,10 @@ import { formatTime } from '../shared/locale.js';
 import { openDialog, showToast } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { reportMessages } from './edits.js';
 import { summarizeMessage } from './message_summary.js';
 import { renderAuthor } from './names.js';
-import { listReportIds, renderReportButton } from './report_dialog.js';
+import { renderReportButton } from './report_dialog.js';
 import { findConversation, state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
@@ -83,11 +84,15 @@ export function renderDescription({ id, is_admin }) {
  */
 function renderPin(pin, isAdmin, buttons) {
   const { message } = pin, summary = summarizePin(pin);
+  const isCopy = Boolean(pin.message_id) && !pin.is_in_history; // A copy has the time at which its author sent it again.
+  const reportButton = message?.direction === 'in' && (message.edit_id
+    ? renderButton(strings.report, () => reportMessages(message.id), { class: 'button small danger' }) : renderReportButton(message.id));
   return [
-    message && h('p', { class: 'row wrap' }, renderAuthor(message), h('small', {}, formatTime(message.time))),
+    message && h('p', { class: 'row wrap' }, renderAuthor(message), !isCopy && h('small', {}, formatTime(message.time))),
     h('p', { class: message ? 'evidence' : 'hint' }, renderText(summary, findLinkSpans(summary, 0))),
+    message && isCopy && h('small', {}, strings.copiedPin),
     isAdmin && pin.is_unshared && renderBanner('neutral', strings.unsharedPin),
-    h('div', { class: 'row wrap' }, buttons, message?.direction === 'in' && renderReportButton(listReportIds(message))),
+    h('div', { class: 'row wrap' }, buttons, reportButton),
   ];
 }
 

@@ -30,7 +30,8 @@ export async function openPollDialog(conversation_id) {
   /** @param {FormValues} values */
   const onSubmit = (values) => {
     const options = values.getAll('option').map((option) => String(option).trim()).filter(Boolean);
-    if (options.length < minOptionCount || new Set(options).size < options.length) throw new InputError(strings.invalidOptions);
+    const distinctCount = new Set(options.map((option) => option.toUpperCase().toLowerCase())).size;
+    if (options.length < minOptionCount || distinctCount < options.length) throw new InputError(strings.invalidOptions);
     return applyChange('createPoll', { conversation_id, text: values.getText('question').trim(), options });
   };
   const poll = await openFormDialog(strings.createPoll, { submitLabel: strings.send, onSubmit },

@@ -6,7 +6,7 @@ import { h } from '../shared/vendor/preact.js';
 import { formatClock } from './attachment.js';
 import { useBlobURL } from './blob_url.js';
 import { showSentMessage } from './composer.js';
-import { sendFile } from './file_sending.js';
+import { sendDraftFile } from './file_sending.js';
 import { reportActivity } from './screen_lock.js';
 import { strings } from './strings/index.js';
 
@@ -75,7 +75,7 @@ export async function openRecorder(conversationId) {
     await recording.stopRecording();
     const { audio: data, durationMs } = recording;
     if (!data?.size) throw new InputError(strings.emptyRecording);
-    await sendFile(conversationId, { name: `voice.${/webm|ogg/.exec(data.type)?.[0] ?? 'm4a'}`, data, durationMs }, '');
+    await sendDraftFile(conversationId, { name: `voice.${/webm|ogg/.exec(data.type)?.[0] ?? 'm4a'}`, data, durationMs }, '');
     return true;
   };
   const isSent = await openFormDialog(strings.attachmentKinds.voice, { submitLabel: strings.send, onSubmit },

@@ -11,7 +11,7 @@ import { state } from './state.js';
 import { openView, refreshState } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
-/** @import { Message, Methods, Report } from './api.js' */
+/** @import { Methods, Report } from './api.js' */
 
 /** @type {Report['category'][]} The most urgent is first. */
 export const categories = ['threat', 'harassment', 'spam', 'other'];
@@ -29,19 +29,12 @@ export function isReported(messageId) {
   return state.overview.reports.some(({ id }) => id === messageId);
 }
 
-/** @param {Message} message Returns the IDs that report what its bubble shows. An edit's report holds no attachment. */
-export function listReportIds({ id, edit_id, attachment }) {
-  return edit_id && attachment ? [id, edit_id] : [edit_id ?? id];
-}
-
 /**
- * @param {string | string[]} target One ID, or several.
+ * @param {string} id
  * @param {string} className
  */
-export function renderReportButton(target, className = 'button small danger') {
-  const ids = [target].flat();
-  return ids.every(isReported) ? renderBadge(strings.reported)
-    : renderButton(strings.report, () => openReportDialog(...ids), { class: className });
+export function renderReportButton(id, className = 'button small danger') {
+  return isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: className });
 }
 
 /**

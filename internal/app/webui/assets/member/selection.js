@@ -5,20 +5,20 @@ import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { isolateText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
+import { reportMessages } from './edits.js';
 import { summarizeMessage } from './message_summary.js';
-import { listReportIds, openReportDialog } from './report_dialog.js';
 import { state } from './state.js';
 import { strings } from './strings/index.js';
 /** @import { Message } from './api.js' */
 
 const maxSelectedCount = 20;
 
-/** @param {Message} message It starts the selection if there is none. An edit does not change which version is selected. */
+/** @param {Message} message It starts the selection if there is none. */
 export function toggleSelection(message) {
   if (!state.chat) return;
-  const selection = state.chat.selection ??= new Map();
+  const selection = state.chat.selection ??= new Set();
   if (selection.has(message.id)) selection.delete(message.id);
-  else if (selection.size < maxSelectedCount) selection.set(message.id, listReportIds(message));
+  else if (selection.size < maxSelectedCount) selection.add(message.id);
   else showToast(strings.selectionFull(maxSelectedCount));
   renderPage();
 }
@@ -43,13 +43,13 @@ export function renderSelectionBox(message, checked) {
     h('input', { type: 'checkbox', checked, 'aria-label': isolateText(summarizeMessage(message)) || strings.deletedMessage, onChange }));
 }
 
-/** @param {Map<string, string[]>} selection */
+/** @param {Set<string>} selection */
 export function renderSelectionBar(selection) {
   const reportSelected = async () => {
-    const deletedIds = await callMethod('findDeletedMessages', { message_ids: [...selection.keys()] });
+    const deletedIds = await callMethod('findDeletedMessages', { message_ids: [...selection] });
     for (const id of deletedIds) selection.delete(id);
     if (deletedIds.length > 0) showToast(strings.errors.not_found);
-    else if (await openReportDialog(...[...selection.values()].flat())) endSelection();
+    else if (await reportMessages(...selection)) endSelection();
   };
   return h('div', { class: 'composer row selection-bar' },
     h('strong', { class: 'grow', role: 'status' }, strings.selectedCount(selection.size)),

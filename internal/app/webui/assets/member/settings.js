@@ -9,6 +9,7 @@ import { isClientInPage } from '../shared/rpc.js';
 import { renderFingerprint, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
+import { openAppealDialog } from './appeal.js';
 import { openBackupDialog } from './backup.js';
 import { renderBlockButton } from './blocking.js';
 import { saveDrafts } from './drafts.js';
@@ -36,7 +37,8 @@ export function renderSettings() {
   return renderPane(strings.settings, null,
     renderSection(strings.profile,
       renderNameForm(strings.yourName, { defaultValue: profile.name, required: true }, (name) => applyChange('setDisplayName', { name })),
-      h('div', {}, h('h3', {}, strings.memberId), renderFingerprint(profile.member), h('small', {}, strings.memberIdHint))),
+      h('div', {}, h('h3', {}, strings.memberId), renderFingerprint(profile.member), h('small', {}, strings.memberIdHint)),
+      h('div', {}, renderButton(strings.readAppealAnswer, openAppealDialog, { class: 'link-button slow' }))),
     renderSection(strings.preferences,
       h('div', { class: 'columns' },
         renderLanguageSelect(),

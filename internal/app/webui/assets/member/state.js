@@ -10,7 +10,7 @@
  * @property {History} history
  * @property {string} [firstUnreadId] As of opening, so that the divider stays while the member reads.
  * @property {string} [activeMessageId] The one message whose buttons are in the tab order.
- * @property {Map<string, string[]>} [selection] Set while the member selects messages: by each one's ID, the IDs that report it.
+ * @property {Set<string>} [selection] The selected messages' IDs, while the member selects.
  * @property {Details} [details] Set while the details dialog is open.
  */
 /** @typedef {{text: string, replyTo?: Message}} Draft */
@@ -29,6 +29,8 @@ export const state = {
   disconnection: /** @type {'' | import('../shared/transport.js').TransportCode} */ (''),
   /** The passphrase of a profile that has just joined. It is kept only while the page offers the first backup. */
   newPassphrase: '',
+  /** Whether a suspension has ended since the page loaded, until the member has seen that. */
+  isReinstated: false,
   /** Whether the outbox has not been empty for a while. */
   isOutboxDelayed: false,
   isLoaded: false,

@@ -13,6 +13,7 @@ import { h } from './vendor/preact.js';
  * @typedef {{
  *   type?: 'radio', role?: 'switch', name?: string, value?: string, checked?: boolean, defaultChecked?: boolean,
  *   onChange?: (event: Event) => unknown,
+ *   disabled?: boolean,
  * }} CheckboxAttributes
  */
 

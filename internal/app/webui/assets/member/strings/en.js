@@ -106,11 +106,12 @@ export const english = {
   appealLabel: 'Why should the suspension end?',
   appealHint: 'The moderators see this text and your member ID. You can appeal each suspension once.',
   appealStates: {
-    none: 'You have no suspension to appeal.',
+    none: 'You have made no appeal, and have no suspension to appeal.',
     pending: 'Your appeal is waiting for a senior moderator. Press Appeal later to see the answer.',
     upheld: 'A senior moderator kept the suspension.',
     reinstated: 'Your suspension has ended.',
   },
+  readAppealAnswer: 'Answer to an appeal',
   sendAppeal: 'Send appeal',
   overloadedBanner: 'The network is busy, so messages take longer than usual.',
   stalledBanner: 'The network is not delivering messages right now. You can keep writing: Hush keeps trying until they arrive.',
@@ -371,6 +372,8 @@ export const english = {
   preparingFile: 'Preparing the file',
   removeFile: 'Remove this file',
   tooManyFiles: (/** @type {number} */ count) => `Choose at most ${count} files at a time.`,
+  unsendableFile: 'Nothing was sent. The reason is under the name of the file.',
+  slicedPicture: 'A long picture is sent in several parts, so that it stays legible.',
   emptyFile: 'That file is empty.',
   metadataRemoved: 'Hush reduces a photo, and removes its location, date and camera.',
   metadataWarning: 'A file is sent unchanged. It may hold hidden details, such as its author, location or earlier versions.',
@@ -406,6 +409,9 @@ export const english = {
   edited: 'Edited',
   editHint: 'The others can still see and report the earlier versions.',
   versions: 'Versions',
+  versionsToReport: 'This message was edited. Which versions do you want to report?',
+  chooseVersion: 'Choose at least one version of each edited message.',
+  continueReport: 'Continue',
   deleteForEveryone: 'Delete for everyone',
   deleteForEveryoneHint:
     'Everyone’s Hush hides it. They may have read or copied it, and can still open it to report it for 30 days after it was sent.',
@@ -437,6 +443,7 @@ export const english = {
   unpinMessage: 'Unpin for everyone',
   goToMessage: 'Show in the chat',
   missingPins: { waiting: 'It appears once its author is online.', unavailable: 'It was deleted, or its author has left.' },
+  copiedPin: 'It was posted before you joined, so you have only its text. You cannot vote on it, or open its file.',
   unsharedPin: 'New members do not get this, because its author has left. Write it again yourself.',
 
   // Details

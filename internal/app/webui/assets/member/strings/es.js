@@ -104,11 +104,12 @@ export const spanish = {
   appealLabel: '¿Por qué debería terminar la suspensión?',
   appealHint: 'Los moderadores ven este texto y tu ID de miembro. Puedes apelar cada suspensión una vez.',
   appealStates: {
-    none: 'No tienes ninguna suspensión que apelar.',
+    none: 'No has presentado ninguna apelación, y no tienes ninguna suspensión que apelar.',
     pending: 'Tu apelación espera a un moderador principal. Pulsa Apelar más tarde para ver la respuesta.',
     upheld: 'Un moderador principal mantuvo la suspensión.',
     reinstated: 'Tu suspensión terminó.',
   },
+  readAppealAnswer: 'Respuesta a una apelación',
   sendAppeal: 'Enviar apelación',
   overloadedBanner: 'La red está saturada y los mensajes tardan más de lo habitual.',
   stalledBanner: 'La red no está entregando mensajes en este momento. Puedes seguir escribiendo: Hush lo intentará hasta que lleguen.',
@@ -366,6 +367,8 @@ export const spanish = {
   preparingFile: 'Preparando el archivo',
   removeFile: 'Quitar este archivo',
   tooManyFiles: (count) => `Elige como máximo ${count} archivos a la vez.`,
+  unsendableFile: 'No se envió nada. El motivo aparece bajo el nombre del archivo.',
+  slicedPicture: 'Una imagen larga se envía en varias partes, para que siga siendo legible.',
   emptyFile: 'Ese archivo está vacío.',
   metadataRemoved: 'Hush reduce la foto y le quita la ubicación, la fecha y la cámara.',
   metadataWarning: 'El archivo se envía sin cambios. Puede contener datos ocultos, como su autor, su ubicación o versiones anteriores.',
@@ -401,6 +404,9 @@ export const spanish = {
   edited: 'Editado',
   editHint: 'Los demás aún pueden ver y denunciar las versiones anteriores.',
   versions: 'Versiones',
+  versionsToReport: 'Este mensaje se editó. ¿Qué versiones quieres denunciar?',
+  chooseVersion: 'Elige al menos una versión de cada mensaje editado.',
+  continueReport: 'Continuar',
   deleteForEveryone: 'Eliminar para todos',
   deleteForEveryoneHint: 'El Hush de todos lo oculta. Puede que ya lo hayan leído o copiado, y aún pueden abrirlo para denunciarlo ' +
     'durante 30 días desde su envío.',
@@ -432,6 +438,7 @@ export const spanish = {
   unpinMessage: 'Dejar de fijar para todos',
   goToMessage: 'Ver en el chat',
   missingPins: { waiting: 'Aparecerá cuando su autor se conecte.', unavailable: 'Se eliminó, o su autor salió del grupo.' },
+  copiedPin: 'Se publicó antes de que te unieras, así que solo tienes su texto. No puedes votar en él ni abrir su archivo.',
   unsharedPin: 'Los miembros nuevos no lo reciben porque su autor salió del grupo. Escríbelo tú de nuevo.',
 
   // Details
