@@ -1,4 +1,4 @@
-// Package cli holds what all commands share: exit status, output in text or JSON, and secret input.
+// Package cli holds what all commands share: exit status, output in text, JSON or files, durations, and secret input.
 package cli
 
 import (

@@ -1,13 +1,13 @@
 package membercli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +15,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/client/photo"
+	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/safetext"
 )
 
@@ -136,12 +137,9 @@ func saveAttachment(i *invocation) error {
 	} else if message.Attachment == nil {
 		return errors.New("the message has no file")
 	}
-	path := i.resolvePath(i.arguments[1])
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		if client.HasProfile(path) { // Some names have a meaning there.
-			return fmt.Errorf("%s holds a profile: choose another directory", path)
-		}
-		path = filepath.Join(path, message.Attachment.Name)
+	paths, err := i.listSavePaths(i.arguments[1], message)
+	if err != nil {
+		return err
 	}
 	data, err := i.ReadFile(message.ID)
 	if errors.Is(err, client.ErrNotFound) {
@@ -150,13 +148,41 @@ func saveAttachment(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	if err := writeOutputFile(path, data, "this message's file", func(existing io.Reader) bool {
-		content, err := io.ReadAll(io.LimitReader(existing, int64(len(data))+1))
-		return err == nil && bytes.Equal(content, data)
-	}); err != nil {
+	var path string
+	for _, path = range paths {
+		if err = cli.SaveFile(path, data, "this message's file"); !errors.Is(err, cli.ErrOutputExists) {
+			break
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return i.printLine(map[string]any{"path": path, "size": len(data)}, "Saved %s, unencrypted.", safetext.Escape(path))
+}
+
+// listSavePaths returns the paths for the file of message, in order of preference. It refuses a bad argument before the download.
+func (i *invocation) listSavePaths(argument string, message client.Message) ([]string, error) {
+	if argument == "-" {
+		return nil, errors.New("a file is not written to standard output: give a file name or a directory")
+	}
+	path := i.resolvePath(argument)
+	if !isDirectory(path) {
+		if parent, _ := filepath.Split(path); !isDirectory(parent) {
+			return nil, fmt.Errorf("%s is not a directory", parent)
+		}
+		return []string{path}, nil
+	}
+	if client.HasProfile(path) { // Some names have a meaning there.
+		return nil, fmt.Errorf("%s holds a profile: choose another directory", path)
+	}
+	path = filepath.Join(path, message.Attachment.Name) // Every photo has the same name.
+	extension := filepath.Ext(path)
+	return []string{path, strings.TrimSuffix(path, extension) + "-" + message.ID + extension}, nil
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 func (i *invocation) downloadFile(messageID string) ([]byte, error) {

@@ -1,6 +1,7 @@
 package membercli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -119,8 +120,26 @@ func withGroupMember(run func(i *invocation, group client.Conversation, member s
 		if err != nil {
 			return err
 		}
-		return run(i, group, member)
+		if err = run(i, group, member); errors.Is(err, client.ErrNotFound) {
+			err = errors.Join(err, i.explainDisplayName(group, member))
+		}
+		return err
 	})
+}
+
+// explainDisplayName returns an error if typed is a display name in group, which does not identify a member.
+func (i *invocation) explainDisplayName(group client.Conversation, typed string) error {
+	members, _ := i.ListGroupMembers(group.ID) // Only an active group has a roster.
+	var fingerprints []string
+	for _, member := range members {
+		if member.DisplayName != "" && textfold.IsSameName(member.DisplayName, typed) {
+			fingerprints = append(fingerprints, member.Member)
+		}
+	}
+	if len(fingerprints) == 0 {
+		return nil
+	}
+	return fmt.Errorf("anyone can choose a display name, so give a fingerprint; that name is used by %s", strings.Join(fingerprints, ", "))
 }
 
 func addLinkFlags(flags *pflag.FlagSet) {
@@ -179,7 +198,9 @@ func listLinks(i *invocation) error {
 		if link.Member != "" {
 			link.Label = "request to " + link.Member
 		}
-		if link.IsShared {
+		if link.IsShared && link.AdmissionLimit == 0 {
+			link.Label = "(shared) " + link.Label
+		} else if link.IsShared {
 			link.Label = fmt.Sprintf("(shared; admitted %d of %d) %s", link.AdmittedCount, link.AdmissionLimit, link.Label)
 		}
 		return []any{link.ID, i.caller.Zone.FormatTime(link.CreatedAt), link.GroupID != "", link.IsSingleUse, link.RequestCount, link.IsPaused, link.Label}

@@ -3,13 +3,11 @@ package membercli
 import (
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/spf13/pflag"
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/cli"
-	"hushmarket.example/hush/internal/app/safetext"
 	"hushmarket.example/hush/internal/base/textfold"
 )
 
@@ -71,10 +69,10 @@ func listPins(i *invocation, group client.Conversation) error {
 	}
 	return cli.Print(i.command, pins, func(output io.Writer) {
 		if pins.Description != nil {
-			writePin(output, "Description", *pins.Description)
+			i.writePin(output, "Description", *pins.Description)
 		}
 		for _, pin := range pins.Posts {
-			writePin(output, "Post "+pin.MessageID, pin)
+			i.writePin(output, "Post "+pin.MessageID, pin)
 		}
 		if pins.Description == nil && len(pins.Posts) == 0 {
 			fmt.Fprintln(output, "The group has no description and no pinned post.")
@@ -83,7 +81,7 @@ func listPins(i *invocation, group client.Conversation) error {
 }
 
 // writePin indents the text, so that it cannot imitate a heading.
-func writePin(output io.Writer, title string, pin client.Pin) {
+func (i *invocation) writePin(output io.Writer, title string, pin client.Pin) {
 	if pin.Message == nil {
 		fmt.Fprintf(output, "%s by %s %s\n", title, pin.Author, pinStateTexts[pin.State])
 		return
@@ -97,7 +95,5 @@ func writePin(output io.Writer, title string, pin client.Pin) {
 		fmt.Fprint(output, "; new members do not get it, because its author has left")
 	}
 	fmt.Fprintln(output)
-	for line := range strings.SplitSeq(pin.Message.Text, "\n") {
-		fmt.Fprintln(output, "    "+safetext.Escape(line))
-	}
+	fmt.Fprint(output, i.formatMessageBody(*pin.Message))
 }

@@ -89,6 +89,8 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 		status := i.GetStatus()
 		return fmt.Errorf("timed out after %v; the connection is %s\n%s",
 			getTimeout(i.command), strings.TrimSuffix(formatConnection(status)+": "+status.Cause, ": "), queueHint)
+	case errors.Is(err, client.ErrSuspended):
+		return fmt.Errorf("%w\n%s", err, i.formatSuspension())
 	case errors.Is(err, context.Canceled) && ctx.Err() != nil:
 		return fmt.Errorf("%w\n%s", context.Cause(ctx), queueHint)
 	default:

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -31,7 +32,7 @@ func TestOutputPathIsTheOneThatTheSystemResolves(t *testing.T) {
 	for path, workingDirectory := range map[string]string{"../first": link, "notes/../second": root, link + "/../third": root} {
 		t.Chdir(workingDirectory)
 		call := &invocation{caller: caller{WorkingDirectory: workingDirectory}}
-		testutil.RequireNoError(t, writeOutputFile(call.resolvePath(path), nil, "", nil))
+		testutil.RequireNoError(t, cli.WriteOutputFile(call.resolvePath(path), nil, "", nil))
 		if _, err := os.Stat(path); err != nil {
 			t.Error(err)
 		}

@@ -3,6 +3,7 @@ package membercli
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -90,6 +91,11 @@ func (i *invocation) formatMessageBody(message client.Message) string {
 	}
 	if message.EditID != "" {
 		addNote("edited %s", i.caller.Zone.FormatTime(message.EditedAt))
+	}
+	if !message.ExpiresAt.IsZero() {
+		addNote("disappears at %s", i.caller.Zone.FormatTime(message.ExpiresAt))
+	} else if message.TimerSeconds != 0 {
+		addNote("disappears %v after it is read", time.Duration(message.TimerSeconds)*time.Second)
 	}
 	for _, note := range listResponseNotes(message) {
 		addNote("%s", note)

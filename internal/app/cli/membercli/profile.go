@@ -243,10 +243,9 @@ func boostClient(i *invocation) error {
 }
 
 func parseDuration(text string) (time.Duration, error) {
-	text = strings.ToLower(strings.TrimSpace(text))
-	duration, err := time.ParseDuration(text)
-	if text != "off" && (err != nil || duration < 0) {
-		return 0, fmt.Errorf("%q is not a duration: expected a value such as 90s, 15m, 24h or off", text)
+	duration, err := cli.ParseDuration(text)
+	if !strings.EqualFold(strings.TrimSpace(text), "off") && (err != nil || duration < 0) {
+		return 0, fmt.Errorf("%q is not a duration: expected a value such as 90s, 15m, 24h, 3d or off", text)
 	}
 	return duration, nil
 }
@@ -257,7 +256,7 @@ func writeBackup(i *invocation) error {
 		return err
 	}
 	isOwnBackup := func(existing io.Reader) bool { return i.IsOwnBackup(existing, i.caller.Input) }
-	err := writeOutputFile(i.resolvePath(i.arguments[0]), backup.Bytes(), "a backup of this profile under this passphrase", isOwnBackup)
+	err := cli.WriteOutputFile(i.resolvePath(i.arguments[0]), backup.Bytes(), "a backup of this profile under this passphrase", isOwnBackup)
 	return i.confirmChange(err, "Backup written.")
 }
 

@@ -49,7 +49,7 @@ func newReportCommand() *cobra.Command {
 		addFlags: func(flags *pflag.FlagSet) {
 			addWaitFlag(flags)
 			flags.String("category", string(client.CategoryOther), "threat, harassment, spam or other")
-			flags.Int("version", 0, "of an edited message, report version `N`, where 1 is the first")
+			flags.Int("version", 0, "report version `N` of each message, where 1 is the first; an edit also has an ID of its own")
 			flags.Bool("block", false, "also block the sender")
 			flags.Bool("upload-now", false, "upload your copy of a reported file at once, which makes it easier to identify you")
 			flags.Bool("preview", false, "show what a moderator would see, and send nothing")
@@ -109,7 +109,7 @@ func (i *invocation) writeEvidence(path string, encoded []byte, err error) error
 	if i.command.Flags().Changed("export") {
 		description = "an export of this message"
 	}
-	err = writeOutputFile(i.resolvePath(path), encoded, description, isSameReport)
+	err = cli.WriteOutputFile(i.resolvePath(path), encoded, description, isSameReport)
 	return i.confirmChange(err, "Written. The file holds the message's text, unencrypted.")
 }
 

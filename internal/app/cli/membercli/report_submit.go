@@ -71,7 +71,7 @@ func (i *invocation) submitReports(targets []reportTarget) (views []reportView, 
 
 // reportSeveralMessages reports none unless each argument can be reported.
 func reportSeveralMessages(i *invocation) error {
-	for _, flagName := range []string{"preview", "export", "proof", "version"} {
+	for _, flagName := range []string{"preview", "export", "proof"} {
 		if i.command.Flags().Changed(flagName) {
 			return fmt.Errorf("--%s takes one ID, and there are %d", flagName, len(i.arguments))
 		}

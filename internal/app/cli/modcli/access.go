@@ -73,13 +73,13 @@ func newInviteLimitCommand() *cobra.Command {
 
 func newInviteCommand() *cobra.Command {
 	const maxLifetime = math.MaxUint32 * time.Second
-	var lifetime time.Duration
+	var lifetime *time.Duration
 	request := new(hushpb.CreateInviteRequest)
 	command := newConsoleCommand("invite", "Print a new invite code; list or revoke invites", "invite --dir network\ninvite --uses 40 --expires 48h", func(i invocation) error {
-		if request.UseLimit == 0 || lifetime < time.Second || lifetime > maxLifetime {
-			return fmt.Errorf("--uses is %d and --expires is %v, expected at least 1, and 1s to %v", request.UseLimit, lifetime, maxLifetime)
+		if request.UseLimit == 0 || *lifetime < time.Second || *lifetime > maxLifetime {
+			return fmt.Errorf("--uses is %d and --expires is %v, expected at least 1, and 1s to %v", request.UseLimit, *lifetime, maxLifetime)
 		}
-		request.LifetimeSeconds = uint32(lifetime / time.Second)
+		request.LifetimeSeconds = uint32(*lifetime / time.Second)
 		response, err := i.CreateInvite(i.ctx, request)
 		if err != nil {
 			return err
@@ -89,7 +89,7 @@ func newInviteCommand() *cobra.Command {
 		return i.printLine(view, view.Code)
 	})
 	command.Flags().Uint64Var(&request.UseLimit, "uses", 1, "how many members can join with the code")
-	command.Flags().DurationVar(&lifetime, "expires", 7*24*time.Hour, "how long the code is valid")
+	lifetime = cli.AddDurationFlag(command.Flags(), "expires", 7*24*time.Hour, "how long the code is valid")
 	command.Flags().StringVar(&request.Label, "label", "", "a description that only moderators see")
 	command.AddCommand(
 		newInviteListCommand(), newInviteLimitCommand(),

@@ -7,7 +7,7 @@ import (
 	"io"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -62,7 +62,7 @@ func (i invocation) saveRendition(path string, request *hushpb.GetCaseFileReques
 	case err != nil:
 		return err
 	case len(file.Data) > 0:
-		return durable.WriteFile(path, file.Data)
+		return cli.SaveFile(path, file.Data, "this case's file")
 	case file.IsShardUnavailable:
 		return errors.New("the file store did not answer: try again, or tell the mailbox operator")
 	}

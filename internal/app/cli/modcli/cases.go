@@ -39,9 +39,13 @@ func newQueueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cli.PrintTable(i.command, groups, "SENDER\tCASES\tMOST URGENT\tSTATE\tCATEGORY\tDUE\tTEXT", func(group groupView) []any {
+		const header = "SENDER\tCASES\tMOST URGENT\tSTATE\tCATEGORY\tDUE\tCLAIMED BY\tTEXT"
+		return cli.PrintTable(i.command, groups, header, func(group groupView) []any {
 			first := group.FirstCase
-			return []any{first.formatSender(), group.UnresolvedCount, first.ID, first.State, group.HighestCategory, cli.FormatTime(first.DueAt), first.formatExcerpt()}
+			return []any{
+				first.formatSender(), group.UnresolvedCount, first.ID, first.State, group.HighestCategory, cli.FormatTime(first.DueAt),
+				group.Claim.formatModerator(), first.formatExcerpt(),
+			}
 		})
 	})
 	return addFilterFlags(addLimitFlag(command))
@@ -122,7 +126,8 @@ func newShowCommand() *cobra.Command {
 			fmt.Fprintf(output, "Priority\t%t\nTimes reopened\t%d\nAdmitted by\t%s\n", view.HasPriority, view.ReopenCount, view.Invite.formatSummary())
 			fmt.Fprintf(output, "Claimed by\t%s\n", view.Claim.formatModerator())
 			for _, entry := range view.History {
-				fmt.Fprintf(output, "Action\t%s by %s, %s  %s\n", entry.Action, entry.Moderator, cli.FormatTime(entry.Time), safetext.Escape(entry.Note))
+				fmt.Fprintf(output, "Action\t%s by %s, %s  %s\n", entry.Action, entry.Moderator, cli.FormatTime(entry.Time),
+					safetext.Escape(entry.formatDetails()))
 			}
 			view.writeEvidence(i.command, output, view.Commitments)
 		})
@@ -140,7 +145,7 @@ func newActionCommands() (commands []*cobra.Command) {
 		{hushpb.Action_ACTION_DISMISS, "dismiss CASE...", "Close cases with no sanction", `dismiss "$CASE_ID" --note "Not abuse"`},
 		{hushpb.Action_ACTION_WARN, "warn [CASE...]", "Close cases and warn their senders", `warn "$CASE_ID"`},
 		{hushpb.Action_ACTION_SUSPEND, "suspend [CASE...]", "Close cases and suspend their senders",
-			"suspend \"$CASE_ID\" --for 72h\nsuspend --member \"$FINGERPRINT\""},
+			"suspend \"$CASE_ID\" --for 3d\nsuspend --member \"$FINGERPRINT\""},
 		{hushpb.Action_ACTION_REINSTATE, "reinstate FINGERPRINT", "End a member's suspension", `reinstate "$FINGERPRINT"`},
 		{hushpb.Action_ACTION_UPHOLD, "uphold FINGERPRINT", "Answer an appeal, and keep the suspension",
 			`uphold "$FINGERPRINT" --answer "It stays"`},
@@ -174,7 +179,7 @@ func newActionCommands() (commands []*cobra.Command) {
 			command.Flags().StringVar(&reasonName, "reason", "", "tell the member why: threat, harassment or spam. Omit it if that would point to the reporter")
 		}
 		if definition.action == hushpb.Action_ACTION_SUSPEND {
-			command.Flags().Duration("for", 0, "end the suspension after this long (default: when a moderator reinstates the member)")
+			cli.AddDurationFlag(command.Flags(), "for", 0, "end the suspension after this long (default: when a moderator reinstates the member)")
 		}
 		if takesMember {
 			command.Flags().StringVar(&request.AppealAnswer, "answer", "", "the `text` that answers the member's appeal, as a senior moderator")

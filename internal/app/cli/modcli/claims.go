@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 )
@@ -36,8 +37,8 @@ func (v *claimView) formatModerator() string {
 // addFilterFlags adds the flags that parseFilter reads.
 func addFilterFlags(command *cobra.Command) *cobra.Command {
 	command.Flags().String("category", "", "only cases of this `category`: threat, harassment, spam or other")
-	command.Flags().Duration("older-than", 0, "only unresolved cases that have waited for longer than this")
-	command.Flags().Duration("newer-than", 0, "only unresolved cases that have waited for at most this")
+	cli.AddDurationFlag(command.Flags(), "older-than", 0, "only unresolved cases that have waited for longer than this")
+	cli.AddDurationFlag(command.Flags(), "newer-than", 0, "only unresolved cases that have waited for at most this")
 	return command
 }
 

@@ -54,7 +54,7 @@ func newAuditCommand() *cobra.Command {
 			return err
 		}
 		return cli.PrintTable(i.command, entries, "TIME\tMODERATOR\tACTION\tTARGET\tMEMBER\tNOTE", func(entry auditView) []any {
-			return []any{cli.FormatTime(entry.Time), entry.Moderator, entry.Action, entry.Target, entry.Member, entry.Note}
+			return []any{cli.FormatTime(entry.Time), entry.Moderator, entry.Action, entry.Target, entry.Member, entry.formatDetails()}
 		})
 	}))
 }

@@ -183,3 +183,21 @@ func presentAuditEntry(entry *hushpb.AuditEntry) auditView {
 		entry.DurationSeconds, entry.AppealAnswer,
 	}
 }
+
+// formatDetails returns the terms of a sanction, the answer to an appeal, and the note.
+func (v auditView) formatDetails() string {
+	var details []string
+	if v.DurationSeconds != 0 {
+		details = append(details, fmt.Sprint("for ", time.Duration(v.DurationSeconds)*time.Second))
+	}
+	if v.Reason != "" {
+		details = append(details, "reason: "+v.Reason)
+	}
+	if v.AppealAnswer != "" {
+		details = append(details, "answer: "+v.AppealAnswer)
+	}
+	if v.Note != "" {
+		details = append(details, v.Note)
+	}
+	return strings.Join(details, "; ")
+}

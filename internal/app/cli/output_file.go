@@ -1,6 +1,7 @@
-package membercli
+package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +13,12 @@ import (
 	"hushmarket.example/hush/internal/base/durable"
 )
 
-// writeOutputFile atomically writes data to path, or to its target if that is a symbolic link. It replaces only an
+// ErrOutputExists means that WriteOutputFile has refused to replace a file.
+var ErrOutputExists = errors.New("exists")
+
+// WriteOutputFile atomically writes data to path, or to its target if that is a symbolic link. It replaces only an
 // empty file outside a profile, or one for whose content isReplaceable is true. description names such a file.
-func writeOutputFile(path string, data []byte, description string, isReplaceable func(io.Reader) bool) error {
+func WriteOutputFile(path string, data []byte, description string, isReplaceable func(io.Reader) bool) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return durable.WriteSecretFile(path, data)
 	}
@@ -36,7 +40,15 @@ func writeOutputFile(path string, data []byte, description string, isReplaceable
 		existing.Close()
 	}
 	if !isAllowed {
-		return fmt.Errorf("%s exists, and is not %s: choose another name", path, description)
+		return fmt.Errorf("%s %w, and is not %s: choose another name", path, ErrOutputExists, description)
 	}
 	return durable.WriteSecretFile(target, data)
+}
+
+// SaveFile is WriteOutputFile, which replaces only a file that already holds data.
+func SaveFile(path string, data []byte, description string) error {
+	return WriteOutputFile(path, data, description, func(existing io.Reader) bool {
+		content, err := io.ReadAll(io.LimitReader(existing, int64(len(data))+1))
+		return err == nil && bytes.Equal(content, data)
+	})
 }
