@@ -59,6 +59,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Tasks on {{ $labels.instance }} delay rounds. Add workers, or raise partition_count."}
+      - alert: HushSlowReadTasks
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(hush_read_task_duration_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Read tasks on {{ $labels.instance }} take over 1 s at p99. Add workers."}
 
   - name: hush-entry
     rules:
@@ -77,6 +82,42 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Receipts from {{ $labels.instance }} take over 250 ms at p99."}
+      - alert: HushReadsFailing
+        expr: sum(rate(hush_read_lane_submissions_total{outcome="failed"}[5m])) / sum(rate(hush_read_lane_submissions_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Over 5% of reads fail. Check your workers, then ask the other operators."}
+      - alert: HushReadsCapped
+        expr: sum(rate(hush_read_lane_capped_onions_total[5m])) / sum(rate(hush_read_lane_onions_total[5m])) > 0.25
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The read class is at its capacity, so catch-ups and downloads are slow."}
+      - alert: HushSlowReads
+        expr: histogram_quantile(0.5, sum by (instance, le) (rate(hush_read_lane_pass_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The median read round of {{ $labels.instance }} takes over 2 s, which lowers the read capacity."}
+      - alert: HushUploadsFailing
+        expr: sum(rate(hush_upload_lane_submissions_total{outcome="failed"}[5m])) / sum(rate(hush_upload_lane_submissions_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Over 5% of uploads fail. Check your workers, then ask the other operators."}
+      - alert: HushUploadsCapped
+        expr: sum(rate(hush_upload_lane_capped_onions_total[5m])) / sum(rate(hush_upload_lane_onions_total[5m])) > 0.25
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The upload class is at its capacity, so uploads are slow."}
+      - alert: HushDigestsStale
+        expr: hush_entry_digest_lag_seconds > 60
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} gets no digests from the mailbox tier, so returning members cannot catch up."}
+      - alert: HushDigestCacheMissing
+        # A replica that has just started fetches each bucket's history once.
+        expr: rate(hush_entry_digest_fetches_total{kind="history"}[15m]) > 1
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "The digest cache of {{ $labels.instance }} is too small for its members, which loads the mailbox tier."}
 
   - name: hush-mailbox
     rules:
@@ -111,6 +152,16 @@ groups:
         expr: delta(hush_chunk_store_losses[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "A chunk store has announced a loss. Senders upload those files again."}
+      - alert: HushSlowChunkCommits
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(hush_chunk_store_commit_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The chunk store of {{ $labels.instance }} takes over 1 s to sync a round at p99. Check its disks."}
+      - alert: HushSlowDigests
+        expr: histogram_quantile(0.9, sum by (instance, le) (rate(hush_mailbox_digest_build_seconds_bucket[10m]))) > 2
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} takes over 2 s to build digests at p90. Give it more cores."}
       - alert: HushOperatorClocksDisagree
         expr: rate(hush_mailbox_future_plans_total[5m]) > 0
         for: 1m

@@ -136,6 +136,14 @@ func newIndexPublisher(
 	promauto.With(env.Metrics).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "hush_entry_digest_cache_bytes", Help: "Memory of the cached digests."},
 		func() float64 { return float64(source.digests.recent.getSize() + source.digests.history.getSize()) })
+	promauto.With(env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "hush_entry_digest_lag_seconds",
+		Help: "Decided rounds whose issues of digests this replica has not loaded, in seconds. It is normally 0.",
+	}, func() float64 {
+		loadedRound := source.issueRound.Load()
+		dueRound := max(source.spans.FindIssueRound(decisions.getNewest().GetRound()), loadedRound)
+		return float64(dueRound-loadedRound) * env.Network.RoundInterval.Seconds()
+	})
 	return &indexPublisher{env, decisions, members, flushes, workers, source}
 }
 

@@ -227,6 +227,7 @@ func newControlDigestSource(env *role.Environment) *controlDigestSource {
 		Name: "hush_entry_digest_fetches_total",
 		Help: "Calls to the mailbox tier for an issue of digests, or for a bucket's history that the cache lacks.",
 	}, []string{"kind"})
+	fetchCount.WithLabelValues("history") // A rate needs the initial zero.
 	return &controlDigestSource{env, semaphore.NewWeighted(maxConcurrentLookups), fetchCount}
 }
 

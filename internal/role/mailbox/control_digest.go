@@ -62,7 +62,7 @@ type digestService struct {
 }
 
 func newDigestService(control *Control, config controlstate.Config) *digestService {
-	return &digestService{
+	s := &digestService{
 		Control: control, config: config,
 		buckets: newIssueCache(cachedIssueCount), groups: newIssueCache(cachedIssueCount), days: newIssueCache(cachedDayCount),
 		buildDuration: promauto.With(control.env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
@@ -71,6 +71,8 @@ func newDigestService(control *Control, config controlstate.Config) *digestServi
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
 		}, []string{"kind"}),
 	}
+	s.buildDuration.WithLabelValues("history") // A rate needs the initial zero.
+	return s
 }
 
 // waitForRound returns once this replica may sign what concerns the rounds up to round, which the entry knows to be decided.
