@@ -46,7 +46,7 @@ type Options struct {
 	// Cluster, if not nil, is sampled and gets the faults. Only one slice of a run should set it.
 	Cluster *localcluster.Cluster
 	// Console, if not nil, lists the cases after the drain.
-	Console hushrpc.ModerationConsoleClient
+	Console hushrpc.ModerationConsoleV2Client
 	// WaitForSlices, if not nil, is a barrier that follows the set-up.
 	WaitForSlices func(context.Context) error
 	// WarmupStart, if not zero, aligns slices by their wall clocks. A slice that is late for it starts at once.

@@ -44,7 +44,7 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
-	hushrpc.ModerationConsoleClient
+	hushrpc.ModerationConsoleV2Client
 	replicas *replicaSet
 }
 
@@ -73,7 +73,7 @@ func NewWithCache(credential Credential, cacheDirectory string, options ...grpc.
 		return nil, err
 	}
 	replicas := &replicaSet{token: credential.Token, addresses: addresses}
-	return &Client{hushrpc.NewModerationConsoleClient(replicas), replicas}, nil
+	return &Client{hushrpc.NewModerationConsoleV2Client(replicas), replicas}, nil
 }
 
 // Close closes the connections.
@@ -128,7 +128,9 @@ func (r *replicaSet) Invoke(ctx context.Context, method string, request, respons
 		case transport.IsFinal(err) || outcome.Code() == codes.NotFound:
 			r.preferred.Store(connections[index])
 			return statusError{outcome}
-		case outcome.Code() == codes.ResourceExhausted || outcome.Code() == codes.Unimplemented:
+		case outcome.Code() == codes.Unimplemented:
+			return NewError(codes.FailedPrecondition, "moderation runs another release of Hush than this program, so nothing was changed")
+		case outcome.Code() == codes.ResourceExhausted:
 			return NewError(codes.InvalidArgument, outcome.Message())
 		case isFailFast && areUnreachable(connections) || notify.Sleep(ctx, retryDelay) != nil:
 			return newUnavailableError(isSent)

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"net"
 	"reflect"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -86,5 +87,19 @@ func TestInvalidUTF8IsRefusedWithoutRetry(t *testing.T) {
 	defer client.Close()
 	if _, err := client.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{Label: "caf\xe9"}); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("error = %v, expected InvalidArgument", err)
+	}
+}
+
+func TestModerationOfAnotherReleaseIsNamed(t *testing.T) {
+	publicKey, identityKey, _ := ed25519.GenerateKey(nil)
+	address := startReplica(t, identityKey, func(context.Context) error { return status.Error(codes.Unimplemented, "unknown service") })
+	client, err := New(Credential{IdentityKey: publicKey, Addresses: []string{address}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	_, err = client.AddModerator(t.Context(), &hushpb.Moderator{Name: "steward", InviteQuota: 5})
+	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "another release") {
+		t.Errorf("error = %v, expected FailedPrecondition with the cause", err)
 	}
 }

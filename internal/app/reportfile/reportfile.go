@@ -64,7 +64,7 @@ func HaveSameReport(a, b io.Reader) bool {
 
 // Verify returns moderation's verdict on the report in file, or rejected if file is an invalid proof. An
 // unreadable file gives InvalidArgument.
-func Verify(ctx context.Context, console hushrpc.ModerationConsoleClient, file io.Reader, options ...grpc.CallOption) (*hushpb.VerifyReportResponse, error) {
+func Verify(ctx context.Context, console hushrpc.ModerationConsoleV2Client, file io.Reader, options ...grpc.CallOption) (*hushpb.VerifyReportResponse, error) {
 	report, proof, err := readReport(file)
 	if err != nil {
 		return nil, modclient.NewError(codes.InvalidArgument, err.Error())

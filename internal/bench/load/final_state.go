@@ -119,7 +119,7 @@ func (g *Generator) describeConversation(key conversationKey, viewer *member) (g
 
 // RecordCases records moderation's cases about this slice's members. Moderation rebuilds its cases after a
 // rollback, so it lists them again while one is missing, until drainContext ends.
-func (g *Generator) RecordCases(ctx, drainContext context.Context, console hushrpc.ModerationConsoleClient) {
+func (g *Generator) RecordCases(ctx, drainContext context.Context, console hushrpc.ModerationConsoleV2Client) {
 	for {
 		cases, err := g.listCases(ctx, console)
 		isListed := map[uint64]bool{}
@@ -144,7 +144,7 @@ func (g *Generator) RecordCases(ctx, drainContext context.Context, console hushr
 	}
 }
 
-func (g *Generator) listCases(ctx context.Context, console hushrpc.ModerationConsoleClient) (cases []history.Event, err error) {
+func (g *Generator) listCases(ctx context.Context, console hushrpc.ModerationConsoleV2Client) (cases []history.Event, err error) {
 	ctx, cancel := context.WithTimeout(ctx, caseListTimeout)
 	defer cancel()
 	isInSlice := map[string]bool{}

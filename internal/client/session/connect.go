@@ -196,6 +196,9 @@ func (c *connector) serveConnection(ctx context.Context, connection *connection)
 			return errors.New("the entry must send a Welcome in its first frame, and in no other")
 		}
 		if !isAttached {
+			if err := memberlink.CheckWelcome(frame.Welcome); err != nil {
+				return err
+			}
 			isAttached = true
 			c.sendDirectories(connection, frame.Welcome.MissingDirectorySerials)
 			c.attachConnection(connection, frame.Welcome, helloSentAt)

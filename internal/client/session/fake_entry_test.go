@@ -34,6 +34,7 @@ type fakeEntry struct {
 	directoryDigest [32]byte
 	clockOffset     atomic.Int64
 	isSuspending    atomic.Bool
+	isOutdated      atomic.Bool
 	// The replica named unavailableName refuses each Hello, and counts it in refusalCount.
 	unavailableName atomic.Value
 	refusalCount    atomic.Int64
@@ -155,7 +156,11 @@ func (e *fakeEntry) serveLink(link *fakeLink) {
 			}
 			lastRound := e.network.RoundAt(time.Now()) - 50
 			decision := e.signDocument(directory.Mailbox, &hushpb.Decision{Round: lastRound, PreviousRound: lastRound - 1, Committed: true})
-			link.sendFrame(&hushpb.ServerFrame{Welcome: &hushpb.Welcome{UnixNs: now.UnixNano(), LastDecision: decision}})
+			welcome := &hushpb.Welcome{ProtocolVersion: memberlink.ProtocolVersion, UnixNs: now.UnixNano(), LastDecision: decision}
+			if e.isOutdated.Load() {
+				welcome.ProtocolVersion = 0
+			}
+			link.sendFrame(&hushpb.ServerFrame{Welcome: welcome})
 		case frame.GetPing() != nil:
 			link.sendFrame(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: now.UnixNano()}})
 		case frame.GetSubmission() != nil:

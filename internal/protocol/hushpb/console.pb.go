@@ -3688,8 +3688,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x0eACTION_SUSPEND\x10\x03\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x04\x12\x13\n" +
 	"\x0fACTION_ESCALATE\x10\x05\x12\x11\n" +
-	"\rACTION_UPHOLD\x10\x062\xcf\f\n" +
-	"\x11ModerationConsole\x12=\n" +
+	"\rACTION_UPHOLD\x10\x062\xd1\f\n" +
+	"\x13ModerationConsoleV2\x12=\n" +
 	"\n" +
 	"GetSummary\x12\x16.google.protobuf.Empty\x1a\x17.hush.v1.ConsoleSummary\x12B\n" +
 	"\tListQueue\x12\x19.hush.v1.ListQueueRequest\x1a\x1a.hush.v1.ListQueueResponse\x126\n" +
@@ -3831,54 +3831,54 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	33, // 40: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
 	40, // 41: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
 	46, // 42: hush.v1.KeyBackup.batch:type_name -> hush.v1.ImportBatch
-	49, // 43: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	14, // 44: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.ListQueueRequest
-	15, // 45: hush.v1.ModerationConsole.ClaimCase:input_type -> hush.v1.ClaimCaseRequest
-	19, // 46: hush.v1.ModerationConsole.RenewClaim:input_type -> hush.v1.GetCaseRequest
-	49, // 47: hush.v1.ModerationConsole.ReleaseClaim:input_type -> google.protobuf.Empty
-	17, // 48: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	19, // 49: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	7,  // 50: hush.v1.ModerationConsole.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
-	24, // 51: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	21, // 52: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 53: hush.v1.ModerationConsole.ListAppeals:input_type -> hush.v1.Page
-	2,  // 54: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	28, // 55: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	31, // 56: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	35, // 57: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	37, // 58: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	34, // 59: hush.v1.ModerationConsole.LimitInvite:input_type -> hush.v1.LimitInviteRequest
-	38, // 60: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	40, // 61: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	42, // 62: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	44, // 63: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	49, // 64: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	49, // 65: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	45, // 66: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 67: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	16, // 68: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	12, // 69: hush.v1.ModerationConsole.ClaimCase:output_type -> hush.v1.Claim
-	12, // 70: hush.v1.ModerationConsole.RenewClaim:output_type -> hush.v1.Claim
-	49, // 71: hush.v1.ModerationConsole.ReleaseClaim:output_type -> google.protobuf.Empty
-	18, // 72: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	20, // 73: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	8,  // 74: hush.v1.ModerationConsole.GetCaseFile:output_type -> hush.v1.CaseFile
-	49, // 75: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	23, // 76: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	23, // 77: hush.v1.ModerationConsole.ListAppeals:output_type -> hush.v1.ListSuspendedResponse
-	27, // 78: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	29, // 79: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	32, // 80: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	36, // 81: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	49, // 82: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	49, // 83: hush.v1.ModerationConsole.LimitInvite:output_type -> google.protobuf.Empty
-	39, // 84: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	41, // 85: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	49, // 86: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	49, // 87: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	43, // 88: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	45, // 89: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	49, // 90: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	49, // 43: hush.v1.ModerationConsoleV2.GetSummary:input_type -> google.protobuf.Empty
+	14, // 44: hush.v1.ModerationConsoleV2.ListQueue:input_type -> hush.v1.ListQueueRequest
+	15, // 45: hush.v1.ModerationConsoleV2.ClaimCase:input_type -> hush.v1.ClaimCaseRequest
+	19, // 46: hush.v1.ModerationConsoleV2.RenewClaim:input_type -> hush.v1.GetCaseRequest
+	49, // 47: hush.v1.ModerationConsoleV2.ReleaseClaim:input_type -> google.protobuf.Empty
+	17, // 48: hush.v1.ModerationConsoleV2.ListCases:input_type -> hush.v1.ListCasesRequest
+	19, // 49: hush.v1.ModerationConsoleV2.GetCase:input_type -> hush.v1.GetCaseRequest
+	7,  // 50: hush.v1.ModerationConsoleV2.GetCaseFile:input_type -> hush.v1.GetCaseFileRequest
+	24, // 51: hush.v1.ModerationConsoleV2.TakeAction:input_type -> hush.v1.TakeActionRequest
+	21, // 52: hush.v1.ModerationConsoleV2.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 53: hush.v1.ModerationConsoleV2.ListAppeals:input_type -> hush.v1.Page
+	2,  // 54: hush.v1.ModerationConsoleV2.ListAudit:input_type -> hush.v1.Page
+	28, // 55: hush.v1.ModerationConsoleV2.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	31, // 56: hush.v1.ModerationConsoleV2.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	35, // 57: hush.v1.ModerationConsoleV2.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	37, // 58: hush.v1.ModerationConsoleV2.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	34, // 59: hush.v1.ModerationConsoleV2.LimitInvite:input_type -> hush.v1.LimitInviteRequest
+	38, // 60: hush.v1.ModerationConsoleV2.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	40, // 61: hush.v1.ModerationConsoleV2.AddModerator:input_type -> hush.v1.Moderator
+	42, // 62: hush.v1.ModerationConsoleV2.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	44, // 63: hush.v1.ModerationConsoleV2.SetContact:input_type -> hush.v1.SetContactRequest
+	49, // 64: hush.v1.ModerationConsoleV2.ListModerators:input_type -> google.protobuf.Empty
+	49, // 65: hush.v1.ModerationConsoleV2.ExportKeys:input_type -> google.protobuf.Empty
+	45, // 66: hush.v1.ModerationConsoleV2.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 67: hush.v1.ModerationConsoleV2.GetSummary:output_type -> hush.v1.ConsoleSummary
+	16, // 68: hush.v1.ModerationConsoleV2.ListQueue:output_type -> hush.v1.ListQueueResponse
+	12, // 69: hush.v1.ModerationConsoleV2.ClaimCase:output_type -> hush.v1.Claim
+	12, // 70: hush.v1.ModerationConsoleV2.RenewClaim:output_type -> hush.v1.Claim
+	49, // 71: hush.v1.ModerationConsoleV2.ReleaseClaim:output_type -> google.protobuf.Empty
+	18, // 72: hush.v1.ModerationConsoleV2.ListCases:output_type -> hush.v1.ListCasesResponse
+	20, // 73: hush.v1.ModerationConsoleV2.GetCase:output_type -> hush.v1.CaseDetail
+	8,  // 74: hush.v1.ModerationConsoleV2.GetCaseFile:output_type -> hush.v1.CaseFile
+	49, // 75: hush.v1.ModerationConsoleV2.TakeAction:output_type -> google.protobuf.Empty
+	23, // 76: hush.v1.ModerationConsoleV2.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	23, // 77: hush.v1.ModerationConsoleV2.ListAppeals:output_type -> hush.v1.ListSuspendedResponse
+	27, // 78: hush.v1.ModerationConsoleV2.ListAudit:output_type -> hush.v1.ListAuditResponse
+	29, // 79: hush.v1.ModerationConsoleV2.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	32, // 80: hush.v1.ModerationConsoleV2.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	36, // 81: hush.v1.ModerationConsoleV2.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	49, // 82: hush.v1.ModerationConsoleV2.RevokeInvite:output_type -> google.protobuf.Empty
+	49, // 83: hush.v1.ModerationConsoleV2.LimitInvite:output_type -> google.protobuf.Empty
+	39, // 84: hush.v1.ModerationConsoleV2.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	41, // 85: hush.v1.ModerationConsoleV2.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	49, // 86: hush.v1.ModerationConsoleV2.RevokeModerator:output_type -> google.protobuf.Empty
+	49, // 87: hush.v1.ModerationConsoleV2.SetContact:output_type -> google.protobuf.Empty
+	43, // 88: hush.v1.ModerationConsoleV2.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	45, // 89: hush.v1.ModerationConsoleV2.ExportKeys:output_type -> hush.v1.KeyBackup
+	49, // 90: hush.v1.ModerationConsoleV2.ImportKeys:output_type -> google.protobuf.Empty
 	67, // [67:91] is the sub-list for method output_type
 	43, // [43:67] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name

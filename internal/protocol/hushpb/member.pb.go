@@ -651,8 +651,10 @@ type Welcome struct {
 	LastDecision *Signed `protobuf:"bytes,3,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
 	// Directories of Hello that the entry lacks, as after a restore of every server. The member sends each of them.
 	MissingDirectorySerials []uint64 `protobuf:"varint,4,rep,packed,name=missing_directory_serials,json=missingDirectorySerials,proto3" json:"missing_directory_serials,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// memberlink.ProtocolVersion. It is 0 from an entry of the first three releases, which ignores Hello.protocol_version.
+	ProtocolVersion uint32 `protobuf:"varint,5,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -711,6 +713,13 @@ func (x *Welcome) GetMissingDirectorySerials() []uint64 {
 		return x.MissingDirectorySerials
 	}
 	return nil
+}
+
+func (x *Welcome) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type Ping struct {
@@ -1430,12 +1439,13 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x10topology_version\x18\x03 \x01(\x04R\x0ftopologyVersion\x12+\n" +
 	"\x11directory_serials\x18\x04 \x03(\x04R\x10directorySerials\x12\x18\n" +
 	"\astandby\x18\x05 \x01(\bR\astandby\x12)\n" +
-	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\"\xae\x01\n" +
+	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\"\xd9\x01\n" +
 	"\aWelcome\x12\x17\n" +
 	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\x12\x18\n" +
 	"\agenesis\x18\x02 \x01(\fR\agenesis\x124\n" +
 	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12:\n" +
-	"\x19missing_directory_serials\x18\x04 \x03(\x04R\x17missingDirectorySerials\"\x06\n" +
+	"\x19missing_directory_serials\x18\x04 \x03(\x04R\x17missingDirectorySerials\x12)\n" +
+	"\x10protocol_version\x18\x05 \x01(\rR\x0fprotocolVersion\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
 	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\x8d\x04\n" +

@@ -21,41 +21,44 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ModerationConsole_GetSummary_FullMethodName      = "/hush.v1.ModerationConsole/GetSummary"
-	ModerationConsole_ListQueue_FullMethodName       = "/hush.v1.ModerationConsole/ListQueue"
-	ModerationConsole_ClaimCase_FullMethodName       = "/hush.v1.ModerationConsole/ClaimCase"
-	ModerationConsole_RenewClaim_FullMethodName      = "/hush.v1.ModerationConsole/RenewClaim"
-	ModerationConsole_ReleaseClaim_FullMethodName    = "/hush.v1.ModerationConsole/ReleaseClaim"
-	ModerationConsole_ListCases_FullMethodName       = "/hush.v1.ModerationConsole/ListCases"
-	ModerationConsole_GetCase_FullMethodName         = "/hush.v1.ModerationConsole/GetCase"
-	ModerationConsole_GetCaseFile_FullMethodName     = "/hush.v1.ModerationConsole/GetCaseFile"
-	ModerationConsole_TakeAction_FullMethodName      = "/hush.v1.ModerationConsole/TakeAction"
-	ModerationConsole_ListSuspended_FullMethodName   = "/hush.v1.ModerationConsole/ListSuspended"
-	ModerationConsole_ListAppeals_FullMethodName     = "/hush.v1.ModerationConsole/ListAppeals"
-	ModerationConsole_ListAudit_FullMethodName       = "/hush.v1.ModerationConsole/ListAudit"
-	ModerationConsole_GetIntakeChart_FullMethodName  = "/hush.v1.ModerationConsole/GetIntakeChart"
-	ModerationConsole_VerifyReport_FullMethodName    = "/hush.v1.ModerationConsole/VerifyReport"
-	ModerationConsole_CreateInvite_FullMethodName    = "/hush.v1.ModerationConsole/CreateInvite"
-	ModerationConsole_RevokeInvite_FullMethodName    = "/hush.v1.ModerationConsole/RevokeInvite"
-	ModerationConsole_LimitInvite_FullMethodName     = "/hush.v1.ModerationConsole/LimitInvite"
-	ModerationConsole_ListInvites_FullMethodName     = "/hush.v1.ModerationConsole/ListInvites"
-	ModerationConsole_AddModerator_FullMethodName    = "/hush.v1.ModerationConsole/AddModerator"
-	ModerationConsole_RevokeModerator_FullMethodName = "/hush.v1.ModerationConsole/RevokeModerator"
-	ModerationConsole_SetContact_FullMethodName      = "/hush.v1.ModerationConsole/SetContact"
-	ModerationConsole_ListModerators_FullMethodName  = "/hush.v1.ModerationConsole/ListModerators"
-	ModerationConsole_ExportKeys_FullMethodName      = "/hush.v1.ModerationConsole/ExportKeys"
-	ModerationConsole_ImportKeys_FullMethodName      = "/hush.v1.ModerationConsole/ImportKeys"
+	ModerationConsoleV2_GetSummary_FullMethodName      = "/hush.v1.ModerationConsoleV2/GetSummary"
+	ModerationConsoleV2_ListQueue_FullMethodName       = "/hush.v1.ModerationConsoleV2/ListQueue"
+	ModerationConsoleV2_ClaimCase_FullMethodName       = "/hush.v1.ModerationConsoleV2/ClaimCase"
+	ModerationConsoleV2_RenewClaim_FullMethodName      = "/hush.v1.ModerationConsoleV2/RenewClaim"
+	ModerationConsoleV2_ReleaseClaim_FullMethodName    = "/hush.v1.ModerationConsoleV2/ReleaseClaim"
+	ModerationConsoleV2_ListCases_FullMethodName       = "/hush.v1.ModerationConsoleV2/ListCases"
+	ModerationConsoleV2_GetCase_FullMethodName         = "/hush.v1.ModerationConsoleV2/GetCase"
+	ModerationConsoleV2_GetCaseFile_FullMethodName     = "/hush.v1.ModerationConsoleV2/GetCaseFile"
+	ModerationConsoleV2_TakeAction_FullMethodName      = "/hush.v1.ModerationConsoleV2/TakeAction"
+	ModerationConsoleV2_ListSuspended_FullMethodName   = "/hush.v1.ModerationConsoleV2/ListSuspended"
+	ModerationConsoleV2_ListAppeals_FullMethodName     = "/hush.v1.ModerationConsoleV2/ListAppeals"
+	ModerationConsoleV2_ListAudit_FullMethodName       = "/hush.v1.ModerationConsoleV2/ListAudit"
+	ModerationConsoleV2_GetIntakeChart_FullMethodName  = "/hush.v1.ModerationConsoleV2/GetIntakeChart"
+	ModerationConsoleV2_VerifyReport_FullMethodName    = "/hush.v1.ModerationConsoleV2/VerifyReport"
+	ModerationConsoleV2_CreateInvite_FullMethodName    = "/hush.v1.ModerationConsoleV2/CreateInvite"
+	ModerationConsoleV2_RevokeInvite_FullMethodName    = "/hush.v1.ModerationConsoleV2/RevokeInvite"
+	ModerationConsoleV2_LimitInvite_FullMethodName     = "/hush.v1.ModerationConsoleV2/LimitInvite"
+	ModerationConsoleV2_ListInvites_FullMethodName     = "/hush.v1.ModerationConsoleV2/ListInvites"
+	ModerationConsoleV2_AddModerator_FullMethodName    = "/hush.v1.ModerationConsoleV2/AddModerator"
+	ModerationConsoleV2_RevokeModerator_FullMethodName = "/hush.v1.ModerationConsoleV2/RevokeModerator"
+	ModerationConsoleV2_SetContact_FullMethodName      = "/hush.v1.ModerationConsoleV2/SetContact"
+	ModerationConsoleV2_ListModerators_FullMethodName  = "/hush.v1.ModerationConsoleV2/ListModerators"
+	ModerationConsoleV2_ExportKeys_FullMethodName      = "/hush.v1.ModerationConsoleV2/ExportKeys"
+	ModerationConsoleV2_ImportKeys_FullMethodName      = "/hush.v1.ModerationConsoleV2/ImportKeys"
 )
 
-// ModerationConsoleClient is the client API for ModerationConsole service.
+// ModerationConsoleV2Client is the client API for ModerationConsoleV2 service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// ModerationConsole is served to moderators on moderation's public listeners. Use it through
+// ModerationConsoleV2 is served to moderators on moderation's public listeners. Use it through
 // internal/app/modclient, which adds the credential and makes every retry idempotent. Reads are
 // linearizable. A moderator who is tied to a member sees no case or audit entry about that member. An inviter can call
 // only GetSummary, and CreateInvite, RevokeInvite and ListInvites for their own invites.
-type ModerationConsoleClient interface {
+//
+// The name holds the version, because an earlier release ignores an unknown field but refuses an unknown service. Version 1
+// would make an inviter a moderator and a timed suspension permanent, and its clients would show a case without its file.
+type ModerationConsoleV2Client interface {
 	GetSummary(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ConsoleSummary, error)
 	// Lists each sender with an unresolved case once, in the order of their most urgent cases.
 	ListQueue(ctx context.Context, in *ListQueueRequest, opts ...grpc.CallOption) (*ListQueueResponse, error)
@@ -97,263 +100,266 @@ type ModerationConsoleClient interface {
 	ImportKeys(ctx context.Context, in *KeyBackup, opts ...grpc.CallOption) (*emptypb.Empty, error)
 }
 
-type moderationConsoleClient struct {
+type moderationConsoleV2Client struct {
 	cc grpc.ClientConnInterface
 }
 
-func NewModerationConsoleClient(cc grpc.ClientConnInterface) ModerationConsoleClient {
-	return &moderationConsoleClient{cc}
+func NewModerationConsoleV2Client(cc grpc.ClientConnInterface) ModerationConsoleV2Client {
+	return &moderationConsoleV2Client{cc}
 }
 
-func (c *moderationConsoleClient) GetSummary(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ConsoleSummary, error) {
+func (c *moderationConsoleV2Client) GetSummary(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ConsoleSummary, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ConsoleSummary)
-	err := c.cc.Invoke(ctx, ModerationConsole_GetSummary_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_GetSummary_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListQueue(ctx context.Context, in *ListQueueRequest, opts ...grpc.CallOption) (*ListQueueResponse, error) {
+func (c *moderationConsoleV2Client) ListQueue(ctx context.Context, in *ListQueueRequest, opts ...grpc.CallOption) (*ListQueueResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListQueueResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_ListQueue_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ListQueue_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ClaimCase(ctx context.Context, in *ClaimCaseRequest, opts ...grpc.CallOption) (*Claim, error) {
+func (c *moderationConsoleV2Client) ClaimCase(ctx context.Context, in *ClaimCaseRequest, opts ...grpc.CallOption) (*Claim, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Claim)
-	err := c.cc.Invoke(ctx, ModerationConsole_ClaimCase_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ClaimCase_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) RenewClaim(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*Claim, error) {
+func (c *moderationConsoleV2Client) RenewClaim(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*Claim, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Claim)
-	err := c.cc.Invoke(ctx, ModerationConsole_RenewClaim_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_RenewClaim_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ReleaseClaim(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *moderationConsoleV2Client) ReleaseClaim(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ModerationConsole_ReleaseClaim_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ReleaseClaim_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListCases(ctx context.Context, in *ListCasesRequest, opts ...grpc.CallOption) (*ListCasesResponse, error) {
+func (c *moderationConsoleV2Client) ListCases(ctx context.Context, in *ListCasesRequest, opts ...grpc.CallOption) (*ListCasesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListCasesResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_ListCases_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ListCases_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) GetCase(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*CaseDetail, error) {
+func (c *moderationConsoleV2Client) GetCase(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*CaseDetail, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CaseDetail)
-	err := c.cc.Invoke(ctx, ModerationConsole_GetCase_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_GetCase_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) GetCaseFile(ctx context.Context, in *GetCaseFileRequest, opts ...grpc.CallOption) (*CaseFile, error) {
+func (c *moderationConsoleV2Client) GetCaseFile(ctx context.Context, in *GetCaseFileRequest, opts ...grpc.CallOption) (*CaseFile, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CaseFile)
-	err := c.cc.Invoke(ctx, ModerationConsole_GetCaseFile_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_GetCaseFile_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) TakeAction(ctx context.Context, in *TakeActionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *moderationConsoleV2Client) TakeAction(ctx context.Context, in *TakeActionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ModerationConsole_TakeAction_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_TakeAction_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListSuspended(ctx context.Context, in *ListSuspendedRequest, opts ...grpc.CallOption) (*ListSuspendedResponse, error) {
+func (c *moderationConsoleV2Client) ListSuspended(ctx context.Context, in *ListSuspendedRequest, opts ...grpc.CallOption) (*ListSuspendedResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSuspendedResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_ListSuspended_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ListSuspended_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListAppeals(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListSuspendedResponse, error) {
+func (c *moderationConsoleV2Client) ListAppeals(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListSuspendedResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSuspendedResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_ListAppeals_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ListAppeals_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListAudit(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListAuditResponse, error) {
+func (c *moderationConsoleV2Client) ListAudit(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListAuditResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListAuditResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_ListAudit_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ListAudit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) GetIntakeChart(ctx context.Context, in *GetIntakeChartRequest, opts ...grpc.CallOption) (*IntakeChart, error) {
+func (c *moderationConsoleV2Client) GetIntakeChart(ctx context.Context, in *GetIntakeChartRequest, opts ...grpc.CallOption) (*IntakeChart, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(IntakeChart)
-	err := c.cc.Invoke(ctx, ModerationConsole_GetIntakeChart_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_GetIntakeChart_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) VerifyReport(ctx context.Context, in *VerifyReportRequest, opts ...grpc.CallOption) (*VerifyReportResponse, error) {
+func (c *moderationConsoleV2Client) VerifyReport(ctx context.Context, in *VerifyReportRequest, opts ...grpc.CallOption) (*VerifyReportResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VerifyReportResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_VerifyReport_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_VerifyReport_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) CreateInvite(ctx context.Context, in *CreateInviteRequest, opts ...grpc.CallOption) (*CreateInviteResponse, error) {
+func (c *moderationConsoleV2Client) CreateInvite(ctx context.Context, in *CreateInviteRequest, opts ...grpc.CallOption) (*CreateInviteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateInviteResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_CreateInvite_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_CreateInvite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) RevokeInvite(ctx context.Context, in *RevokeInviteRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *moderationConsoleV2Client) RevokeInvite(ctx context.Context, in *RevokeInviteRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ModerationConsole_RevokeInvite_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_RevokeInvite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) LimitInvite(ctx context.Context, in *LimitInviteRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *moderationConsoleV2Client) LimitInvite(ctx context.Context, in *LimitInviteRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ModerationConsole_LimitInvite_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_LimitInvite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListInvites(ctx context.Context, in *ListInvitesRequest, opts ...grpc.CallOption) (*ListInvitesResponse, error) {
+func (c *moderationConsoleV2Client) ListInvites(ctx context.Context, in *ListInvitesRequest, opts ...grpc.CallOption) (*ListInvitesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListInvitesResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_ListInvites_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ListInvites_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) AddModerator(ctx context.Context, in *Moderator, opts ...grpc.CallOption) (*AddModeratorResponse, error) {
+func (c *moderationConsoleV2Client) AddModerator(ctx context.Context, in *Moderator, opts ...grpc.CallOption) (*AddModeratorResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AddModeratorResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_AddModerator_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_AddModerator_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) RevokeModerator(ctx context.Context, in *RevokeModeratorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *moderationConsoleV2Client) RevokeModerator(ctx context.Context, in *RevokeModeratorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ModerationConsole_RevokeModerator_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_RevokeModerator_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) SetContact(ctx context.Context, in *SetContactRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *moderationConsoleV2Client) SetContact(ctx context.Context, in *SetContactRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ModerationConsole_SetContact_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_SetContact_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListModerators(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListModeratorsResponse, error) {
+func (c *moderationConsoleV2Client) ListModerators(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListModeratorsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListModeratorsResponse)
-	err := c.cc.Invoke(ctx, ModerationConsole_ListModerators_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ListModerators_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ExportKeys(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*KeyBackup, error) {
+func (c *moderationConsoleV2Client) ExportKeys(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*KeyBackup, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(KeyBackup)
-	err := c.cc.Invoke(ctx, ModerationConsole_ExportKeys_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ExportKeys_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ImportKeys(ctx context.Context, in *KeyBackup, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *moderationConsoleV2Client) ImportKeys(ctx context.Context, in *KeyBackup, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
-	err := c.cc.Invoke(ctx, ModerationConsole_ImportKeys_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, ModerationConsoleV2_ImportKeys_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-// ModerationConsoleServer is the server API for ModerationConsole service.
-// All implementations must embed UnimplementedModerationConsoleServer
+// ModerationConsoleV2Server is the server API for ModerationConsoleV2 service.
+// All implementations must embed UnimplementedModerationConsoleV2Server
 // for forward compatibility.
 //
-// ModerationConsole is served to moderators on moderation's public listeners. Use it through
+// ModerationConsoleV2 is served to moderators on moderation's public listeners. Use it through
 // internal/app/modclient, which adds the credential and makes every retry idempotent. Reads are
 // linearizable. A moderator who is tied to a member sees no case or audit entry about that member. An inviter can call
 // only GetSummary, and CreateInvite, RevokeInvite and ListInvites for their own invites.
-type ModerationConsoleServer interface {
+//
+// The name holds the version, because an earlier release ignores an unknown field but refuses an unknown service. Version 1
+// would make an inviter a moderator and a timed suspension permanent, and its clients would show a case without its file.
+type ModerationConsoleV2Server interface {
 	GetSummary(context.Context, *emptypb.Empty) (*ConsoleSummary, error)
 	// Lists each sender with an unresolved case once, in the order of their most urgent cases.
 	ListQueue(context.Context, *ListQueueRequest) (*ListQueueResponse, error)
@@ -393,643 +399,643 @@ type ModerationConsoleServer interface {
 	ExportKeys(context.Context, *emptypb.Empty) (*KeyBackup, error)
 	// Restores a backup. If it adds a key, intake starts again from the oldest retained report.
 	ImportKeys(context.Context, *KeyBackup) (*emptypb.Empty, error)
-	mustEmbedUnimplementedModerationConsoleServer()
+	mustEmbedUnimplementedModerationConsoleV2Server()
 }
 
-// UnimplementedModerationConsoleServer must be embedded to have
+// UnimplementedModerationConsoleV2Server must be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
 // pointer dereference when methods are called.
-type UnimplementedModerationConsoleServer struct{}
+type UnimplementedModerationConsoleV2Server struct{}
 
-func (UnimplementedModerationConsoleServer) GetSummary(context.Context, *emptypb.Empty) (*ConsoleSummary, error) {
+func (UnimplementedModerationConsoleV2Server) GetSummary(context.Context, *emptypb.Empty) (*ConsoleSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSummary not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListQueue(context.Context, *ListQueueRequest) (*ListQueueResponse, error) {
+func (UnimplementedModerationConsoleV2Server) ListQueue(context.Context, *ListQueueRequest) (*ListQueueResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListQueue not implemented")
 }
-func (UnimplementedModerationConsoleServer) ClaimCase(context.Context, *ClaimCaseRequest) (*Claim, error) {
+func (UnimplementedModerationConsoleV2Server) ClaimCase(context.Context, *ClaimCaseRequest) (*Claim, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClaimCase not implemented")
 }
-func (UnimplementedModerationConsoleServer) RenewClaim(context.Context, *GetCaseRequest) (*Claim, error) {
+func (UnimplementedModerationConsoleV2Server) RenewClaim(context.Context, *GetCaseRequest) (*Claim, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewClaim not implemented")
 }
-func (UnimplementedModerationConsoleServer) ReleaseClaim(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
+func (UnimplementedModerationConsoleV2Server) ReleaseClaim(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseClaim not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListCases(context.Context, *ListCasesRequest) (*ListCasesResponse, error) {
+func (UnimplementedModerationConsoleV2Server) ListCases(context.Context, *ListCasesRequest) (*ListCasesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCases not implemented")
 }
-func (UnimplementedModerationConsoleServer) GetCase(context.Context, *GetCaseRequest) (*CaseDetail, error) {
+func (UnimplementedModerationConsoleV2Server) GetCase(context.Context, *GetCaseRequest) (*CaseDetail, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCase not implemented")
 }
-func (UnimplementedModerationConsoleServer) GetCaseFile(context.Context, *GetCaseFileRequest) (*CaseFile, error) {
+func (UnimplementedModerationConsoleV2Server) GetCaseFile(context.Context, *GetCaseFileRequest) (*CaseFile, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCaseFile not implemented")
 }
-func (UnimplementedModerationConsoleServer) TakeAction(context.Context, *TakeActionRequest) (*emptypb.Empty, error) {
+func (UnimplementedModerationConsoleV2Server) TakeAction(context.Context, *TakeActionRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method TakeAction not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListSuspended(context.Context, *ListSuspendedRequest) (*ListSuspendedResponse, error) {
+func (UnimplementedModerationConsoleV2Server) ListSuspended(context.Context, *ListSuspendedRequest) (*ListSuspendedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSuspended not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListAppeals(context.Context, *Page) (*ListSuspendedResponse, error) {
+func (UnimplementedModerationConsoleV2Server) ListAppeals(context.Context, *Page) (*ListSuspendedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAppeals not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListAudit(context.Context, *Page) (*ListAuditResponse, error) {
+func (UnimplementedModerationConsoleV2Server) ListAudit(context.Context, *Page) (*ListAuditResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAudit not implemented")
 }
-func (UnimplementedModerationConsoleServer) GetIntakeChart(context.Context, *GetIntakeChartRequest) (*IntakeChart, error) {
+func (UnimplementedModerationConsoleV2Server) GetIntakeChart(context.Context, *GetIntakeChartRequest) (*IntakeChart, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetIntakeChart not implemented")
 }
-func (UnimplementedModerationConsoleServer) VerifyReport(context.Context, *VerifyReportRequest) (*VerifyReportResponse, error) {
+func (UnimplementedModerationConsoleV2Server) VerifyReport(context.Context, *VerifyReportRequest) (*VerifyReportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyReport not implemented")
 }
-func (UnimplementedModerationConsoleServer) CreateInvite(context.Context, *CreateInviteRequest) (*CreateInviteResponse, error) {
+func (UnimplementedModerationConsoleV2Server) CreateInvite(context.Context, *CreateInviteRequest) (*CreateInviteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateInvite not implemented")
 }
-func (UnimplementedModerationConsoleServer) RevokeInvite(context.Context, *RevokeInviteRequest) (*emptypb.Empty, error) {
+func (UnimplementedModerationConsoleV2Server) RevokeInvite(context.Context, *RevokeInviteRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeInvite not implemented")
 }
-func (UnimplementedModerationConsoleServer) LimitInvite(context.Context, *LimitInviteRequest) (*emptypb.Empty, error) {
+func (UnimplementedModerationConsoleV2Server) LimitInvite(context.Context, *LimitInviteRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method LimitInvite not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListInvites(context.Context, *ListInvitesRequest) (*ListInvitesResponse, error) {
+func (UnimplementedModerationConsoleV2Server) ListInvites(context.Context, *ListInvitesRequest) (*ListInvitesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListInvites not implemented")
 }
-func (UnimplementedModerationConsoleServer) AddModerator(context.Context, *Moderator) (*AddModeratorResponse, error) {
+func (UnimplementedModerationConsoleV2Server) AddModerator(context.Context, *Moderator) (*AddModeratorResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddModerator not implemented")
 }
-func (UnimplementedModerationConsoleServer) RevokeModerator(context.Context, *RevokeModeratorRequest) (*emptypb.Empty, error) {
+func (UnimplementedModerationConsoleV2Server) RevokeModerator(context.Context, *RevokeModeratorRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeModerator not implemented")
 }
-func (UnimplementedModerationConsoleServer) SetContact(context.Context, *SetContactRequest) (*emptypb.Empty, error) {
+func (UnimplementedModerationConsoleV2Server) SetContact(context.Context, *SetContactRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetContact not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListModerators(context.Context, *emptypb.Empty) (*ListModeratorsResponse, error) {
+func (UnimplementedModerationConsoleV2Server) ListModerators(context.Context, *emptypb.Empty) (*ListModeratorsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListModerators not implemented")
 }
-func (UnimplementedModerationConsoleServer) ExportKeys(context.Context, *emptypb.Empty) (*KeyBackup, error) {
+func (UnimplementedModerationConsoleV2Server) ExportKeys(context.Context, *emptypb.Empty) (*KeyBackup, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExportKeys not implemented")
 }
-func (UnimplementedModerationConsoleServer) ImportKeys(context.Context, *KeyBackup) (*emptypb.Empty, error) {
+func (UnimplementedModerationConsoleV2Server) ImportKeys(context.Context, *KeyBackup) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ImportKeys not implemented")
 }
-func (UnimplementedModerationConsoleServer) mustEmbedUnimplementedModerationConsoleServer() {}
-func (UnimplementedModerationConsoleServer) testEmbeddedByValue()                           {}
+func (UnimplementedModerationConsoleV2Server) mustEmbedUnimplementedModerationConsoleV2Server() {}
+func (UnimplementedModerationConsoleV2Server) testEmbeddedByValue()                             {}
 
-// UnsafeModerationConsoleServer may be embedded to opt out of forward compatibility for this service.
-// Use of this interface is not recommended, as added methods to ModerationConsoleServer will
+// UnsafeModerationConsoleV2Server may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ModerationConsoleV2Server will
 // result in compilation errors.
-type UnsafeModerationConsoleServer interface {
-	mustEmbedUnimplementedModerationConsoleServer()
+type UnsafeModerationConsoleV2Server interface {
+	mustEmbedUnimplementedModerationConsoleV2Server()
 }
 
-func RegisterModerationConsoleServer(s grpc.ServiceRegistrar, srv ModerationConsoleServer) {
-	// If the following call panics, it indicates UnimplementedModerationConsoleServer was
+func RegisterModerationConsoleV2Server(s grpc.ServiceRegistrar, srv ModerationConsoleV2Server) {
+	// If the following call panics, it indicates UnimplementedModerationConsoleV2Server was
 	// embedded by pointer and is nil.  This will cause panics if an
 	// unimplemented method is ever invoked, so we test this at initialization
 	// time to prevent it from happening at runtime later due to I/O.
 	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
 		t.testEmbeddedByValue()
 	}
-	s.RegisterService(&ModerationConsole_ServiceDesc, srv)
+	s.RegisterService(&ModerationConsoleV2_ServiceDesc, srv)
 }
 
-func _ModerationConsole_GetSummary_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_GetSummary_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).GetSummary(ctx, in)
+		return srv.(ModerationConsoleV2Server).GetSummary(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_GetSummary_FullMethodName,
+		FullMethod: ModerationConsoleV2_GetSummary_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).GetSummary(ctx, req.(*emptypb.Empty))
+		return srv.(ModerationConsoleV2Server).GetSummary(ctx, req.(*emptypb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ListQueue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ListQueue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListQueueRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ListQueue(ctx, in)
+		return srv.(ModerationConsoleV2Server).ListQueue(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ListQueue_FullMethodName,
+		FullMethod: ModerationConsoleV2_ListQueue_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListQueue(ctx, req.(*ListQueueRequest))
+		return srv.(ModerationConsoleV2Server).ListQueue(ctx, req.(*ListQueueRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ClaimCase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ClaimCase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ClaimCaseRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ClaimCase(ctx, in)
+		return srv.(ModerationConsoleV2Server).ClaimCase(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ClaimCase_FullMethodName,
+		FullMethod: ModerationConsoleV2_ClaimCase_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ClaimCase(ctx, req.(*ClaimCaseRequest))
+		return srv.(ModerationConsoleV2Server).ClaimCase(ctx, req.(*ClaimCaseRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_RenewClaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_RenewClaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetCaseRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).RenewClaim(ctx, in)
+		return srv.(ModerationConsoleV2Server).RenewClaim(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_RenewClaim_FullMethodName,
+		FullMethod: ModerationConsoleV2_RenewClaim_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).RenewClaim(ctx, req.(*GetCaseRequest))
+		return srv.(ModerationConsoleV2Server).RenewClaim(ctx, req.(*GetCaseRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ReleaseClaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ReleaseClaim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ReleaseClaim(ctx, in)
+		return srv.(ModerationConsoleV2Server).ReleaseClaim(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ReleaseClaim_FullMethodName,
+		FullMethod: ModerationConsoleV2_ReleaseClaim_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ReleaseClaim(ctx, req.(*emptypb.Empty))
+		return srv.(ModerationConsoleV2Server).ReleaseClaim(ctx, req.(*emptypb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ListCases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ListCases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListCasesRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ListCases(ctx, in)
+		return srv.(ModerationConsoleV2Server).ListCases(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ListCases_FullMethodName,
+		FullMethod: ModerationConsoleV2_ListCases_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListCases(ctx, req.(*ListCasesRequest))
+		return srv.(ModerationConsoleV2Server).ListCases(ctx, req.(*ListCasesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_GetCase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_GetCase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetCaseRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).GetCase(ctx, in)
+		return srv.(ModerationConsoleV2Server).GetCase(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_GetCase_FullMethodName,
+		FullMethod: ModerationConsoleV2_GetCase_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).GetCase(ctx, req.(*GetCaseRequest))
+		return srv.(ModerationConsoleV2Server).GetCase(ctx, req.(*GetCaseRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_GetCaseFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_GetCaseFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetCaseFileRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).GetCaseFile(ctx, in)
+		return srv.(ModerationConsoleV2Server).GetCaseFile(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_GetCaseFile_FullMethodName,
+		FullMethod: ModerationConsoleV2_GetCaseFile_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).GetCaseFile(ctx, req.(*GetCaseFileRequest))
+		return srv.(ModerationConsoleV2Server).GetCaseFile(ctx, req.(*GetCaseFileRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_TakeAction_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_TakeAction_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TakeActionRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).TakeAction(ctx, in)
+		return srv.(ModerationConsoleV2Server).TakeAction(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_TakeAction_FullMethodName,
+		FullMethod: ModerationConsoleV2_TakeAction_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).TakeAction(ctx, req.(*TakeActionRequest))
+		return srv.(ModerationConsoleV2Server).TakeAction(ctx, req.(*TakeActionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ListSuspended_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ListSuspended_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListSuspendedRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ListSuspended(ctx, in)
+		return srv.(ModerationConsoleV2Server).ListSuspended(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ListSuspended_FullMethodName,
+		FullMethod: ModerationConsoleV2_ListSuspended_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListSuspended(ctx, req.(*ListSuspendedRequest))
+		return srv.(ModerationConsoleV2Server).ListSuspended(ctx, req.(*ListSuspendedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ListAppeals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ListAppeals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Page)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ListAppeals(ctx, in)
+		return srv.(ModerationConsoleV2Server).ListAppeals(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ListAppeals_FullMethodName,
+		FullMethod: ModerationConsoleV2_ListAppeals_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListAppeals(ctx, req.(*Page))
+		return srv.(ModerationConsoleV2Server).ListAppeals(ctx, req.(*Page))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ListAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ListAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Page)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ListAudit(ctx, in)
+		return srv.(ModerationConsoleV2Server).ListAudit(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ListAudit_FullMethodName,
+		FullMethod: ModerationConsoleV2_ListAudit_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListAudit(ctx, req.(*Page))
+		return srv.(ModerationConsoleV2Server).ListAudit(ctx, req.(*Page))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_GetIntakeChart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_GetIntakeChart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetIntakeChartRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).GetIntakeChart(ctx, in)
+		return srv.(ModerationConsoleV2Server).GetIntakeChart(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_GetIntakeChart_FullMethodName,
+		FullMethod: ModerationConsoleV2_GetIntakeChart_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).GetIntakeChart(ctx, req.(*GetIntakeChartRequest))
+		return srv.(ModerationConsoleV2Server).GetIntakeChart(ctx, req.(*GetIntakeChartRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_VerifyReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_VerifyReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VerifyReportRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).VerifyReport(ctx, in)
+		return srv.(ModerationConsoleV2Server).VerifyReport(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_VerifyReport_FullMethodName,
+		FullMethod: ModerationConsoleV2_VerifyReport_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).VerifyReport(ctx, req.(*VerifyReportRequest))
+		return srv.(ModerationConsoleV2Server).VerifyReport(ctx, req.(*VerifyReportRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_CreateInvite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_CreateInvite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateInviteRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).CreateInvite(ctx, in)
+		return srv.(ModerationConsoleV2Server).CreateInvite(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_CreateInvite_FullMethodName,
+		FullMethod: ModerationConsoleV2_CreateInvite_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).CreateInvite(ctx, req.(*CreateInviteRequest))
+		return srv.(ModerationConsoleV2Server).CreateInvite(ctx, req.(*CreateInviteRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_RevokeInvite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_RevokeInvite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeInviteRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).RevokeInvite(ctx, in)
+		return srv.(ModerationConsoleV2Server).RevokeInvite(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_RevokeInvite_FullMethodName,
+		FullMethod: ModerationConsoleV2_RevokeInvite_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).RevokeInvite(ctx, req.(*RevokeInviteRequest))
+		return srv.(ModerationConsoleV2Server).RevokeInvite(ctx, req.(*RevokeInviteRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_LimitInvite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_LimitInvite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LimitInviteRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).LimitInvite(ctx, in)
+		return srv.(ModerationConsoleV2Server).LimitInvite(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_LimitInvite_FullMethodName,
+		FullMethod: ModerationConsoleV2_LimitInvite_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).LimitInvite(ctx, req.(*LimitInviteRequest))
+		return srv.(ModerationConsoleV2Server).LimitInvite(ctx, req.(*LimitInviteRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ListInvites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ListInvites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListInvitesRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ListInvites(ctx, in)
+		return srv.(ModerationConsoleV2Server).ListInvites(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ListInvites_FullMethodName,
+		FullMethod: ModerationConsoleV2_ListInvites_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListInvites(ctx, req.(*ListInvitesRequest))
+		return srv.(ModerationConsoleV2Server).ListInvites(ctx, req.(*ListInvitesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_AddModerator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_AddModerator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Moderator)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).AddModerator(ctx, in)
+		return srv.(ModerationConsoleV2Server).AddModerator(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_AddModerator_FullMethodName,
+		FullMethod: ModerationConsoleV2_AddModerator_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).AddModerator(ctx, req.(*Moderator))
+		return srv.(ModerationConsoleV2Server).AddModerator(ctx, req.(*Moderator))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_RevokeModerator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_RevokeModerator_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeModeratorRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).RevokeModerator(ctx, in)
+		return srv.(ModerationConsoleV2Server).RevokeModerator(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_RevokeModerator_FullMethodName,
+		FullMethod: ModerationConsoleV2_RevokeModerator_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).RevokeModerator(ctx, req.(*RevokeModeratorRequest))
+		return srv.(ModerationConsoleV2Server).RevokeModerator(ctx, req.(*RevokeModeratorRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_SetContact_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_SetContact_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetContactRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).SetContact(ctx, in)
+		return srv.(ModerationConsoleV2Server).SetContact(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_SetContact_FullMethodName,
+		FullMethod: ModerationConsoleV2_SetContact_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).SetContact(ctx, req.(*SetContactRequest))
+		return srv.(ModerationConsoleV2Server).SetContact(ctx, req.(*SetContactRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ListModerators_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ListModerators_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ListModerators(ctx, in)
+		return srv.(ModerationConsoleV2Server).ListModerators(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ListModerators_FullMethodName,
+		FullMethod: ModerationConsoleV2_ListModerators_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListModerators(ctx, req.(*emptypb.Empty))
+		return srv.(ModerationConsoleV2Server).ListModerators(ctx, req.(*emptypb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ExportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ExportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ExportKeys(ctx, in)
+		return srv.(ModerationConsoleV2Server).ExportKeys(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ExportKeys_FullMethodName,
+		FullMethod: ModerationConsoleV2_ExportKeys_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ExportKeys(ctx, req.(*emptypb.Empty))
+		return srv.(ModerationConsoleV2Server).ExportKeys(ctx, req.(*emptypb.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ModerationConsole_ImportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _ModerationConsoleV2_ImportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(KeyBackup)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ModerationConsoleServer).ImportKeys(ctx, in)
+		return srv.(ModerationConsoleV2Server).ImportKeys(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ModerationConsole_ImportKeys_FullMethodName,
+		FullMethod: ModerationConsoleV2_ImportKeys_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ImportKeys(ctx, req.(*KeyBackup))
+		return srv.(ModerationConsoleV2Server).ImportKeys(ctx, req.(*KeyBackup))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-// ModerationConsole_ServiceDesc is the grpc.ServiceDesc for ModerationConsole service.
+// ModerationConsoleV2_ServiceDesc is the grpc.ServiceDesc for ModerationConsoleV2 service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
-var ModerationConsole_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "hush.v1.ModerationConsole",
-	HandlerType: (*ModerationConsoleServer)(nil),
+var ModerationConsoleV2_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "hush.v1.ModerationConsoleV2",
+	HandlerType: (*ModerationConsoleV2Server)(nil),
 	Methods: []grpc.MethodDesc{
 		{
 			MethodName: "GetSummary",
-			Handler:    _ModerationConsole_GetSummary_Handler,
+			Handler:    _ModerationConsoleV2_GetSummary_Handler,
 		},
 		{
 			MethodName: "ListQueue",
-			Handler:    _ModerationConsole_ListQueue_Handler,
+			Handler:    _ModerationConsoleV2_ListQueue_Handler,
 		},
 		{
 			MethodName: "ClaimCase",
-			Handler:    _ModerationConsole_ClaimCase_Handler,
+			Handler:    _ModerationConsoleV2_ClaimCase_Handler,
 		},
 		{
 			MethodName: "RenewClaim",
-			Handler:    _ModerationConsole_RenewClaim_Handler,
+			Handler:    _ModerationConsoleV2_RenewClaim_Handler,
 		},
 		{
 			MethodName: "ReleaseClaim",
-			Handler:    _ModerationConsole_ReleaseClaim_Handler,
+			Handler:    _ModerationConsoleV2_ReleaseClaim_Handler,
 		},
 		{
 			MethodName: "ListCases",
-			Handler:    _ModerationConsole_ListCases_Handler,
+			Handler:    _ModerationConsoleV2_ListCases_Handler,
 		},
 		{
 			MethodName: "GetCase",
-			Handler:    _ModerationConsole_GetCase_Handler,
+			Handler:    _ModerationConsoleV2_GetCase_Handler,
 		},
 		{
 			MethodName: "GetCaseFile",
-			Handler:    _ModerationConsole_GetCaseFile_Handler,
+			Handler:    _ModerationConsoleV2_GetCaseFile_Handler,
 		},
 		{
 			MethodName: "TakeAction",
-			Handler:    _ModerationConsole_TakeAction_Handler,
+			Handler:    _ModerationConsoleV2_TakeAction_Handler,
 		},
 		{
 			MethodName: "ListSuspended",
-			Handler:    _ModerationConsole_ListSuspended_Handler,
+			Handler:    _ModerationConsoleV2_ListSuspended_Handler,
 		},
 		{
 			MethodName: "ListAppeals",
-			Handler:    _ModerationConsole_ListAppeals_Handler,
+			Handler:    _ModerationConsoleV2_ListAppeals_Handler,
 		},
 		{
 			MethodName: "ListAudit",
-			Handler:    _ModerationConsole_ListAudit_Handler,
+			Handler:    _ModerationConsoleV2_ListAudit_Handler,
 		},
 		{
 			MethodName: "GetIntakeChart",
-			Handler:    _ModerationConsole_GetIntakeChart_Handler,
+			Handler:    _ModerationConsoleV2_GetIntakeChart_Handler,
 		},
 		{
 			MethodName: "VerifyReport",
-			Handler:    _ModerationConsole_VerifyReport_Handler,
+			Handler:    _ModerationConsoleV2_VerifyReport_Handler,
 		},
 		{
 			MethodName: "CreateInvite",
-			Handler:    _ModerationConsole_CreateInvite_Handler,
+			Handler:    _ModerationConsoleV2_CreateInvite_Handler,
 		},
 		{
 			MethodName: "RevokeInvite",
-			Handler:    _ModerationConsole_RevokeInvite_Handler,
+			Handler:    _ModerationConsoleV2_RevokeInvite_Handler,
 		},
 		{
 			MethodName: "LimitInvite",
-			Handler:    _ModerationConsole_LimitInvite_Handler,
+			Handler:    _ModerationConsoleV2_LimitInvite_Handler,
 		},
 		{
 			MethodName: "ListInvites",
-			Handler:    _ModerationConsole_ListInvites_Handler,
+			Handler:    _ModerationConsoleV2_ListInvites_Handler,
 		},
 		{
 			MethodName: "AddModerator",
-			Handler:    _ModerationConsole_AddModerator_Handler,
+			Handler:    _ModerationConsoleV2_AddModerator_Handler,
 		},
 		{
 			MethodName: "RevokeModerator",
-			Handler:    _ModerationConsole_RevokeModerator_Handler,
+			Handler:    _ModerationConsoleV2_RevokeModerator_Handler,
 		},
 		{
 			MethodName: "SetContact",
-			Handler:    _ModerationConsole_SetContact_Handler,
+			Handler:    _ModerationConsoleV2_SetContact_Handler,
 		},
 		{
 			MethodName: "ListModerators",
-			Handler:    _ModerationConsole_ListModerators_Handler,
+			Handler:    _ModerationConsoleV2_ListModerators_Handler,
 		},
 		{
 			MethodName: "ExportKeys",
-			Handler:    _ModerationConsole_ExportKeys_Handler,
+			Handler:    _ModerationConsoleV2_ExportKeys_Handler,
 		},
 		{
 			MethodName: "ImportKeys",
-			Handler:    _ModerationConsole_ImportKeys_Handler,
+			Handler:    _ModerationConsoleV2_ImportKeys_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -27,6 +27,15 @@ func (c *Conn) BuildHello(network *directory.Network, memberKey ed25519.PrivateK
 	return &hushpb.Hello{ProtocolVersion: ProtocolVersion, Certificate: certificate, Signature: ed25519.Sign(memberKey, statement)}, nil
 }
 
+// CheckWelcome fails if the entry runs an earlier release. The entry is upgraded last, so only its version shows that
+// moderation can verify a report of every content kind that the member may send.
+func CheckWelcome(welcome *hushpb.Welcome) error {
+	if welcome.GetProtocolVersion() < ProtocolVersion {
+		return errServerOutdated
+	}
+	return nil
+}
+
 // VerifyHello returns the certified member key whose holder is the peer of this connection. Every error is a *Refusal.
 func (c *Conn) VerifyHello(network *directory.Network, hello *hushpb.Hello) ([32]byte, error) {
 	switch version := hello.GetProtocolVersion(); {

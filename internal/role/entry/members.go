@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/protocol/suspensionlist"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
@@ -148,7 +149,10 @@ func buildWelcomeFrames(env *role.Environment, decisions *decisionFeed, genesis 
 	if len(frames) == 0 {
 		frames = []*hushpb.ServerFrame{{}}
 	}
-	frames[0].Welcome = &hushpb.Welcome{UnixNs: env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: decisions.getNewest().signed}
+	frames[0].Welcome = &hushpb.Welcome{
+		UnixNs: env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: decisions.getNewest().signed,
+		ProtocolVersion: memberlink.ProtocolVersion,
+	}
 	return frames
 }
 

@@ -24,9 +24,9 @@ const (
 // administrator is the caller who holds the token derived from the identity key.
 var administrator = &hushpb.Moderator{Name: "admin", Senior: true}
 
-// console implements hushrpc.ModerationConsoleServer. Its methods run only after authenticateCall.
+// console implements hushrpc.ModerationConsoleV2Server. Its methods run only after authenticateCall.
 type console struct {
-	hushrpc.UnimplementedModerationConsoleServer
+	hushrpc.UnimplementedModerationConsoleV2Server
 	*Moderation
 }
 

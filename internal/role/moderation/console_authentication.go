@@ -32,8 +32,8 @@ type caller struct {
 
 // inviterMethods are all that an inviter can call, so a new method is refused to them until it is listed.
 var inviterMethods = []string{
-	hushrpc.ModerationConsole_GetSummary_FullMethodName, hushrpc.ModerationConsole_CreateInvite_FullMethodName,
-	hushrpc.ModerationConsole_RevokeInvite_FullMethodName, hushrpc.ModerationConsole_ListInvites_FullMethodName,
+	hushrpc.ModerationConsoleV2_GetSummary_FullMethodName, hushrpc.ModerationConsoleV2_CreateInvite_FullMethodName,
+	hushrpc.ModerationConsoleV2_RevokeInvite_FullMethodName, hushrpc.ModerationConsoleV2_ListInvites_FullMethodName,
 }
 
 type callerKey struct{}

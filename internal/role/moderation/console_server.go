@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/net/connlimit"
@@ -37,10 +39,11 @@ func (m *Moderation) serveConsole(ctx context.Context) error {
 		grpc.MaxConcurrentStreams(maxConsoleStreamCount),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: consoleIdleTimeout}),
 		grpc.WaitForHandlers(true),
+		grpc.UnknownServiceHandler(refuseUnknownMethod),
 	)
-	service := hushrpc.ModerationConsole_ServiceDesc
+	service := hushrpc.ModerationConsoleV2_ServiceDesc
 	service.Methods, service.Streams = nil, nil
-	for _, method := range hushrpc.ModerationConsole_ServiceDesc.Methods {
+	for _, method := range hushrpc.ModerationConsoleV2_ServiceDesc.Methods {
 		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: m.newConsoleHandler(method.Handler)})
 	}
 	server.RegisterService(&service, &console{Moderation: m})
@@ -48,6 +51,11 @@ func (m *Moderation) serveConsole(ctx context.Context) error {
 	defer context.AfterFunc(ctx, server.Stop)()
 	listener := connlimit.LimitListener(m.listener, connlimit.Limits{MaxCount: maxConsoleConnectionCount})
 	return server.Serve(connlimit.LimitListener(listener, unauthenticatedLimits))
+}
+
+// refuseUnknownMethod tells a client of the first three releases to upgrade. Those print the text of this code unchanged.
+func refuseUnknownMethod(any, grpc.ServerStream) error {
+	return status.Error(codes.Unimplemented, "upgrade required: install the release of Hush that moderation runs")
 }
 
 // newConsoleHandler serves a unary method as a stream, which is the same on the wire. That lets it check the credential

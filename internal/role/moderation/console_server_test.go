@@ -47,7 +47,7 @@ func TestUnfinishedRequestsWithoutCredentialHoldNoMemory(t *testing.T) {
 		for range streamCount {
 			lastByte, writer := io.Pipe()
 			context.AfterFunc(ctx, func() { writer.Close() })
-			url := "https://" + credential.Addresses[0] + hushrpc.ModerationConsole_ListCases_FullMethodName
+			url := "https://" + credential.Addresses[0] + hushrpc.ModerationConsoleV2_ListCases_FullMethodName
 			request := testutil.RequireValue(http.NewRequestWithContext(ctx, http.MethodPost, url, io.MultiReader(bytes.NewReader(body), lastByte)))
 			request.Header.Set("Content-Type", "application/grpc")
 			request.Header.Set(modclient.TokenHeader, base64.StdEncoding.EncodeToString(make([]byte, modclient.TokenSize)))

@@ -22,7 +22,7 @@ func TestInviterIsRefusedEveryOtherMethod(t *testing.T) {
 	added := &hushpb.Moderator{Name: "steward", InviteQuota: 5}
 	credential := testutil.RequireValue(modclient.ParseCredential(testutil.RequireValue(n.admin.AddModerator(n.ctx, added)).Credential))
 	inviter := n.connectModerator(credential)
-	for _, described := range hushrpc.ModerationConsole_ServiceDesc.Methods {
+	for _, described := range hushrpc.ModerationConsoleV2_ServiceDesc.Methods {
 		method := reflect.ValueOf(inviter).MethodByName(described.MethodName)
 		err, _ := method.Call([]reflect.Value{reflect.ValueOf(n.ctx), reflect.New(method.Type().In(1).Elem())})[1].Interface().(error)
 		isAllowed := slices.Contains([]string{"GetSummary", "CreateInvite", "RevokeInvite", "ListInvites"}, described.MethodName)

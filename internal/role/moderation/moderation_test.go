@@ -205,8 +205,8 @@ func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 			grpc.WithTransportCredentials(credentials.NewTLS(identitytls.NewClientTLSConfig(credential.IdentityKey, ""))))
 		testutil.RequireNoError(n.t, err)
 		defer connection.Close()
-		expectDenied(hushrpc.NewModerationConsoleClient(connection).GetSummary(n.ctx, nil))
-		created, err := hushrpc.NewModerationConsoleClient(connection).CreateInvite(retried, nil)
+		expectDenied(hushrpc.NewModerationConsoleV2Client(connection).GetSummary(n.ctx, nil))
+		created, err := hushrpc.NewModerationConsoleV2Client(connection).CreateInvite(retried, nil)
 		testutil.RequireNoError(n.t, err)
 		inviteCodes[created.Code] = true
 	}
@@ -244,7 +244,7 @@ func testRepeatedNonce(t *testing.T, n *fakeNetwork) {
 	repeated := metadata.AppendToOutgoingContext(n.ctx, modclient.TokenHeader, string(credential.Token[:]), modclient.NonceHeader, strings.Repeat("n", modclient.NonceSize))
 	for index := range 2 {
 		sender, memberKey := frankingtest.NewMember()
-		_, err := hushrpc.NewModerationConsoleClient(connection).VerifyReport(repeated, &hushpb.VerifyReportRequest{Report: moderationtest.BuildReport(n.chain, sender, 1, "text")})
+		_, err := hushrpc.NewModerationConsoleV2Client(connection).VerifyReport(repeated, &hushpb.VerifyReportRequest{Report: moderationtest.BuildReport(n.chain, sender, 1, "text")})
 		testutil.RequireNoError(n.t, err)
 		audit, err := n.admin.ListAudit(n.ctx, nil)
 		if testutil.RequireNoError(n.t, err); audit.Entries[0].Member != franking.FormatFingerprint(memberKey) {

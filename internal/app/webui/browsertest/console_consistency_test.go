@@ -89,7 +89,7 @@ func TestRefusedBatchShowsItsError(t *testing.T) {
 
 // growingQueue is a console whose queue has the senders from firstSender to 59.
 type growingQueue struct {
-	hushrpc.ModerationConsoleClient
+	hushrpc.ModerationConsoleV2Client
 	firstSender atomic.Int32
 }
 
@@ -111,7 +111,7 @@ func (q *growingQueue) ListQueue(
 
 func TestQueuePagesLeaveNoGap(t *testing.T) {
 	_, console := startNetwork(t)
-	queue := &growingQueue{ModerationConsoleClient: console}
+	queue := &growingQueue{ModerationConsoleV2Client: console}
 	queue.firstSender.Store(3)
 	page := openTab(t, webui.ModeratorPage, modapi.New(queue))
 	page.clickControls("Next")

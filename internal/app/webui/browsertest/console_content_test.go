@@ -24,7 +24,7 @@ import (
 
 // storedConsole serves fixed cases without a network. The ID of each is its text.
 type storedConsole struct {
-	hushrpc.ModerationConsoleClient
+	hushrpc.ModerationConsoleV2Client
 	cases []*hushpb.Case
 	// files maps a case's ID to its *hushpb.CaseFile.
 	files sync.Map

@@ -19,7 +19,7 @@ type caseFile struct {
 }
 
 // newFileMethod applies the check that a member's client does, so that the console displays exactly what a member was shown.
-func newFileMethod(console hushrpc.ModerationConsoleClient) webui.Method {
+func newFileMethod(console hushrpc.ModerationConsoleV2Client) webui.Method {
 	return func(request *http.Request) (any, error) {
 		file, err := callWithArguments(request, console.GetCaseFile)
 		if err != nil {

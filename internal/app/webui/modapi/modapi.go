@@ -28,7 +28,7 @@ const (
 )
 
 // New returns the handler for webui.Listen.
-func New(console hushrpc.ModerationConsoleClient) http.Handler {
+func New(console hushrpc.ModerationConsoleV2Client) http.Handler {
 	routes := http.NewServeMux()
 	for name, method := range map[string]webui.Method{
 		"getSummary":     forwardCall(console.GetSummary),
