@@ -113,6 +113,9 @@ func (s *Service) serveRequest(ctx context.Context, encoded []byte, response *tr
 	})
 }
 
+// maxRequestSegmentCount is live.MaxWindowSegmentCount of the second and third releases, whose fronts are upgraded after this worker.
+const maxRequestSegmentCount = 32
+
 // parseRequest validates the sizes of a request to the first of hopCount remaining hops.
 func parseRequest(encoded []byte, hopCount int) (*hushpb.ShareRequest, error) {
 	request, err := hushpb.Unmarshal[hushpb.ShareRequest](encoded)
@@ -126,8 +129,8 @@ func parseRequest(encoded []byte, hopCount int) (*hushpb.ShareRequest, error) {
 	}
 	for _, window := range [][]*hushpb.SegmentReference{request.BucketSegments, request.BroadcastSegments} {
 		for _, reference := range window {
-			if len(window) > live.MaxWindowSegmentCount || len(reference.Digest) != len(live.Digest{}) {
-				return nil, status.Errorf(codes.InvalidArgument, "expected windows of at most %d segments, each with a digest", live.MaxWindowSegmentCount)
+			if len(window) > maxRequestSegmentCount || len(reference.Digest) != len(live.Digest{}) {
+				return nil, status.Errorf(codes.InvalidArgument, "expected windows of at most %d segments, each with a digest", maxRequestSegmentCount)
 			}
 		}
 	}
