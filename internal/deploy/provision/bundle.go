@@ -44,12 +44,19 @@ func (d Deployment) WriteBundle(outputDirectory, nodeName, dataDirectory, adminA
 			return "", err
 		}
 	}
-	for _, operator := range directory.Operators {
-		if err := bundle.saveSignedTopology(store.Topology(operator)); err != nil {
-			return "", err
-		}
+	if err := bundle.saveSignedTopologies(store); err != nil {
+		return "", err
 	}
 	return bundle.joinPath(configFileName), writeNodeFiles(outputDirectory, config, identityKey)
+}
+
+func (d Deployment) saveSignedTopologies(store *directory.Store) error {
+	for _, operator := range directory.Operators {
+		if err := d.saveSignedTopology(store.Topology(operator)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // beginBundle writes the genesis. The configuration is written last, so a bundle with only the first is interrupted.

@@ -10,6 +10,7 @@
 //	OPERATOR/identity.key      private identity key
 //	OPERATOR/topology.toml     editable source of the signed topology
 //	OPERATOR/*.topolog*        the signed topologies that the source is based on, that the network has, and that it lacks
+//	bundles/NAME/              what SetUp has written for one node
 //	nodes/NAME/                a test network's node.toml and tls.pem
 package provision
 

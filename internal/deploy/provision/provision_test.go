@@ -223,9 +223,11 @@ func FuzzParsers(f *testing.F) {
 	for _, path := range []string{d.GetTopologyPath(directory.Entry), d.GetNodeConfigPath("hop1-1"), d.GetIdentityKeyPath(directory.Entry)} {
 		f.Add([]byte(readText(f, path)))
 	}
+	f.Add([]byte(readText(f, sampleSetupPath)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = parseNodeConfig(data)
 		_, _ = ParseHosts(data)
+		_, _ = parseSetup(data)
 		_, _ = decodePrivateKey(data)
 		if topology, err := parseTopology(data); err == nil {
 			encoded, err := encodeTopology(topology)

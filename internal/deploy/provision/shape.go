@@ -22,23 +22,23 @@ const ShardReplicaCount = 3
 type Shape struct {
 	// ControlCount is the number of control replicas of each operator. It defaults to 3. With 1, shards have
 	// one replica too, and the network stops with any node.
-	ControlCount int
+	ControlCount int `toml:"control_replicas"`
 	// DedicatedControl keeps shards and mixing off the control replicas, and so needs extra
 	// workers. Otherwise the control replicas mix, and the first three also host shard 1.
-	DedicatedControl bool
+	DedicatedControl bool `toml:"dedicated_control"`
 	// ExtraWorkerCount is the number of nodes of each hop that only mix.
-	ExtraWorkerCount int
+	ExtraWorkerCount int `toml:"extra_workers"`
 	// ShareWorkerCount is the number of nodes of each of hops 2 to 4 that only compute shares. With 0, the mix workers compute them.
-	ShareWorkerCount int
+	ShareWorkerCount int `toml:"share_workers"`
 	// FrontCount is the number of nodes of hop 1 that only serve live connections. With 0, the shards' replicas serve them.
-	FrontCount int
+	FrontCount int `toml:"fronts"`
 	// EntryShardCount, MailboxShardCount and PartitionCount default to 1.
-	EntryShardCount   int
-	MailboxShardCount int
-	PartitionCount    uint32
+	EntryShardCount   int    `toml:"entry_shards"`
+	MailboxShardCount int    `toml:"mailbox_shards"`
+	PartitionCount    uint32 `toml:"partitions"`
 	// RoundCapacity and ActiveMemberCount are the fields of hushpb.Topology.
-	RoundCapacity     uint32
-	ActiveMemberCount uint64
+	RoundCapacity     uint32 `toml:"round_capacity"`
+	ActiveMemberCount uint64 `toml:"active_members"`
 }
 
 func (s Shape) applyDefaults() Shape {
@@ -48,13 +48,15 @@ func (s Shape) applyDefaults() Shape {
 }
 
 // Validate checks the ranges of the counts.
-func (s Shape) Validate() error {
+func (s Shape) Validate() error { return s.validateCounts(true) }
+
+func (s Shape) validateCounts(hasWorkers bool) error {
 	s = s.applyDefaults()
 	if s.ControlCount == 2 {
 		return errors.New("control replica count is 2, which tolerates no more failures than 1: expected 1, or 3 to 9")
 	}
 	minWorkerCount := 0
-	if s.DedicatedControl {
+	if s.DedicatedControl && hasWorkers {
 		minWorkerCount = 1
 	}
 	for _, limit := range []struct {

@@ -121,10 +121,7 @@ func parseTopology(data []byte) (*hushpb.Topology, error) {
 
 // validateApplicableKeys refuses a setting that the operator's nodes would ignore.
 func validateApplicableKeys(t *hushpb.Topology) error {
-	for _, key := range []struct {
-		name                string
-		isSet, isApplicable bool
-	}{
+	return refuseInapplicableKeys(t.Operator, []applicableKey{
 		{"workers", len(t.Workers) > 0, t.Operator <= directory.Exit},
 		{"share_workers", len(t.ShareWorkers) > 0, directory.HasShareWorkers(t.Operator)},
 		{"fronts", len(t.Fronts) > 0, t.Operator == directory.Entry},
@@ -137,9 +134,18 @@ func validateApplicableKeys(t *hushpb.Topology) error {
 		{"upload_class", t.UploadClass != nil, t.Operator == directory.Moderation},
 		{"chunk_reserve_mib", t.ChunkReserveMib > 0, t.Operator == directory.Mailbox},
 		{"accepted_loss_round", t.AcceptedLossRound > 0, t.Operator == directory.Mailbox},
-	} {
+	})
+}
+
+type applicableKey struct {
+	name                string
+	isSet, isApplicable bool
+}
+
+func refuseInapplicableKeys(operator directory.Operator, keys []applicableKey) error {
+	for _, key := range keys {
 		if key.isSet && !key.isApplicable {
-			return fmt.Errorf("key %q does not apply to %s", key.name, directory.FormatOperator(t.Operator))
+			return fmt.Errorf("key %q does not apply to %s", key.name, directory.FormatOperator(operator))
 		}
 	}
 	return nil

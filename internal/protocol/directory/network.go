@@ -69,12 +69,20 @@ type Network struct {
 	identityKeys [][]byte
 }
 
-// NewNetwork creates a network from the operators' identity keys, given in Operators order. Unless
-// parameters sets them, an onion key lasts an hour and an epoch has 24 onion keys.
-func NewNetwork(start time.Time, identityKeys []ed25519.PublicKey, parameters *hushpb.Parameters) (*Network, error) {
+// CompleteParameters returns a validated copy of parameters. Unless it sets them, an onion key lasts an hour and an epoch has 24 onion keys.
+func CompleteParameters(parameters *hushpb.Parameters) (*hushpb.Parameters, error) {
 	parameters = proto.CloneOf(parameters)
 	parameters.OnionKeyRounds = cmp.Or(parameters.OnionKeyRounds, uint64(time.Hour.Milliseconds())/uint64(max(parameters.RoundIntervalMs, 1)))
 	parameters.EpochRounds = cmp.Or(parameters.EpochRounds, 24*parameters.OnionKeyRounds)
+	return parameters, validateParameters(parameters)
+}
+
+// NewNetwork creates a network from the operators' identity keys, given in Operators order, and CompleteParameters(parameters).
+func NewNetwork(start time.Time, identityKeys []ed25519.PublicKey, parameters *hushpb.Parameters) (*Network, error) {
+	parameters, err := CompleteParameters(parameters)
+	if err != nil {
+		return nil, err
+	}
 	genesis := &hushpb.Genesis{Version: ProtocolVersion, StartUnixMs: start.UnixMilli(), Parameters: parameters}
 	for _, key := range identityKeys {
 		genesis.IdentityKeys = append(genesis.IdentityKeys, key)

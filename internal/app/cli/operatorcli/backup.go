@@ -22,8 +22,12 @@ const (
 	moderationTimeout  = 30 * time.Second
 )
 
+func readNewPassphrase() (string, error) {
+	return cli.ReadPassphrase(passphraseVariable, "Passphrase for the backup", true)
+}
+
 func writeBackup(command *cobra.Command, path string, secret []byte) error {
-	passphrase, err := cli.ReadPassphrase(passphraseVariable, "Passphrase for the backup", true)
+	passphrase, err := readNewPassphrase()
 	if err != nil {
 		return err
 	}

@@ -18,12 +18,10 @@ func newOperatorCommand() *cobra.Command {
 		Short: "Manage one operator's keys and machines in a real network",
 		Long: `Manage one operator's keys and machines. GROUP is hop1 to hop5, mailbox or moderation; one operator
 runs both hop5 and mailbox. Operators exchange only the files in public/. See docs/operations.md.`,
-		Example: "  hush operator init --dir ./hush hop2 a.example.org b.example.org c.example.org\n" +
-			"  hush operator genesis --dir ./hush\n  hush operator sign --dir ./hush hop2\n" +
-			"  hush operator bundle --dir ./hush hop2-1 --output ./hop2-1",
+		Example: "  hush operator setup --dir ./hush operator.toml\n  hush operator publish --dir ./hush hop2",
 	}
-	command.AddCommand(newInitCommand(), newGenesisCommand(), newSignCommand(), newBundleCommand(), newPublishCommand(), newSyncCommand(),
-		newBackupCommand(), newRestoreCommand(), newExportKeysCommand(), newImportKeysCommand())
+	command.AddCommand(newSetupCommand(), newInitCommand(), newGenesisCommand(), newSignCommand(), newBundleCommand(),
+		newPublishCommand(), newSyncCommand(), newBackupCommand(), newRestoreCommand(), newExportKeysCommand(), newImportKeysCommand())
 	return command
 }
 
@@ -57,7 +55,7 @@ func newInitCommand() *cobra.Command {
 	}
 	var shape provision.Shape
 	addShapeFlags(command.Flags(), &shape)
-	firstPort := command.Flags().Uint16("first-port", 7400, "each host's first `port`")
+	firstPort := command.Flags().Uint16("first-port", provision.DefaultFirstPort, "each host's first `port`")
 	return bindOperator(command, func(deployment provision.Deployment, operator directory.Operator, remaining []string) error {
 		hosts, err := provision.ParseHosts([]byte(strings.Join(remaining, "\n")))
 		if err != nil {
@@ -130,7 +128,7 @@ func newBundleCommand() *cobra.Command {
 	var outputDirectory string
 	addRequiredFlag(command, &outputDirectory, "output", "the `directory` to create")
 	deployment, adminAddress := addDeploymentFlag(command), addAdminFlag(command, "the `address` of the node's metrics and status")
-	dataDirectory := command.Flags().String("data-dir", "/var/lib/hush", "the node's data `directory`")
+	dataDirectory := command.Flags().String("data-dir", provision.DefaultDataDirectory, "the node's data `directory`")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		configPath, err := deployment.WriteBundle(outputDirectory, normalizeName(arguments[0]), *dataDirectory, *adminAddress)
 		if err != nil {
