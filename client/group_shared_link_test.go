@@ -248,3 +248,33 @@ func TestOnlyARequestThatNeedsAnAnswerIsListedAsSuch(t *testing.T) {
 	expectEqual(t, "automatic requests", len(names[true]), 2)
 	expectEqual(t, "other requests", len(names[false]), 1)
 }
+
+func TestDeclineEndsTheRequestForEveryAdmin(t *testing.T) {
+	s := newSimulation(t)
+	first := s.addMember("First")
+	id := s.createGroup(first)
+	online, absent := s.addAdmin(id, first, "Online"), s.addAdmin(id, first, "Absent")
+	link := s.createSharedLink(id, first, 0)
+	absent.isOffline = true
+	requester := s.addRequesters(link, "Requester")[0]
+	testutil.PanicOnError(first.DeclineRequest(s.getOnlyRequest(first).ID))
+	s.runUntilIdle()
+	s.reconnectMember(absent)
+	s.runUntilIdle()
+	for _, admin := range []*member{first, online, absent} {
+		expectEqual(t, "the number of requests", admin.countRequests(), 0)
+		expectEqual(t, "the number of reportable requests", len(testutil.RequireValue(admin.ListDismissedRequests())), 1)
+	}
+	expectEqual(t, "the requester's state", requester.findConversation(id).State, ConversationPending)
+
+	testutil.RequireValue(requester.JoinGroup(link.Code, "", "")) // A repeated request is a new one, and an approval outweighs a decline.
+	s.runRounds(2)
+	s.runUntilIdle()
+	absent.isOffline = true
+	testutil.RequireValue(absent.AcceptRequest(s.getOnlyRequest(absent).ID, ""))
+	testutil.PanicOnError(first.DeclineRequest(s.getOnlyRequest(first).ID))
+	s.runUntilIdle()
+	s.reconnectMember(absent)
+	s.runUntilIdle()
+	expectEqual(t, "the requester's state", requester.findConversation(id).State, ConversationActive)
+}

@@ -50,3 +50,11 @@ func TestSleepOfOneRoundDoesNotDelayAnEarlierBlock(t *testing.T) {
 		{"suspend", a, d, 0}, {kind: "run"}, {"toggleBlock", a, d, 0}, {"suspend", a, d, 6}, {"post", d, a, 0}, {kind: "run"},
 	})
 }
+
+func TestRequestThatIsWrittenAfterAnAdditionStaysOpen(t *testing.T) {
+	const a, b = 0, 1
+	testutil.RequireNoError(t, checkModelSchedule([]modelAction{
+		{"leave", b, a, 0}, {kind: "run", parameter: 4}, {"join", b, a, 1}, {"oneShot", b, a, 0}, {"join", b, a, 0}, {kind: "run", parameter: 2},
+		{"answerRequests", a, b, 1}, {"post", a, b, 3}, {kind: "absence"}, {"oneShot", a, b, 0}, {"remove", a, b, 0},
+	}, false))
+}

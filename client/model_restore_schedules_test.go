@@ -93,3 +93,11 @@ func TestUndatedTextOfRestoredFilesIsCollapsedAfterABlock(t *testing.T) {
 		{"send", b, a, 4}, {"copyProfile", b, a, 1},
 	})
 }
+
+func TestRestoredAdminWelcomesAReturningMember(t *testing.T) {
+	const a, b = 0, 1
+	checkScheduleInBothReadModes(t, []modelAction{
+		{"remove", a, b, 0}, {kind: "run", parameter: 3}, {"join", b, a, 0}, {kind: "settle"}, {"answerRequests", a, b, 1},
+		{kind: "run", parameter: 2}, {"restoreFiles", a, b, 0},
+	})
+}

@@ -98,6 +98,8 @@ type openRequestRecord struct {
 	// OpenRequests holds the unanswered requests through links that this member made with an earlier version.
 	// They are read only after a removal.
 	OpenRequests []*Joining `cbor:",omitempty"`
+	// RequestStoredRound completed this member's newest request. That can be long after Joining.RequestRound, which queued it.
+	RequestStoredRound uint64 `cbor:",omitzero"`
 	// LastVersionRound created the last version of the previous membership, or is 0. EndRound is when this member last closed the group.
 	LastVersionRound, EndRound uint64 `cbor:",omitzero"`
 	// SettingKeySuffix distinguishes this membership from the earlier ones with its author key.

@@ -262,6 +262,10 @@ func (gi *Intents) HandleFinishedEntry(entry *schema.OutboxEntry, state schema.M
 			g.MarkerRound = entry.GetCompletionRound()
 			gi.DB.SaveRecord(conversation)
 		}
+		if g := conversation.Group; entry.Route.Kind == schema.RouteRequest && state == schema.MessageDelivered {
+			g.RequestStoredRound = entry.GetCompletionRound()
+			gi.DB.SaveRecord(conversation)
+		}
 		if entry.Route.Kind == schema.RoutePost {
 			gi.retransmitter.FinishPost(conversation, entry, state)
 		}

@@ -37,6 +37,16 @@ func addOpenRequests(g *schema.Group, joinings []*schema.Joining) {
 	}
 }
 
+// keepOpenRequests precedes the move to a version of round. An addition ends only the requests that were stored before it.
+func (v *Versions) keepOpenRequests(conversation *schema.Conversation, round uint64) {
+	g := conversation.Group
+	isWriting := slices.ContainsFunc(v.outbox.ListEntries(conversation, schema.RouteRequest), (*schema.OutboxEntry).IsAttempted)
+	addOpenRequests(g, slices.DeleteFunc(g.ListJoinings(), func(joining *schema.Joining) bool {
+		return g.State == nil && (joining.HasWelcome() && joining.Round <= round ||
+			!isWriting && max(joining.RequestRound, g.RequestStoredRound)+v.Network.CountRoundsCeil(schema.MaxGroupLag) < round)
+	}))
+}
+
 // ReadOpenRequests follows the closure of the group for a removal. previous is the record before that.
 func (v *Versions) ReadOpenRequests(conversation *schema.Conversation, previous *schema.Group) {
 	g := conversation.Group

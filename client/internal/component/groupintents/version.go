@@ -71,10 +71,7 @@ func (v *Versions) SetGroupState(conversation *schema.Conversation, state *group
 func (v *Versions) MoveToVersion(conversation *schema.Conversation, state *group.State, round uint64) {
 	g := conversation.Group
 	v.authors.RequireProofs(conversation, g.State, state)
-	addOpenRequests(g, slices.DeleteFunc(g.ListJoinings(), func(joining *schema.Joining) bool {
-		return g.State == nil && (joining.HasWelcome() && joining.Round <= round ||
-			joining.RequestRound+v.Network.CountRoundsCeil(schema.MaxGroupLag) < round)
-	}))
+	v.keepOpenRequests(conversation, round)
 	if self, _ := state.FindMember(v.Profile.MemberKey); g.State == nil || g.State.FindRole(self) != group.RoleAdmin {
 		g.AdminRound = round
 	}

@@ -35,7 +35,7 @@ import (
 // side, and request.go the admin's.
 //
 // A member can request again, through any link. Its requests share one author key, so any one approval admits it. An
-// admin who loses its role or leaves sends each waiting requester a GroupRefusal. Declining sends nothing.
+// admin who loses its role or leaves sends each waiting requester a GroupRefusal. Declining sends the requester nothing.
 
 // Joins is the requester's side of joining a group, or of adopting its current version.
 type Joins struct {

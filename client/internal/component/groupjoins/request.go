@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/grouprepair"
 	"hushmarket.example/hush/client/internal/component/links"
 	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/component/requests"
@@ -51,6 +52,7 @@ type Admissions struct {
 	welcomer      *groupannounce.Welcomer
 	forks         *grouprepair.Forks
 	intents       *groupintents.Intents
+	outbox        *outbox.Outbox
 	timeline      *conversations.Timeline
 	outcomes      *groupintents.Outcomes
 }
@@ -135,7 +137,7 @@ func (a *Admissions) ReceiveGroupRequest(link *schema.Link, envelope *schema.Rec
 	a.conversations.SaveConversation(conversation)
 	if a.Profile.IsAdmin(conversation) {
 		a.watchWithdrawals(conversation, link, envelope.CompletionRound)
-		a.applyEarlierWithdrawal(conversation, request.member, request.welcomeRoute)
+		a.applyEarlierWithdrawal(conversation, request.member.MemberKey, record)
 	} else {
 		a.welcomer.ReturnRequests(conversation)
 	}

@@ -24,7 +24,8 @@ func (a *Admissions) ReplayRequest(link *schema.Link, envelope *schema.ReceivedE
 	case author.UnwelcomedKey == request.member.AuthorKey:
 		author.UnwelcomedKey = [32]byte{}
 		a.authors.PutAuthor(conversation.ID, request.member.MemberKey, author)
-		if !a.authors.HasProvenKey(conversation, request.member) { // A member who has posted has a version.
+		// A member who has posted has a version, unless that was in an earlier membership, which had the same author key.
+		if request.LastVersionRound != 0 || !a.authors.HasProvenKey(conversation, request.member) {
 			a.intents.AddIntent(conversation, welcome)
 		}
 	case author.Request == nil || author.Request.Member != request.member && author.Request.RequestRound < welcome.RequestRound:

@@ -35,6 +35,7 @@ func (c *Components) Wire(
 		verifier: verifier, welcomer: &groupannounce.Welcomer, forks: &grouprepair.Forks, intents: &groupintents.Intents,
 		readers: &readers.Table, timeline: &conversations.Timeline, outcomes: &groupintents.Outcomes, links: links,
 		groupOrder: &readpolicy.GroupOrder,
+		outbox:     outbox,
 	}
 	c.Joins = Joins{
 		Environment: env, notices: &conversations.Notices, conversations: &conversations.Table, authors: &conversations.Authors,

@@ -9,7 +9,6 @@ import (
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/database"
-	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 )
 
@@ -17,6 +16,11 @@ import (
 // An admin can accept the request first. So the chat is only hidden, and the member leaves as soon as it has the roster.
 //
 //	withdrawal = 1 || HMAC(welcome key, "group/withdrawal-tag")[:16]
+//
+// An admin who declines a request through a shared link writes a record of the same form, which only the link's admins recognize.
+
+// maxQueuedDeclineCount keeps the declines of a flood from filling the outbox. The other admins then decline the rest themselves.
+const maxQueuedDeclineCount = 64
 
 func CheckPendingGroup(conversation *schema.Conversation) error {
 	if conversation.Group == nil || conversation.State != schema.ConversationPending {
@@ -53,8 +57,13 @@ func (a *Admissions) ReceiveWithdrawal(conversation *schema.Conversation, envelo
 		return string(outbox.EncodeWithdrawal(destination.Key)) == string(envelope.Data)
 	}
 	for _, request := range database.ListValues[requests.RequestRecord](&a.DB, schema.TableRequests.BuildKey(conversation.ID[:])) {
-		if message := a.messages.FindMessage(request.MessageID); message != nil && isNamed(request.WelcomeRoute) {
+		switch message := a.messages.FindMessage(request.MessageID); {
+		case message == nil:
+		case isNamed(request.WelcomeRoute):
 			a.endWithdrawnRequest(conversation, message.Author, envelope.CompletionRound)
+		case request.WelcomeRoute.IsSharedAnswer && string(encodeDecline(*request)) == string(envelope.Data):
+			a.requests.TakeRequest(conversation.ID, message.Author)
+			a.conversations.SaveConversation(conversation)
 		}
 	}
 	g := conversation.Group
@@ -73,11 +82,26 @@ func (a *Admissions) ReceiveWithdrawal(conversation *schema.Conversation, envelo
 	return false // A restored profile must read it again.
 }
 
-// applyEarlierWithdrawal follows the storing of the request of member, whose answer goes to destination.
-func (a *Admissions) applyEarlierWithdrawal(conversation *schema.Conversation, member group.Member, destination schema.Route) {
+// applyEarlierWithdrawal follows the storing of request, which is from the member with memberKey.
+func (a *Admissions) applyEarlierWithdrawal(conversation *schema.Conversation, memberKey [32]byte, request requests.RequestRecord) {
 	if round := database.FindTransient[uint64](&a.DB,
-		buildWithdrawalKey(conversation, outbox.EncodeWithdrawal(destination.Key))); round != nil {
-		a.endWithdrawnRequest(conversation, member.MemberKey, *round)
+		buildWithdrawalKey(conversation, outbox.EncodeWithdrawal(request.WelcomeRoute.Key))); round != nil {
+		a.endWithdrawnRequest(conversation, memberKey, *round)
+	} else if request.WelcomeRoute.IsSharedAnswer && a.DB.HasKey(buildWithdrawalKey(conversation, encodeDecline(request))) {
+		a.requests.TakeRequest(conversation.ID, memberKey)
+	}
+}
+
+func encodeDecline(request requests.RequestRecord) []byte {
+	return outbox.EncodeDecline(request.ApprovalSecret, request.WelcomeRoute.Key)
+}
+
+// ShareDecline tells the other admins of a shared link that this one has declined request. It does not cancel their approval.
+func (a *Admissions) ShareDecline(conversation *schema.Conversation, request requests.RequestRecord) {
+	if request.WelcomeRoute.IsSharedAnswer && a.Profile.HasOtherAdmin(conversation) && a.outbox.CheckSpace() == nil &&
+		len(a.outbox.ListEntries(conversation, schema.RouteWelcome)) < maxQueuedDeclineCount {
+		destination := schema.Route{Kind: schema.RouteWelcome, Key: outbox.DeriveWithdrawalKey(request.ApprovalKey), IsBroadcast: true}
+		a.outbox.EnqueueEnvelope(conversation, destination, encodeDecline(request), nil)
 	}
 }
 

@@ -117,6 +117,7 @@ func (ri *Inbox) DeclineRequest(requestID string) error {
 			ri.Account.RaiseMark(text.ConversationID.BuildRegisterKey(account.KindDeclinedMark), text.GetMark())
 		}
 	}
+	ri.admissions.ShareDecline(ri.conversations.ByID[message.ConversationID], request)
 	ri.CloseRequest(message)
 	return nil
 }

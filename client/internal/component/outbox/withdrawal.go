@@ -6,11 +6,13 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/onion"
 )
 
 const (
 	labelWithdrawalChannel = "hush/v1/link/withdrawal-channel\x00"
 	LabelWithdrawalTag     = "hush/v1/group/withdrawal-tag\x00"
+	labelDecline           = "hush/v1/link/decline\x00"
 	withdrawalFormat       = 1
 	withdrawalSize         = 1 + 16
 )
@@ -22,6 +24,11 @@ func DeriveWithdrawalKey(approvalKey channel.Key) channel.Key {
 func EncodeWithdrawal(welcomeKey channel.Key) []byte {
 	tag := symmetric.ComputeMAC(welcomeKey[:], []byte(LabelWithdrawalTag))
 	return append([]byte{withdrawalFormat}, tag[:withdrawalSize-1]...)
+}
+
+// EncodeDecline returns what the admins of a shared link, who have its approvalSecret, can tell from a withdrawal.
+func EncodeDecline(approvalSecret onion.GuardSecret, welcomeKey channel.Key) []byte {
+	return EncodeWithdrawal(symmetric.ComputeMAC(approvalSecret[:], []byte(labelDecline), welcomeKey[:]))
 }
 
 func IsWithdrawal(envelope []byte) bool {
