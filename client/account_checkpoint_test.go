@@ -29,6 +29,23 @@ func TestShortRunsAfterAbsencesLogACheckpoint(t *testing.T) {
 	s.expectTexts(bob, id, s.exchangeTexts(id, "post ", 1, alice)...)
 }
 
+func TestCheckpointRestoresAnotherAdminsNameForTheGroup(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	backup := bob.takeBackup()
+	id := s.createGroup(alice, bob)
+	s.runDays(22)
+	testutil.PanicOnError(alice.RenameGroup(id, "Building 4"))
+	s.runUntilIdle()
+	s.runDays(44)
+	bob = s.replaceProfile(bob, backup)
+	restored := bob.findConversation(id)
+	expectEqual(t, "the group's name", restored.DisplayName, "Building 4")
+	s.expectVerifiedReport(bob, restored.DisplayNameID, alice.GetProfile().Member, "Building 4")
+	testutil.PanicOnError(alice.RenameGroup(id, "Building 5"))
+	s.runUntilIdle()
+	expectEqual(t, "the group's next name", bob.findConversation(id).DisplayName, "Building 5")
+}
+
 func TestDeletedGroupLeavesNoNotice(t *testing.T) {
 	s, alice, bob, _ := newContactPair(t)
 	id := s.createGroup(alice, bob)

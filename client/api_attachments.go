@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/media"
 )
 
 // SendFile queues a file for an accepted contact or a group. caption and replyToID may be empty. The message and the file
@@ -23,7 +24,8 @@ func (c *Client) SendFile(conversationID string, file PreparedFile, caption, rep
 }
 
 // ForwardFile sends the downloaded file of a message to another conversation, as this member's own. It uploads the file again,
-// under a new key.
+// under a new key. A photo keeps the preview that its sender chose, and this member becomes reportable for that too. So unless the
+// member has seen the preview, pass the result of [Client.ReadFile] through package photo and [Client.SendFile] instead.
 func (c *Client) ForwardFile(messageID, conversationID, caption string) (Message, error) {
 	return c.evaluateMessage(func() (*schema.Message, error) {
 		message, _, err := c.getAttachment(messageID)
@@ -39,7 +41,11 @@ func (c *Client) ForwardFile(messageID, conversationID, caption string) (Message
 				return nil, fmt.Errorf("%w: the file is not downloaded", ErrNotAllowed)
 			}
 		}
-		return c.sendAttachment(conversationID, message.Content.Attachment, plaintexts, caption, "")
+		attachment := message.Content.Attachment
+		if attachment.Name != "" { // This member is reportable for the name, and has seen only this form of it.
+			attachment.Name = media.SanitizeName(attachment.Name, attachment.File.Type)
+		}
+		return c.sendAttachment(conversationID, attachment, plaintexts, caption, "")
 	})
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"slices"
 	"strings"
 	"testing"
@@ -445,4 +446,36 @@ func TestReportHoldsNoLocator(t *testing.T) {
 	}
 	outcome := s.chain.NewVerifier().VerifyReport(testutil.RequireValue(franking.ParseReport(evidence)), s.chain.EnvelopeKey)
 	expectEqual(t, "the match of the reported digest", outcome.Content.Attachment.File.Matches(generatePhoto(1).Data), true)
+}
+
+func TestFileThatExpiresBeforeItsMessageIsUploadedAgain(t *testing.T) {
+	s, alice, bob, id := newFilePair(t)
+	photo := generatePhoto(1)
+	bob.isOffline = true
+	sent := alice.sendFile(id, photo, base64.StdEncoding.EncodeToString(generateBytes(1, 1500)))
+	entry := alice.outbox.Entries[len(alice.outbox.Entries)-1]
+	s.runUntil(func() bool { return entry.Fragments[0].IsStored })
+	s.skipDaysWithExpiry(20)
+	expectEqual(t, "the message's state", alice.getState(sent), MessageDelivered)
+	s.skipDaysWithExpiry(13)
+	s.runRounds(10)
+	s.reconnectMember(bob)
+	s.expectFile(bob, sent, photo)
+	slotCount := s.chunkStore.slotCounts[alice]
+	s.skipDaysWithExpiry(33)
+	s.runRounds(10)
+	expectEqual(t, "the number of upload slots after the message's expiry", s.chunkStore.slotCounts[alice], slotCount)
+}
+
+func TestForwardedFileHoldsOnlyWhatWasShown(t *testing.T) {
+	s, alice, bob, id := newFilePair(t)
+	sent := alice.sendUncheckedFile(id, franking.MediaOther, []byte("lease"), func(message *schema.Message) {
+		message.Content.Attachment.Name = "a threat/lease.pdf"
+	})
+	s.runUntilIdle()
+	testutil.PanicOnError(bob.RequestFile(sent.ID))
+	s.runUntilState(bob, sent, AttachmentComplete)
+	forwarded := testutil.RequireValue(bob.ForwardFile(sent.ID, id, ""))
+	s.runUntilIdle()
+	expectEqual(t, "the reported name", testutil.RequireValue(alice.PreviewReport(forwarded.ID)).FileName, "lease.pdf")
 }

@@ -65,7 +65,8 @@ func (w *modelWorld) stepClock(m *member, parameter int) {
 }
 
 // expandCollapsedTexts expands the texts that restored files wrote under a wrong clock, and could not seal again because
-// another copy may have sent them. The oracle then judges them as shown. Any other collapsed text counts as lost.
+// another copy may have sent them. The oracle then judges them as shown. Without a block of its author, or for any other cause, a
+// collapsed text counts as lost.
 func (w *modelWorld) expandCollapsedTexts() {
 	for _, message := range w.oracle.messages {
 		if !w.hasSteppedClock[message.author] || !w.oracle.hasRestored[message.author] {
@@ -74,7 +75,8 @@ func (w *modelWorld) expandCollapsedTexts() {
 		for _, m := range w.members {
 			events, _ := m.ListHistoryEvents(message.conversationID, Page{}) // The profile may lack the conversation.
 			for _, event := range events {
-				if event.Kind == HistoryCollapsed && testutil.RequireValue(m.GetMessage(event.MessageID)).Text == message.text {
+				if event.Kind == HistoryCollapsed && w.oracle.modifications.hasEverBlocked[modelPair{m, message.author}] &&
+					testutil.RequireValue(m.GetMessage(event.MessageID)).Text == message.text {
 					w.recordCall(getError(m.ExpandMessage(event.MessageID)), "%v expands %s", getModelName(m), message.label)
 					w.oracle.observeMembers()
 				}

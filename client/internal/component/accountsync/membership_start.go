@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 )
@@ -19,12 +20,20 @@ type membershipStart struct {
 	// Joining is the newest request of a pending member, and EarlierJoinings holds the others. Any may have been accepted.
 	Joining         *schema.Joining   `cbor:",omitempty"`
 	EarlierJoinings []*schema.Joining `cbor:",omitempty"`
-	// Snapshot and DisplayName are those of an active member in Round. Another member's name for the group is
-	// omitted, because it could not be reported.
-	Snapshot    []byte `cbor:",omitempty"`
-	DisplayName string `cbor:",omitzero"`
+	// Snapshot and DisplayName are those of an active member in Round. Name replaces DisplayName if another member chose that.
+	Snapshot    []byte      `cbor:",omitempty"`
+	DisplayName string      `cbor:",omitzero"`
+	Name        *loggedName `cbor:",omitempty"`
 	// IsProven tells, for each entry of the snapshot's roster, whether that member has proved its keys.
 	IsProven []bool `cbor:",omitempty"`
+}
+
+// loggedName is another admin's name for the group, with the evidence without which it could not be shown (I1).
+type loggedName struct {
+	Message  schema.Message
+	Evidence []byte
+	// Round is schema.Group.NameRound.
+	Round uint64
 }
 
 // findFirstMembershipRound returns the round of the first request, or round if there is none.
@@ -43,6 +52,8 @@ func (a *Applier) exportMembership(conversation *schema.Conversation, round uint
 		start.Snapshot = g.State.EncodeSnapshot()
 		if conversation.DisplayNameID.IsZero() {
 			start.DisplayName = conversation.DisplayName
+		} else if name := a.messages.FindMessage(conversation.DisplayNameID); name != nil {
+			start.Name = &loggedName{*name, a.messages.LoadEvidence(name), g.NameRound}
 		}
 		for _, member := range g.State.Roster {
 			start.IsProven = append(start.IsProven, !a.authors.LoadAuthor(conversation.ID, member.MemberKey).NeedsProof)
@@ -88,6 +99,10 @@ func (a *Applier) importMembership(groupID schema.ID, start membershipStart) {
 		conversation.State, g.State = schema.ConversationActive, state
 		a.readers.AddConversation(conversation)
 		a.versions.SetGroupState(conversation, state, start.Round)
+		if name := start.Name; name != nil {
+			name.Message.Evidence = name.Evidence
+			a.messages.InsertGroupName(conversation, &name.Message, messages.GroupNameOrder{Round: name.Round, IsRepeated: true})
+		}
 		for index, isProven := range start.IsProven[:min(len(start.IsProven), len(state.Roster))] {
 			if isProven && state.Roster[index].MemberKey != a.Profile.MemberKey {
 				a.authors.MarkAuthenticated(conversation, state.Roster[index])

@@ -78,6 +78,14 @@ func (t *Table) HasExpiredChunks(upload *schema.Upload) bool {
 	return firstRound != 0 && firstRound+t.Network.CountRounds(directory.ChunkLifetime) < t.Clock.GetCurrentRound()
 }
 
+// ListExpiredUploads returns the complete uploads whose chunks have expired, and whose messages may not have.
+func (t *Table) ListExpiredUploads() []*schema.File {
+	return slices.DeleteFunc(database.ListValues[schema.File](&t.DB, schema.TableIdleFiles.BuildKey()), func(file *schema.File) bool {
+		return file.Upload == nil || !file.Upload.IsComplete() || !t.HasExpiredChunks(file.Upload) ||
+			t.Clock.IsExpired(file.Upload.Progress.FirstRound+t.Network.CountRounds(directory.ChunkLifetime))
+	})
+}
+
 // ListLostUploads returns the files with an unexpired chunk that was stored in rounds.
 func (t *Table) ListLostUploads(rounds schema.RoundRange) []*schema.File {
 	files := database.ListValues[schema.File](&t.DB, schema.TableIdleFiles.BuildKey())

@@ -33,7 +33,9 @@ func (gi *Intents) PinPost(post *schema.Message) error {
 	switch {
 	case err != nil:
 		return err
-	case gi.pins.FindPost(conversation, edit.Pin) == nil || post.State != schema.MessageDelivered || gi.pins.IsDeleted(conversation, edit.Pin):
+	case gi.pins.IsDeleted(conversation, edit.Pin):
+		return fmt.Errorf("%w: a deleted post cannot be pinned", schema.ErrNotAllowed)
+	case gi.pins.FindPost(conversation, edit.Pin) == nil || post.State != schema.MessageDelivered:
 		return fmt.Errorf("%w: only a delivered post can be pinned", schema.ErrNotAllowed)
 	case post.TimerSeconds != 0:
 		return fmt.Errorf("%w: a disappearing post cannot be pinned", schema.ErrNotAllowed)

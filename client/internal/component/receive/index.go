@@ -188,6 +188,7 @@ func (f *IndexFollower) SweepTransients() {
 		round-min(round, f.Network.CountRounds(directory.ReportWindow)))
 	f.contacts.SweepDismissed()
 	f.consumer.messages.ReviewActions(round, f.inbox.EraseText)
+	f.consumer.messages.RepeatExpiredUploads()
 	f.Account.EvictExpiredRegisters()
 	f.Clock.SweepRound = round
 	f.Clock.SaveProgress()
