@@ -101,3 +101,23 @@ func FuzzPayload(f *testing.F) {
 		}
 	})
 }
+
+func FuzzSharedLink(f *testing.F) {
+	const sharedLinkVersion = 2
+	s := newSimulation(f)
+	owner, m := s.addMember("Owner"), s.addMember("Member")
+	code := s.createSharedLink(s.createGroup(owner), owner, 0).Code
+	f.Add(testutil.RequireValue(textcode.Decode(textcode.GroupLink, sharedLinkVersion, code)))
+	f.Add(make([]byte, 4))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		payload = slices.Clone(payload)
+		copy(payload, s.network.ID[:4])
+		if conversation, err := m.JoinGroup(textcode.Encode(textcode.GroupLink, sharedLinkVersion, payload), "", ""); err == nil {
+			testutil.PanicOnError(m.DeleteConversation(conversation.ID))
+		} else {
+			expectError(t, err, ErrInvalidArgument)
+		}
+		expectEqual(t, "remaining state", len(m.outbox.Entries)+len(m.env.DB.ListKeys(schema.TableConversations.BuildKey())), 0)
+		m.events = nil
+	})
+}

@@ -13,8 +13,10 @@ import (
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/rendition"
 	"hushmarket.example/hush/internal/protocol/textcode"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -70,6 +72,30 @@ func (c *groupFuzzCase) sendRequest(header schema.LinkHeader, destination schema
 		Key: changeKey, Period: channel.FindPeriod(c.network, c.round, true), Guard: c.sender.getGroup(c.groupID).FindGuard(changeKey),
 	}
 	expectEqual(c.t, "record count of the channel of changes", len(c.mailboxes[changes.DeriveAddress()]), 0)
+}
+
+// sendContent gives payload a sequence number and its author's proof.
+func (c *groupFuzzCase) sendContent(destination schema.Route, payload *hushpb.Payload) {
+	conversation := c.sender.conversations.Table.ByID[schema.ParseID(c.groupID)]
+	payload.Sequence, payload.AuthorProof = conversation.Sequence+1, authentication.ProveAuthor(&c.sender.env.Profile, conversation)
+	c.sendEnvelope(destination, c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload))), payload)
+}
+
+func (c *groupFuzzCase) sendAction(destination schema.Route, content franking.Content) {
+	target := c.sender.messages.FindMessage(schema.ParseID(c.sendDelivered(c.sender, c.groupID, "target").ID))
+	c.sendContent(destination, (&schema.Message{Content: content, Target: target.GetReference()}).BuildPayload())
+}
+
+// sendAttachment posts a voice note, which the victim requests at once. pinID is nil unless that is a pin's copy.
+func (c *groupFuzzCase) sendAttachment(pinID *hushpb.Payload_PinId) {
+	c.enableChunkStore()
+	attachment := franking.Attachment{File: franking.DescribeRendition(franking.MediaOggAudio, []byte("OggS\x00"))}
+	payload := (&schema.Message{Content: franking.Content{Kind: franking.KindText, Attachment: attachment}}).BuildPayload()
+	if payload.Locators = make([]byte, rendition.LocatorSize); pinID != nil {
+		payload.Control = pinID
+	}
+	c.sendContent(schema.Route{Kind: schema.RoutePost}, payload)
+	c.runRounds(8)
 }
 
 func (c *groupFuzzCase) createOtherGroup() string {
@@ -140,6 +166,18 @@ var groupFuzzPaths = []func(*groupFuzzCase){
 		copied := hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})
 		c.sendEnvelope(schema.Route{Kind: schema.RoutePost}, c.sender.signPost(c.groupID, c.sender, copied), payload)
 	},
+	func(c *groupFuzzCase) {
+		c.sendAction(schema.Route{Kind: schema.RoutePost}, franking.Content{Kind: franking.KindEdit, Text: "edit"})
+	},
+	func(c *groupFuzzCase) {
+		route := schema.Route{Kind: schema.RouteResponse, Key: schema.DeriveResponseKey(c.sender.getGroup(c.groupID).State.Key)}
+		c.sendAction(route, franking.Content{Kind: franking.KindReaction, Text: "👍"})
+	},
+	func(c *groupFuzzCase) { c.sendAttachment(nil) },
+	func(c *groupFuzzCase) {
+		id := schema.ParseID(c.pinNewPost(c.groupID, c.sender, c.sender, "pinned").ID)
+		c.sendAttachment(&hushpb.Payload_PinId{PinId: id[:]})
+	},
 }
 
 func listGroupFuzzSeeds() [][]byte {
@@ -160,6 +198,7 @@ func listGroupFuzzSeeds() [][]byte {
 		}),
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{}}}),
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_ContactOffer{ContactOffer: []byte{1}}}),
+		hushpb.Marshal(&hushpb.Payload{Locators: []byte{1}, Option: 13, PinRound: math.MaxUint64, PinEditRound: math.MaxUint64}),
 		hushpb.Marshal(&hushpb.GroupSnapshot{Key: zeros, Version: math.MaxUint64}),
 	}
 }

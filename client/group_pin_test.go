@@ -2,6 +2,8 @@ package client
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -181,4 +183,65 @@ func TestPinsSurviveALossAndARival(t *testing.T) {
 	s.runOnly(s.members...)
 	s.runFor(time.Minute)
 	s.expectPins(id, "lost|notice", s.members...)
+}
+
+func TestCopyOfAPinHasTheTimesOfItsPost(t *testing.T) {
+	s := newSimulation(t)
+	admin, author, newcomer := s.addMember("Admin"), s.addMember("Author"), s.addMember("Newcomer")
+	id := s.createGroup(admin, author)
+	testutil.PanicOnError(admin.SetGroupDescription(id, "Building 4"))
+	post := s.pinNewPost(id, admin, author, "tomorrow at six")
+	s.runDays(11)
+	s.joinGroup(id, admin, newcomer)
+	expected, actual := testutil.RequireValue(admin.GetGroupPins(id)), testutil.RequireValue(newcomer.GetGroupPins(id))
+	expectEqual(t, "the description's time", actual.Description.Message.Time, expected.Description.Message.Time)
+	expectEqual(t, "the post's time", actual.Posts[0].Message.Time, admin.getMessage(post).Time)
+	expectEqual(t, "EditID", actual.Posts[0].Message.EditID, "")
+	expectEqual(t, "has the whole reporting window", s.hasWholeReportingTime(newcomer, *actual.Posts[0].Message), true)
+
+	author.editText(post, "tomorrow at seven")
+	s.runRounds(4)
+	s.runUntilIdle()
+	edited := testutil.RequireValue(newcomer.GetGroupPins(id)).Posts[0].Message
+	expectEqual(t, "the edit's time", edited.EditedAt.Sub(admin.getMessage(post).EditedAt).Abs() < 5*time.Second, true)
+	s.expectVerifiedReport(newcomer, edited.EditID, author.GetProfile().Member, "tomorrow at seven")
+}
+
+func TestNewMemberGetsAndReportsThePhotoOfAPin(t *testing.T) {
+	s, admin, author, _ := newFilePair(t)
+	id, photo := s.createGroup(admin, author), generatePhoto(1)
+	post := author.sendFile(id, photo, "")
+	s.expectFile(admin, post, photo)
+	testutil.PanicOnError(admin.PinMessage(post.ID))
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+	getPinned := func(m *member) Message { return *testutil.RequireValue(m.GetGroupPins(id)).Posts[0].Message }
+	newcomer := s.addMember("Newcomer")
+	s.joinGroup(id, admin, newcomer)
+	s.expectFile(newcomer, getPinned(newcomer), photo)
+	s.expectTexts(newcomer, id)
+	expectEqual(t, "a copy has an event of a message", slices.ContainsFunc(newcomer.events, func(event Event) bool {
+		return event.Message != nil
+	}), false)
+
+	// After the chunks' expiry, a further copy leaves each member its file, and causes no transfer.
+	readCounts, slotCount, late := maps.Clone(s.chunkStore.readCounts), s.chunkStore.slotCounts[author], s.addMember("Late")
+	s.runDays(33)
+	s.joinGroup(id, admin, late)
+	s.runUntilState(late, getPinned(late), AttachmentUnavailable)
+	for _, m := range []*member{admin, newcomer} {
+		s.expectFile(m, getPinned(m), photo)
+		expectEqual(t, "the number of reads", s.chunkStore.readCounts[m], readCounts[m])
+		expectEqual(t, "the number of stored keys", m.countFileKeys(), 3)
+	}
+	expectEqual(t, "the number of upload slots", s.chunkStore.slotCounts[author], slotCount)
+
+	copied := getPinned(newcomer)
+	testutil.RequireValue(newcomer.SubmitReport(copied.ID, CategoryThreat))
+	s.verifyReport(newcomer, copied)
+	s.sendCoverUpload(newcomer)
+	s.expectCopy(photo.Preview, photo.Data)
+	admin.deleteForEveryone(post)
+	s.runUntilIdle()
+	s.runDays(44)
+	expectEqual(t, "the number of stored keys", admin.countFileKeys()+late.countFileKeys(), 0)
 }

@@ -64,6 +64,9 @@ func (p *presenter) presentVersion(stored *schema.Message, cache history.Cache) 
 	if stored.Content.Kind == franking.KindPoll {
 		presentPoll(&message, stored.Annotations)
 	}
+	if stored.EditedMs != 0 {
+		message.EditID, message.EditedAt = message.ID, time.UnixMilli(stored.EditedMs)
+	}
 	if stored.IsAction() {
 		message.TargetID = schema.ID(stored.Target.ID).String()
 	}

@@ -48,7 +48,8 @@ type Pin struct {
 	IsInHistory bool `json:"is_in_history,omitempty"`
 	// IsUnshared means that new members do not get the text, because its author has left.
 	IsUnshared bool `json:"is_unshared,omitempty"`
-	// Message is set in PinShown. It is the post, or its author's newest copy of the text. Report it as Message.ID.
+	// Message is set in PinShown. It is the post, or its author's newest copy of it, which has the post's times and attachment.
+	// Report it, and read its file, as Message.ID.
 	Message *Message `json:"message,omitempty"`
 }
 

@@ -140,3 +140,20 @@ func TestWebAppLinksNoImageDecoder(t *testing.T) {
 		t.Fatalf("the dependencies are %q, expected the client and no image/jpeg", packages)
 	}
 }
+
+func FuzzPrepare(f *testing.F) {
+	f.Add(addExif(encodeJPEG(generateNoise(9, 5)), 6))
+	f.Add(encodePNG(generateNoise(3, 4)))
+	f.Add([]byte("RIFF\x1a\x00\x00\x00WEBPVP8L\x0d\x00\x00\x00\x2f\x00\x00\x00\x10\x07\x10\x11\x11\x88\x88\xfe\x07\x00"))
+	f.Add([]byte("\x00\x00\x00\x18ftypheic"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if config, _, err := image.DecodeConfig(bytes.NewReader(encoded)); err == nil && config.Width*config.Height > 1<<14 {
+			t.Skip("a large image takes seconds")
+		}
+		if file, err := photo.Prepare(encoded); err == nil {
+			for _, rendition := range [][]byte{file.Data, file.Preview} {
+				testutil.RequireNoError(t, media.CheckRendition(franking.MediaJPEG, rendition))
+			}
+		}
+	})
+}

@@ -18,7 +18,7 @@ func NewContentPayload(content franking.Content) *hushpb.Payload {
 // IsTextPayload reports whether payload is a text or an action. Both are delivered by the same rules.
 func IsTextPayload(payload *hushpb.Payload) bool {
 	content, err := franking.ParseContent(payload.GetContent())
-	return err == nil && (content.Kind.IsMessage() || content.Kind.IsAction())
+	return err == nil && payload.GetPinId() == nil && (content.Kind.IsMessage() || content.Kind.IsAction())
 }
 
 // FindPayloadName returns the display name that payload carries, or "".

@@ -59,6 +59,8 @@ type Message struct {
 	// Target and Option are those of an action's update. The Target of a pin's copy is that pin.
 	Target update.Reference `cbor:",omitzero"`
 	Option uint8            `cbor:",omitzero"`
+	// EditedMs is set on a pin's copy whose post has been edited. The TimeMs of a copy is that of its post.
+	EditedMs int64 `cbor:",omitzero"`
 	// Annotations caches the effect of the actions on a text. UnsentActionID is that of client.Message.UnsentAction.
 	Annotations    projection.Annotations `cbor:",omitzero"`
 	UnsentActionID ID                     `cbor:",omitzero"`
@@ -138,3 +140,6 @@ func (m *Message) BuildLogKey() update.Update {
 func (m *Message) GetMark() account.Mark {
 	return account.Mark{Sequence: m.Sequence, Round: m.Round}
 }
+
+// IsPinCopy reports whether m repeats a pinned post.
+func (m *Message) IsPinCopy() bool { return m.Content.Kind == franking.KindPinnedText }

@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/franking/frankingtest"
 	"hushmarket.example/hush/internal/crypto/sealbox"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/moderation/moderationtest"
 	"hushmarket.example/hush/internal/testutil"
@@ -71,6 +72,21 @@ func FuzzOpenRequest(f *testing.F) {
 		opened := OpenRequest(network, findKeys, testutil.RequireValue(sealbox.Seal(recipient, [32]byte{1}, context, signed)))
 		if opened != nil && opened.Text != "" && CheckText(opened.Text) != nil {
 			t.Errorf("the text %q was accepted", opened.Text)
+		}
+	})
+}
+
+func FuzzOpenReply(f *testing.F) {
+	f.Add(padMessage(new(hushpb.AppealStatus)))
+	f.Add([]byte{0xff, 0xff})
+	f.Fuzz(func(t *testing.T, padded []byte) {
+		key, sealed := ReplyKey{1}, append(make([]byte, symmetric.Overhead), padded...)
+		symmetric.Seal(key, []byte(labelReply), sealed)
+		if status, err := key.OpenReply(sealed); (status == nil) == (err == nil) {
+			t.Errorf("the status is %v, and the error is %v", status, err)
+		}
+		if _, err := key.OpenReply(padded); err == nil {
+			t.Error("an unsealed reply was accepted")
 		}
 	})
 }

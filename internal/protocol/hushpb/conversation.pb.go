@@ -119,6 +119,9 @@ type Payload struct {
 	PairwiseMacs [][]byte `protobuf:"bytes,15,rep,name=pairwise_macs,json=pairwiseMacs,proto3" json:"pairwise_macs,omitempty"`
 	// In the answer to a request through a shared link: the member key of the admin who answers. A snapshot_key is then masked.
 	AnsweringKey []byte `protobuf:"bytes,91,opt,name=answering_key,json=answeringKey,proto3" json:"answering_key,omitempty"`
+	// With pin_id: the rounds of the post or the description and of its last edit, by its author's word. 0 is none.
+	PinRound     uint64 `protobuf:"varint,93,opt,name=pin_round,json=pinRound,proto3" json:"pin_round,omitempty"`
+	PinEditRound uint64 `protobuf:"varint,94,opt,name=pin_edit_round,json=pinEditRound,proto3" json:"pin_edit_round,omitempty"`
 	// Types that are valid to be assigned to Control:
 	//
 	//	*Payload_ContactRequest
@@ -297,6 +300,20 @@ func (x *Payload) GetAnsweringKey() []byte {
 		return x.AnsweringKey
 	}
 	return nil
+}
+
+func (x *Payload) GetPinRound() uint64 {
+	if x != nil {
+		return x.PinRound
+	}
+	return 0
+}
+
+func (x *Payload) GetPinEditRound() uint64 {
+	if x != nil {
+		return x.PinEditRound
+	}
+	return 0
 }
 
 func (x *Payload) GetControl() isPayload_Control {
@@ -537,7 +554,7 @@ type Payload_MissedPosts struct {
 }
 
 type Payload_PinId struct {
-	// The content is the text of the author's description or pinned post with this ID.
+	// The content is the text of the author's description or pinned post with this ID. That of a post may have an attachment.
 	PinId []byte `protobuf:"bytes,90,opt,name=pin_id,json=pinId,proto3,oneof"`
 }
 
@@ -1551,8 +1568,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xf9\n" +
-	"\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xbc\v\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12)\n" +
 	"\x10deflated_content\x18< \x01(\fR\x0fdeflatedContent\x12\x1a\n" +
@@ -1574,7 +1590,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x06option\x18R \x01(\rR\x06option\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12#\n" +
-	"\ranswering_key\x18[ \x01(\fR\fansweringKey\x12B\n" +
+	"\ranswering_key\x18[ \x01(\fR\fansweringKey\x12\x1b\n" +
+	"\tpin_round\x18] \x01(\x04R\bpinRound\x12$\n" +
+	"\x0epin_edit_round\x18^ \x01(\x04R\fpinEditRound\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
 	"\rtimer_seconds\x18\x06 \x01(\rH\x00R\ftimerSeconds\x12<\n" +
 	"\rgroup_request\x18\a \x01(\v2\x15.hush.v1.GroupRequestH\x00R\fgroupRequest\x12<\n" +

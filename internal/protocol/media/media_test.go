@@ -134,3 +134,17 @@ func FuzzSanitizeName(f *testing.F) {
 		}
 	})
 }
+
+func FuzzDetectAudioType(f *testing.F) {
+	for _, signature := range []string{"OggS\x00", "\x1a\x45\xdf\xa3", "\x00\x00\x00\x18ftypM4A ", "<svg"} {
+		f.Add([]byte(signature))
+	}
+	f.Fuzz(func(t *testing.T, plaintext []byte) {
+		detected := media.DetectAudioType(plaintext)
+		for _, claimed := range []franking.MediaType{franking.MediaOggAudio, franking.MediaWebMAudio, franking.MediaMP4Audio} {
+			if err := media.CheckRendition(claimed, plaintext); (err == nil) != (claimed == detected) {
+				t.Errorf("a file of type %s has the error %v as %s", detected, err, claimed)
+			}
+		}
+	})
+}

@@ -53,6 +53,9 @@ func (t *Table) AttachFile(conversation *schema.Conversation, message *schema.Me
 		return
 	}
 	file := t.FindFile(message.FileID)
+	if file != nil && file.MessageID == message.Target.ID && message.IsPinCopy() { // The file stays that of the pinned post.
+		return
+	}
 	if file == nil {
 		file = &schema.File{ID: schema.GenerateID()}
 		for index, described := range schema.ListRenditions(message.Content.Attachment) {

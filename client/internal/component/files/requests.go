@@ -23,7 +23,7 @@ func (t *Table) CheckCanDownload(conversation *schema.Conversation, message *sch
 		return fmt.Errorf("%w: the file's sender is not an accepted contact", schema.ErrNotAllowed)
 	case t.Profile.IsBlocked(message.Author):
 		return fmt.Errorf("%w: the file's sender is blocked", schema.ErrNotAllowed)
-	case !message.IsInHistory() || message.IsDeleted():
+	case !message.IsInHistory() && !message.IsPinCopy() || message.IsDeleted():
 		return fmt.Errorf("%w: the file's message is collapsed or deleted", schema.ErrNotAllowed)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/component/composer"
 	"hushmarket.example/hush/client/internal/component/conversations"
@@ -18,7 +19,6 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/protocol/media"
 )
 
 // A version names its pins, and each pin's author posts a copy of the text: after the pinning, an edit, an addition or a loss.
@@ -35,7 +35,7 @@ type pinRecord struct {
 	// Description is the text of this member's description, which took effect at DescriptionMs.
 	Description   string `cbor:",omitzero"`
 	DescriptionMs int64  `cbor:",omitzero"`
-	// SentDigest is the SHA-256 of the text of this member's newest copy. It is zero if some member may lack that.
+	// SentDigest is the SHA-256 of the content of this member's newest copy. It is zero if some member may lack that.
 	SentDigest [sha256.Size]byte `cbor:",omitzero"`
 	// IsErased means that this member has deleted the post. It outlasts the register of that deletion.
 	IsErased bool `cbor:",omitzero"`
@@ -65,16 +65,29 @@ func (p *Pins) loadRecord(conversation *schema.Conversation, pin group.Pin) (rec
 func FindCopiedPin(author [32]byte, payload *hushpb.Payload) (_ group.Pin, isCopy bool) {
 	content, err := franking.ParseContent(payload.GetContent())
 	id, isDescription := payload.GetPinId(), content.Kind == franking.KindGroupDescription
-	if err != nil || len(id) != len(schema.ID{}) || !isDescription && content.Kind != franking.KindPinnedText {
+	if err != nil || len(id) != len(schema.ID{}) ||
+		!isDescription && content.Kind != franking.KindPinnedText && content.Attachment.IsZero() {
 		return group.Pin{}, false
 	}
 	return group.Pin{Author: author, ID: schema.ID(id), IsDescription: isDescription}, true
 }
 
+// ParseCopy makes copied, the verified content of payload, a row outside the history, with the times of its post.
+func (p *Pins) ParseCopy(copied *schema.Message, pin group.Pin, payload *hushpb.Payload) {
+	if !pin.IsDescription { // Content with an attachment is franked as a text.
+		copied.Content.Kind = franking.KindPinnedText
+	}
+	copied.Target, copied.TimerSeconds, copied.ReplyTo = update.Reference{Author: pin.Author, ID: pin.ID}, 0, schema.ID{}
+	copied.TimeMs = p.Network.CloseTime(min(cmp.Or(payload.PinRound, copied.Round), copied.Round)).UnixMilli()
+	if payload.PinEditRound != 0 {
+		copied.EditedMs = p.Network.CloseTime(min(payload.PinEditRound, copied.Round)).UnixMilli()
+	}
+}
+
 // StoreDescription keeps the text of this member's description, for its copies.
-func (p *Pins) StoreDescription(conversation *schema.Conversation, pin group.Pin, text string) {
+func (p *Pins) StoreDescription(conversation *schema.Conversation, pin group.Pin, text string, timeMs int64) {
 	if record := p.loadRecord(conversation, pin); record.Description == "" {
-		record.Description, record.DescriptionMs = text, p.Clock.GetNetworkTime().UnixMilli()
+		record.Description, record.DescriptionMs = text, timeMs
 		p.DB.PutValue(buildPinKey(conversation, pin), record)
 		p.conversations.EmitConversation(conversation)
 	}
@@ -115,27 +128,30 @@ func (p *Pins) FindText(conversation *schema.Conversation, pin group.Pin) *schem
 		}
 	default:
 		post, copied := p.FindPost(conversation, pin), p.messages.FindMessage(record.MessageID)
-		if copied == nil || post != nil && p.getPinnedText(post) == copied.Content.Text && !p.Clock.IsExpired(post.Round) {
+		if copied == nil || post != nil && p.buildCopyContent(post) == copied.Content && !p.Clock.IsExpired(post.Round) {
 			return post
 		}
 		return copied
 	}
 }
 
-// getPinnedText returns what a copy holds of message. It omits an attachment, whose chunks expire.
-func (p *Pins) getPinnedText(message *schema.Message) string {
-	text := cmp.Or(p.messages.FindShownVersion(message), message).Content.Text
-	if attachment := message.Content.Attachment; text == "" && !attachment.IsZero() {
-		return media.SanitizeName(attachment.Name, attachment.File.Type)
+// buildCopyContent returns what a copy holds of message, a post or a description.
+func (p *Pins) buildCopyContent(message *schema.Message) franking.Content {
+	if message.Content.Kind == franking.KindGroupDescription {
+		return message.Content
 	}
-	return text
+	content := franking.Content{Kind: franking.KindPinnedText, Text: cmp.Or(p.messages.FindShownVersion(message), message).Content.Text}
+	if len(content.Text) <= franking.MaxCaptionSize { // An edit can be longer.
+		content.Attachment = message.Content.Attachment
+	}
+	return content
 }
 
 // ReceiveCopy takes copied, the verified copy of pin. A replaced copy with another text stays reportable.
 func (p *Pins) ReceiveCopy(conversation *schema.Conversation, pin group.Pin, copied *schema.Message) {
 	if pin.Author == p.Profile.MemberKey {
 		if pin.IsDescription { // Another copy of the profile may have set it.
-			p.StoreDescription(conversation, pin, copied.Content.Text)
+			p.StoreDescription(conversation, pin, copied.Content.Text, copied.TimeMs)
 		}
 		return
 	}
@@ -151,10 +167,14 @@ func (p *Pins) ReceiveCopy(conversation *schema.Conversation, pin group.Pin, cop
 		}
 		return
 	}
+	for _, holder := range []*schema.Message{previous, p.FindPost(conversation, pin)} { // One file serves all of them.
+		if holder != nil && holder.Content.Attachment == copied.Content.Attachment {
+			copied.FileID = holder.FileID
+		}
+	}
 	if previous != nil && previous.Content == copied.Content && previous.Round <= copied.Round {
 		p.messages.DeleteMessage(previous)
 	}
-	copied.Target = update.Reference{Author: pin.Author, ID: pin.ID}
 	p.messages.InsertPinCopy(conversation, copied)
 	record.MessageID = copied.ID
 	p.DB.PutValue(buildPinKey(conversation, pin), record)
@@ -193,6 +213,11 @@ func (p *Pins) ResetNewPins(conversation *schema.Conversation, previous *group.S
 			p.resetRecord(conversation, pin)
 		}
 	}
+	for _, pin := range previous.Pins {
+		if !slices.Contains(conversation.Group.State.Pins, pin) {
+			p.messages.EndCopyDownload(p.loadRecord(conversation, pin).MessageID)
+		}
+	}
 }
 
 // resetRecord keeps only this member's description or deletion.
@@ -220,37 +245,42 @@ func (p *Pins) InvalidateCopies(conversation *schema.Conversation) {
 	}
 }
 
-// findOwnText returns the current text of this member's pin, or "" if it must not be copied.
-func (p *Pins) findOwnText(conversation *schema.Conversation, pin group.Pin) string {
+// buildCopyPayload returns the copy of this member's pin, or nil if that must not be copied.
+//
+// It names the chunks of the post's file, and never causes an upload. That would show the entry who the author is, whenever a member joins.
+func (p *Pins) buildCopyPayload(conversation *schema.Conversation, pin group.Pin) *hushpb.Payload {
 	message := p.FindText(conversation, pin)
 	if message == nil || message.TimerSeconds != 0 || !pin.IsDescription && message.Round == 0 {
-		return ""
+		return nil
 	}
-	return p.getPinnedText(message)
+	content, locators := p.buildCopyContent(message), []byte(nil)
+	if !content.Attachment.IsZero() {
+		content.Kind, locators = franking.KindText, message.Locators
+	}
+	payload := payloads.NewContentPayload(content)
+	payload.Control, payload.Locators = &hushpb.Payload_PinId{PinId: pin.ID[:]}, locators
+	payload.PinRound = cmp.Or(message.Round, p.Network.RoundAt(time.UnixMilli(message.TimeMs-1)))
+	if edit := p.messages.FindShownVersion(message); edit != message {
+		payload.PinEditRound = cmp.Or(edit.Round, p.Clock.GetOpenRound())
+	}
+	return payload
 }
 
 // SendCopies queues the copies that are due. The caller must have read the posts that may edit or delete their originals.
 func (p *Pins) SendCopies(conversation *schema.Conversation) {
 	for _, pin := range p.listOwnPins(conversation) {
-		record, text := p.loadRecord(conversation, pin), p.findOwnText(conversation, pin)
-		digest := sha256.Sum256([]byte(text))
+		record, payload := p.loadRecord(conversation, pin), p.buildCopyPayload(conversation, pin)
+		digest := sha256.Sum256(payload.GetContent())
 		if record.SentDigest == digest {
 			continue
 		}
 		record.SentDigest = digest
 		p.DB.PutValue(buildPinKey(conversation, pin), record)
 		p.withdrawCopies(conversation, func(queued group.Pin) bool { return queued == pin })
-		if text == "" {
-			continue
+		if payload != nil {
+			entry, _ := p.composer.SendPayload(conversation, payload)
+			entry.CopiedPin = &pin
 		}
-		content := franking.Content{Kind: franking.KindPinnedText, Text: text}
-		if pin.IsDescription {
-			content.Kind = franking.KindGroupDescription
-		}
-		payload := payloads.NewContentPayload(content)
-		payload.Control = &hushpb.Payload_PinId{PinId: pin.ID[:]}
-		entry, _ := p.composer.SendPayload(conversation, payload)
-		entry.CopiedPin = &pin
 	}
 }
 

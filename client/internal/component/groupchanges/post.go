@@ -236,13 +236,13 @@ func (p *Posts) applyGroupContent(conversation *schema.Conversation, post receiv
 			p.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapLateWelcome, FirstRound: round, LastRound: round})
 		}
 		return false
+	case post.payload.GetPinId() != nil:
+		p.applyPinCopy(conversation, post, message)
 	case message.IsTextOrAction() && post.role < message.FindRequiredRole(),
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.IsTextOrAction():
 		p.applyText(conversation, message)
-	case post.payload.GetPinId() != nil:
-		p.applyPinCopy(conversation, post, message)
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.Profile.MemberKey:
 		p.messages.InsertName(conversation, message)
 	case message.UnknownContent != nil && post.role >= group.RolePoster:
@@ -307,6 +307,7 @@ func (p *Posts) applyGroupName(conversation *schema.Conversation, post receivedP
 func (p *Posts) applyPinCopy(conversation *schema.Conversation, post receivedPost, copied *schema.Message) {
 	pin, isCopy := groupannounce.FindCopiedPin(post.author.MemberKey, post.payload)
 	if isCopy && (slices.Contains(post.state.Pins, pin) || slices.Contains(conversation.Group.State.Pins, pin)) {
+		p.changes.pins.ParseCopy(copied, pin, post.payload)
 		p.changes.pins.ReceiveCopy(conversation, pin, copied)
 	}
 }

@@ -102,7 +102,7 @@ func (o *Outcomes) RecordOutcome(conversation *schema.Conversation, i schema.Int
 		o.authors.UpdateAuthor(conversation, i.Member.MemberKey, func(author *schema.Author) { author.WasRemoved = true })
 	}
 	if cause == "" && i.Kind == schema.IntentSetDescription && i.PinEdit.IsPinned {
-		o.pins.StoreDescription(conversation, i.PinEdit.Pin, i.Description)
+		o.pins.StoreDescription(conversation, i.PinEdit.Pin, i.Description, o.Clock.GetNetworkTime().UnixMilli())
 	}
 	o.DB.PutValue(buildOutcomeKey(i, conversation), change)
 }

@@ -280,10 +280,14 @@ func (t *Table) ListUnacceptedMessages(conversation *schema.Conversation) []*sch
 	})
 }
 
-// EmitMessage tells the subscribers of message, unless the member has deleted its group. They learn of an action from its target.
+// EmitMessage tells the subscribers of message, unless the member has deleted its group. They learn of an action from its target,
+// and of a pin's copy from its group.
 func (t *Table) EmitMessage(kind schema.EventKind, message *schema.Message) {
-	if conversation := t.conversations.ByID[message.ConversationID]; !message.IsAction() &&
-		(conversation == nil || !conversation.IsDeletedGroup()) {
+	switch conversation := t.conversations.ByID[message.ConversationID]; {
+	case message.IsAction() || conversation != nil && conversation.IsDeletedGroup():
+	case message.IsPinCopy():
+		t.conversations.EmitConversation(conversation)
+	default:
 		t.Events.EmitMessage(kind, message)
 	}
 }

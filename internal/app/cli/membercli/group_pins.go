@@ -96,4 +96,5 @@ func (i *invocation) writePin(output io.Writer, title string, pin client.Pin) {
 	}
 	fmt.Fprintln(output)
 	fmt.Fprint(output, i.formatMessageBody(*pin.Message))
+	fmt.Fprintf(output, "  written %s\n", i.caller.Zone.FormatTime(pin.Message.Time))
 }
