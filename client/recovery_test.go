@@ -282,7 +282,7 @@ func TestBackupOlderThanRetentionRecoversContacts(t *testing.T) {
 	firstKey := bob.env.Profile.LogKey
 	for range 4 {
 		s.skipTime(10 * 24 * time.Hour)
-		s.runRounds(4)
+		s.runRounds(12) // It writes a checkpoint, and reads that.
 		s.runUntilIdle()
 	}
 	if bob.env.Profile.LogKey.Day < 38 || bob.env.Profile.LogKey.Key == firstKey.Key {
