@@ -275,6 +275,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A damaged profile.key prevented a restore into its directory](damaged-key-file.md)
 - [`--exact` did not mark U+2800](exact-omits-blank-braille.md)
 - [`report --export` and `--proof` replaced any file](export-replaces-any-file.md)
+- [`mod show --save-attachment` replaced any file](saved-attachment-replaces-any-file.md)
 - [`report --export` replaced a saved proof](export-replaces-proof.md)
 - [A `send` that failed on a full disk was delivered](failed-send-is-queued.md)
 - [A disk that filled during a join used up the invite](join-disk-failure.md)

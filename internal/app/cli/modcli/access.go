@@ -67,7 +67,7 @@ func newInviteLimitCommand() *cobra.Command {
 	})
 	command.Flags().Uint32Var(&request.DailyLimit, "daily", 0, "how many members can join in a day, or 0 for any number")
 	command.Flags().Uint64Var(&request.UseLimit, "uses", 0, "how many can join in all, those who have included (default: unchanged)")
-	command.MarkFlagsOneRequired("daily")
+	_ = command.MarkFlagRequired("daily") // The flag exists.
 	return command
 }
 

@@ -129,6 +129,7 @@ func checkInviterAndLimit(pair *reportingPair, moderator *tab) {
 	inviter.fillField("Label", "Lobby")
 	inviter.fillField("Number of people", "30")
 	inviter.clickControls("Create", "Make a flyer")
+	inviter.waitUntil("document.body.innerText.includes('All copies together admit 30 people')")
 	inviter.fillField("Heading", "Tenants of <b>12 Elm Street</b>")
 	inviter.fillField("Address of the web app", "app.example.org")
 	inviter.fillField("Group link", " "+strings.ToUpper(groupLink))

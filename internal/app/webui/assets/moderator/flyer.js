@@ -12,9 +12,9 @@ let appURL = '';
 
 /**
  * @param {string} code An invite code.
- * @param {string} expiresUnixMs
+ * @param {import('./api.js').Invite} invite
  */
-export async function createFlyer(code, expiresUnixMs) {
+export async function createFlyer(code, { expires_unix_ms: expiresUnixMs, use_limit: useLimit }) {
   const flyer = await openFormDialog('Flyer', {
     submitLabel: 'Show flyer',
     onSubmit: async (values) => {
@@ -23,6 +23,7 @@ export async function createFlyer(code, expiresUnixMs) {
       return { ...link, title: values.getText('title') };
     },
   },
+  h('p', {}, `All copies together admit ${useLimit} ${Number(useLimit) === 1 ? 'person' : 'people'}. For more, make a new invite.`),
   renderField('Heading', { name: 'title', required: true, autofocus: true, maxLength: 80 },
     'Whoever passes by reads it, the landlord included.'),
   renderField('Address of the web app', { name: 'app', defaultValue: appURL }, 'Without it, only Hush’s own scanner opens the code.'),

@@ -127,5 +127,5 @@ async function createInvite() {
   renderField('Days until it expires', { name: 'days', type: 'number', min: 1, max: maxDayCount, defaultValue: 7, required: true },
     `From 1 to ${maxDayCount}.`));
   if (created) await showSecret('Invite code', 'A new member runs “hush ui” and pastes it.', created.code,
-    renderButton('Make a flyer', () => createFlyer(created.code, created.invite.expires_unix_ms)));
+    renderButton('Make a flyer', () => createFlyer(created.code, created.invite)));
 }
