@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/node/outlier"
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -117,9 +118,13 @@ func (c *cluster) findReplica(operator directory.Operator, group role.Group, isL
 
 // isAvoided reports whether the named node has found itself cut off or slow.
 func (c *cluster) isAvoided(name string) bool {
-	env, _ := c.environments.Load(name)
-	detector := env.(*role.Environment).Outlier
+	detector := c.getOutlierDetector(name)
 	return detector.IsBehind() || detector.GetLevel() != health.LevelNormal
+}
+
+func (c *cluster) getOutlierDetector(name string) *outlier.Detector {
+	env, _ := c.environments.Load(name)
+	return env.(*role.Environment).Outlier
 }
 
 func (c *cluster) listSiteNodes(site string) (names []string) {

@@ -129,8 +129,14 @@ func TestDeliveryResumesDuringAFaultThatHeartbeatsPass(t *testing.T) {
 			time.Sleep(4 * settleTime)
 			s.expectDelay(t, fault.name, settleTime, time.Second)
 			// If the follower leads another group, its leader lags there, and may give up its leaderships first.
-			if ends := slices.Concat(fault.cut.hosts, fault.cut.peers); !slices.ContainsFunc(ends, s.isAvoided) {
+			ends := slices.Concat(fault.cut.hosts, fault.cut.peers)
+			if !slices.ContainsFunc(ends, s.isAvoided) {
 				t.Errorf("%s: none of %v asks to be avoided", fault.name, ends)
+			}
+			for name := range s.nodes {
+				if !slices.Contains(ends, name) && s.getOutlierDetector(name).IsBehind() {
+					t.Errorf("%s: %s has found itself cut off, expected only %v", fault.name, name, ends)
+				}
 			}
 			heal()
 			time.Sleep(settleTime)
