@@ -69,7 +69,8 @@ func (o *modelOracle) checkPins() {
 				isOwed := pin.Author == author.GetProfile().Member && pin.Message != nil && pin.Message.State == MessageDelivered &&
 					!isModelBlocking(viewer, author)
 				shown := actual[index]
-				if shown.MessageID != pin.MessageID || isOwed && (shown.Message == nil || shown.Message.Text != pin.Message.Text) {
+				if shown.MessageID != pin.MessageID || isOwed && (shown.Message == nil ||
+					formatShownText(*shown.Message) != formatShownText(*pin.Message)) { // The copy of a poll is a text.
 					reportModelViolation("missing_pin", "%s sees the pins %q, and their author %s sees %q", getModelName(viewer),
 						viewer.describePins(o.groupID), getModelName(author), author.describePins(o.groupID))
 				}

@@ -58,3 +58,13 @@ func TestRequestThatIsWrittenAfterAnAdditionStaysOpen(t *testing.T) {
 		{"answerRequests", a, b, 1}, {"post", a, b, 3}, {kind: "absence"}, {"oneShot", a, b, 0}, {"remove", a, b, 0},
 	}, false))
 }
+
+func TestPageOfALostRoundThatFollowsTheLaterIndexSkipsNoRecord(t *testing.T) {
+	const a, b, c = 0, 1, 2
+	for parameter := range 2 { // The order of a round's index and replies depends on its parity.
+		testutil.RequireNoError(t, checkModelSchedule([]modelAction{
+			{kind: "settle"}, {kind: "run", parameter: 1 + parameter}, {"post", b, a, 4}, {kind: "run"}, {"suspend", c, a, 10},
+			{kind: "rollBackServers"}, {kind: "settleAll"},
+		}, false))
+	}
+}

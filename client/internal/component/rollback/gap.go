@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/onion"
 )
 
 // After a restore of the servers, a second one from a newer backup returns rounds that a client has passed as not
@@ -35,6 +36,25 @@ func (d *Detector) TrackGaps(index session.Index, previousRound uint64) {
 		}
 		firstIdleRound = committed.Round + 1
 	}
+}
+
+// DropLostResults empties the results whose rounds an index has already shown as lost. No later index would rewind the
+// cursors that they advance, and new records reuse those indexes.
+func (d *Detector) DropLostResults(outcome session.Outcome) session.Outcome {
+	if outcome.Round > d.Clock.IndexRound {
+		return outcome
+	}
+	outcome.Results = slices.Clone(outcome.Results)
+	for index, result := range outcome.Results {
+		round := result.AsOf
+		if outcome.Class == onion.ClassWrite {
+			round = outcome.Round
+		}
+		if slices.ContainsFunc(d.ReplyLog.Gaps, func(gap schema.RoundRange) bool { return gap.FirstRound <= round && round <= gap.LastRound }) {
+			outcome.Results[index] = onion.Result{}
+		}
+	}
+	return outcome
 }
 
 func (d *Detector) recordGap(gap schema.RoundRange) {

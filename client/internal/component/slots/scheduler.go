@@ -65,7 +65,7 @@ func (s *Scheduler) FillSlots(offer session.Offer) session.Slots {
 func (s *Scheduler) FinishRound(outcome session.Outcome) {
 	syncRound := s.Connection.Status.SyncRound
 	hadBacklog := !s.reads.readPolicy.HasReadThrough(syncRound)
-	s.Rounds.FinishRound(outcome, func(round uint64) {
+	s.Rounds.FinishRound(s.rollback.DropLostResults(outcome), func(round uint64) {
 		s.Clock.RecordReply(round)
 		s.rollback.RecordReplyRound(round)
 	})
