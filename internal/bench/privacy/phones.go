@@ -22,7 +22,9 @@ const (
 	idlePhone phoneClass = iota
 	// A busy phone has a backlog in both at each open, and sends a text.
 	busyPhone
-	// A leaking phone is the control. It is busy, and boosts because of that.
+	// A downloading phone gets a voice note before each open, and downloads it with the read slots that would be cover.
+	downloadingPhone
+	// A leaking phone is the control. It is busy and downloads, and boosts because of that.
 	leakingPhone
 	phoneClassCount
 )
@@ -31,6 +33,8 @@ const (
 	phoneOpenRounds, phoneAbsence = 16, time.Hour
 	// backlogCount texts wait in each conversation of a phone that is not idle.
 	backlogCount = 3
+	// A download of voiceNoteSize bytes outlasts the catch-up and the open.
+	voiceNoteSize, oggSignature = 120_000, "OggS\x00"
 	// roundsPerPhoneOpen of Options.RoundCount give the phones one more open.
 	roundsPerPhoneOpen = 200
 )
@@ -42,12 +46,14 @@ type phone struct {
 	// writer is the phone's contact, and the other member of its group.
 	writer          *member
 	conversationIDs [2]string
+	// voiceNoteID is the message whose file the phone downloads in this open, if any.
+	voiceNoteID string
 }
 
-// comparePhones tests whether the link of a phone with messages differs from that of one without. The later operators
-// see only how many onions the entry admitted, and the exit only operations without their senders.
+// comparePhones tests whether the link of a phone with messages, or with a download, differs from that of an idle one. The later
+// operators see only how many onions the entry admitted, and the exit only operations without their senders.
 func comparePhones(ctx context.Context, cluster *localcluster.Cluster, members *population, random *rand.Rand, options Options) (
-	separations []ControlledSeparation, err error,
+	busy, downloading []ControlledSeparation, err error,
 ) {
 	phones := make([]phone, int(phoneClassCount)*len(members.plan.coordinatedPairs))
 	defer func() {
@@ -58,7 +64,7 @@ func comparePhones(ctx context.Context, cluster *localcluster.Cluster, members *
 		}
 	}()
 	if err := members.joinPhones(ctx, cluster, random, phones); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for index := range phones {
 		phones[index].writer.setOnline(ctx, true)
@@ -67,7 +73,7 @@ func comparePhones(ctx context.Context, cluster *localcluster.Cluster, members *
 	for range 1 + options.RoundCount/roundsPerPhoneOpen {
 		opened, err := recordPhoneOpen(ctx, phones, phoneOpenRounds*cluster.Network.RoundInterval)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		samples = append(samples, opened)
 	}
@@ -83,9 +89,11 @@ func comparePhones(ctx context.Context, cluster *localcluster.Cluster, members *
 			}
 			return compareClasses(name, strata...)
 		}
-		separations = append(separations, ControlledSeparation{compareWithIdle(busyPhone), compareWithIdle(leakingPhone)})
+		control := compareWithIdle(leakingPhone)
+		busy = append(busy, ControlledSeparation{compareWithIdle(busyPhone), control})
+		downloading = append(downloading, ControlledSeparation{compareWithIdle(downloadingPhone), control})
 	}
-	return separations, nil
+	return busy, downloading, nil
 }
 
 // joinPhones gives each phone a session.Shared of its own, and each writer one phone of each class.
@@ -112,7 +120,7 @@ func (p *population) joinPhones(ctx context.Context, cluster *localcluster.Clust
 	})
 }
 
-// recordPhoneOpen writes the backlogs, and then opens every phone for duration.
+// recordPhoneOpen writes the backlogs, and then opens every phone for duration, or until every download has begun.
 func recordPhoneOpen(ctx context.Context, phones []phone, duration time.Duration) ([]linkSample, error) {
 	if err := runSteps(ctx, len(phones), func(ctx context.Context, index int) error { return phones[index].writeBacklog(ctx) }); err != nil {
 		return nil, fmt.Errorf("write a backlog: %w", err)
@@ -128,6 +136,9 @@ func recordPhoneOpen(ctx context.Context, phones []phone, duration time.Duration
 		opened.setOnline(ctx, true)
 	}
 	err := notify.Sleep(ctx, duration)
+	if err == nil {
+		err = runSteps(ctx, len(phones), func(ctx context.Context, index int) error { return waitUntil(ctx, phones[index].hasStartedDownload) })
+	}
 	samples := make([]linkSample, len(phones))
 	for index := range phones {
 		samples[index] = phones[index].recorder.getSample()
@@ -144,22 +155,40 @@ func recordPhoneOpen(ctx context.Context, phones []phone, duration time.Duration
 }
 
 func (p *phone) writeBacklog(ctx context.Context) error {
-	if p.class == idlePhone {
-		return nil
-	}
 	var queued []client.Message
-	for index := range backlogCount * len(p.conversationIDs) {
-		message, err := p.writer.Send(p.conversationIDs[index%len(p.conversationIDs)], messageText)
+	if p.class == downloadingPhone || p.class == leakingPhone {
+		voiceNote := client.PreparedFile{Data: append([]byte(oggSignature), make([]byte, voiceNoteSize)...), Duration: time.Minute}
+		message, err := p.writer.SendFile(p.conversationIDs[0], voiceNote, "", "")
 		if err != nil {
 			return err
 		}
-		queued = append(queued, message)
+		queued, p.voiceNoteID = append(queued, message), message.ID
+	}
+	if p.class == busyPhone || p.class == leakingPhone {
+		for index := range backlogCount * len(p.conversationIDs) {
+			message, err := p.writer.Send(p.conversationIDs[index%len(p.conversationIDs)], messageText)
+			if err != nil {
+				return err
+			}
+			queued = append(queued, message)
+		}
+		if _, err := p.Send(p.conversationIDs[0], messageText); err != nil {
+			return err
+		}
 	}
 	for _, message := range queued {
 		if _, err := p.writer.WaitMessage(ctx, message.ID); err != nil {
 			return err
 		}
 	}
-	_, err := p.Send(p.conversationIDs[0], messageText)
-	return err
+	return nil
+}
+
+// hasStartedDownload is also true for a phone that has nothing to download.
+func (p *phone) hasStartedDownload() bool {
+	if p.voiceNoteID == "" {
+		return true
+	}
+	message, err := p.GetMessage(p.voiceNoteID)
+	return err == nil && message.Attachment.TransferredSize > 0
 }

@@ -109,8 +109,8 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, options Options, pr
 	if result.Verdicts, err = measureVerdicts(ctx, cluster, members, random, options); err != nil {
 		return nil, fmt.Errorf("measure verdicts: %w", err)
 	}
-	fmt.Fprintln(progress, "Comparing phones with and without messages")
-	if result.Phones, err = comparePhones(ctx, cluster, members, random, options); err != nil {
+	fmt.Fprintln(progress, "Comparing phones with and without messages or downloads")
+	if result.Phones, result.Downloads, err = comparePhones(ctx, cluster, members, random, options); err != nil {
 		return nil, fmt.Errorf("compare phones: %w", err)
 	}
 	if result.Diagnostics, err = scanDiagnostics(ctx, cluster, buildSecretScanner(members.indexByKey, recorded.rounds)); err != nil {

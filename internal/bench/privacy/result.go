@@ -33,6 +33,8 @@ type Result struct {
 	Queries []ControlledSeparation `json:"queries"`
 	// Phones compares the links of phones that have messages with those of phones that have none.
 	Phones []ControlledSeparation `json:"phones"`
+	// Downloads compares the links of phones that download a file with those of idle phones.
+	Downloads []ControlledSeparation `json:"downloads"`
 	// MixReads is what corrupted answers cause for the exit to see.
 	MixReads Separation `json:"mix_reads"`
 	// Arrivals compares real submissions with cover, and Verdicts compares reports by their sender.
@@ -118,6 +120,10 @@ func (r *Result) ListViolations() []string {
 		compared.Name = "a phone's " + compared.Name
 		separations = append(separations, compared.Separation)
 	}
+	for _, compared := range r.Downloads {
+		compared.Name = "a downloading phone's " + compared.Name
+		separations = append(separations, compared.Separation)
+	}
 	if !slices.ContainsFunc(r.Phones, func(compared ControlledSeparation) bool { return compared.Control.IsSeparated }) {
 		violations = append(violations, "the controls failed: no measurement shows which phones boost")
 	}
@@ -169,6 +175,9 @@ func (r *Result) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "the same, with the exit\t%s\t%d\t%v\n", r.MixReads.Name, r.MixReads.SampleCount, r.MixReads.AUC)
 	for _, compared := range r.Phones {
 		fmt.Fprintf(table, "busy and idle phones\t%s\t%d\t%v\t%v\n", compared.Name, compared.SampleCount, compared.AUC, compared.Control.AUC)
+	}
+	for _, compared := range r.Downloads {
+		fmt.Fprintf(table, "downloading and idle phones\t%s\t%d\t%v\t%v\n", compared.Name, compared.SampleCount, compared.AUC, compared.Control.AUC)
 	}
 	fmt.Fprintf(table, "real and cover submissions\t%s\t%d\t%v\n", r.Arrivals.Name, r.Arrivals.SampleCount, r.Arrivals.AUC)
 	for _, separation := range r.Verdicts {
