@@ -179,6 +179,15 @@ func TestReceiptProvesOneSubmission(t *testing.T) {
 	}
 }
 
+func TestSeparateReceiptIsThatOfATreeWithOneLeaf(t *testing.T) {
+	network, key, digests := newTestNetwork(t), deriveKey(directory.Entry), []Digest{{1}, {2}, {3}}
+	for index, receipt := range SignSeparateReceipts(network, key, 9, digests) {
+		if expected := SignReceipts(network, key, 9, digests[index:index+1])[0]; !proto.Equal(receipt, expected) {
+			t.Errorf("receipt %d is %v, expected %v", index, receipt, expected)
+		}
+	}
+}
+
 // interruptedReader returns netpoll.ErrWouldBlock before each byte.
 type interruptedReader struct {
 	reader  io.Reader

@@ -75,6 +75,19 @@ func SignReceipts(network *directory.Network, entryKey ed25519.PrivateKey, round
 	return receipts
 }
 
+// SignSeparateReceipts is SignReceipts with a signature for each digest, so that no Receipt has a path.
+func SignSeparateReceipts(network *directory.Network, entryKey ed25519.PrivateKey, round uint64, digests []Digest) []*hushpb.Receipt {
+	roots, receipts := make([]*hushpb.ReceiptRoot, len(digests)), make([]*hushpb.Receipt, len(digests))
+	for index := range digests {
+		leaf := merkle.HashLeaf(0, digests[index][:])
+		roots[index] = &hushpb.ReceiptRoot{Round: round, Root: leaf[:]}
+	}
+	for index, signed := range directory.SignBatch(network, entryKey, roots) {
+		receipts[index] = &hushpb.Receipt{Round: round, Root: &hushpb.Signed{Signature: signed.Signature}}
+	}
+	return receipts
+}
+
 // VerifyReceipt checks that the entry saved the submission with the given digest in receipt.Round.
 func VerifyReceipt(network *directory.Network, receipt *hushpb.Receipt, digest Digest) error {
 	signed, err := RebuildReceiptRoot(receipt, digest)

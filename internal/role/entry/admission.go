@@ -37,6 +37,9 @@ type submission struct {
 	// heldDuration is how long after received the submission waited for its round to open.
 	heldDuration time.Duration
 	format       replyFormat
+	// needsSeparateReceipt is true for a member who saves bytes. separateReceipt may be sent only once the submission is saved.
+	needsSeparateReceipt bool
+	separateReceipt      *hushpb.Receipt
 }
 
 // admitter answers each submission with a receipt or a refusal. runner finishes those with a receipt.
@@ -73,6 +76,8 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 		isOnlyCopy: request.FirstAttempt,
 		received:   time.Now(),
 		format:     replyFormat{omitsDecision: request.OmitsDecision, isBoost: request.IsBoost},
+
+		needsSeparateReceipt: request.AnswerDelayMs > 0,
 	}
 	if request.ShortReplies {
 		sub.format.shortSize = a.env.Network.OnionLayout.ShortReplySize()
@@ -147,7 +152,7 @@ func (a *admitter) answerFromState(ctx context.Context, sub *submission) bool {
 }
 
 func (a *admitter) sendReceipt(sub *submission, saved entrystate.Admission) {
-	receipt, now := saved.SignReceipt(a.env.Network, a.env.IdentityKey), time.Now()
+	receipt, now := a.signReceipt(sub, saved), time.Now()
 	if sub.format.isBoost { // The original is shared.
 		receipt = &hushpb.Receipt{Round: receipt.Round, Root: receipt.Root, LeafIndex: receipt.LeafIndex, Path: receipt.Path, IsBoost: true}
 	}
@@ -155,6 +160,30 @@ func (a *admitter) sendReceipt(sub *submission, saved entrystate.Admission) {
 	a.runner.flushes.scheduleFlush(sub.conn, deadline)
 	a.metrics.receiptedOnions.Add(float64(sub.SlotCount))
 	a.metrics.receiptLatency.Observe((now.Sub(sub.received) - sub.heldDuration).Seconds())
+}
+
+func (a *admitter) signReceipt(sub *submission, saved entrystate.Admission) *hushpb.Receipt {
+	if !sub.needsSeparateReceipt {
+		return saved.SignReceipt(a.env.Network, a.env.IdentityKey)
+	}
+	a.signSeparateReceipts(sub)
+	return sub.separateReceipt
+}
+
+// signSeparateReceipts sets each separateReceipt that is needed and missing. The submissions are of one round.
+func (a *admitter) signSeparateReceipts(batch ...*submission) {
+	var unsigned []*submission
+	var digests []memberlink.Digest
+	for _, sub := range batch {
+		if sub.needsSeparateReceipt && sub.separateReceipt == nil {
+			unsigned, digests = append(unsigned, sub), append(digests, sub.Digest)
+		}
+	}
+	if len(unsigned) > 0 {
+		for index, receipt := range memberlink.SignSeparateReceipts(a.env.Network, a.env.IdentityKey, unsigned[0].Round, digests) {
+			unsigned[index].separateReceipt = receipt
+		}
+	}
 }
 
 // refuseSubmission requires a cause that holds on every replica.
@@ -341,10 +370,13 @@ func (a *admitter) commitBatch(ctx context.Context, batch []*submission) {
 	for _, sub := range batch {
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
+	var signing sync.WaitGroup
+	signing.Go(func() { a.signSeparateReceipts(batch...) })
 	start := time.Now()
 	_ = proposeCommand(ctx, a.log.group, command) // After an error, the state has no answer.
 	a.timer.commitDelay.Store(int64(time.Since(start)))
 	a.observeBatch(batch, time.Since(start))
+	signing.Wait()
 	sendToEach(batch, func(sub *submission) {
 		if !a.answerFromState(ctx, sub) {
 			a.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -187,14 +188,22 @@ func (l *testLink) sendBoth(write *testSubmission, reads *testReads) {
 
 func checkMergedFrame(t *testing.T, cluster *nodetest.Cluster) {
 	link, layout := newMember(t, cluster, 1).connectNode("hop1-3"), cluster.Network.OnionLayout
+	otherLink := newMember(t, cluster, 1).connectNode("hop1-3")
 	nodetest.WaitUntil(t, "both slots of a frame are answered", func() bool {
 		link.updateClockOffset()
 		round := link.getCurrentRound() + 1
 		write, reads := link.buildSubmission(round, 2), link.buildReads(round, onion.Operation{})
 		write.AnswerDelayMs, write.ShortReplies, write.OmitsDecision = 1000, true, true
+		otherLink.sendSubmission(otherLink.buildSubmission(round, 1)) // It shares the batch, whose tree would give write a path.
 		link.sendBoth(write, reads)
-		if _, pages := link.takePages(round, reads); link.takeAnswer(round).Receipt == nil || len(pages) == 0 {
+		_, pages := link.takePages(round, reads)
+		receipt := link.takeAnswer(round).Receipt
+		if receipt == nil || len(pages) == 0 {
 			return false
+		}
+		digest := memberlink.HashSubmission(link.getPublicKey(), write.Submission)
+		if err := memberlink.VerifyReceipt(cluster.Network, receipt, digest); err != nil || len(receipt.Path) > 0 {
+			t.Fatalf("the receipt has a path of %d bytes and the error %v, expected neither", len(receipt.Path), err)
 		}
 		frame := link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Replies.GetRound() == round })
 		if len(frame.Replies.Data) == 0 {
