@@ -80,7 +80,7 @@ func (c *BulkConn) appendHeader(code codes.Code, prefix []byte, parts [][]byte) 
 func (c *BulkConn) appendBytes(parts ...[]byte) {
 	for _, part := range parts {
 		if c.unsent == nil {
-			c.unsent = plaintextBuffers.AcquireBuffer(writeBufferSize)
+			c.unsent = plaintextBuffers.AcquireBuffer(0)
 		}
 		if len(part) >= minDirectSize || len(*c.unsent)+len(part) > writeBufferSize {
 			c.sendUnsent(part)

@@ -74,7 +74,7 @@ func (c *recordConn) Write(record []byte) (int, error) {
 func (c *recordConn) startBatch() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.batch = batchBuffers.AcquireBuffer(batchSize)
+	c.batch = batchBuffers.AcquireBuffer(0) // It grows with use, so a miss of the pool costs a short write little.
 }
 
 func (c *recordConn) flushBatch() error {
