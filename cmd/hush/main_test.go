@@ -3,6 +3,7 @@ package main
 import (
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,9 +46,13 @@ func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 	}
 }
 
-// acquireClusterSlot implements "acquire-cluster-slot", which precedes the start of a cluster with the default shape.
-func acquireClusterSlot(script *testscript.TestScript, _ bool, _ []string) {
-	deferClusterStop(script, testutil.AcquireClusterSlots(testutil.ClusterLarge))
+// acquireClusterSlot implements "acquire-cluster-slot [small]", which precedes the start of a cluster. A small one is unreplicated.
+func acquireClusterSlot(script *testscript.TestScript, _ bool, arguments []string) {
+	size := testutil.ClusterLarge
+	if slices.Contains(arguments, "small") {
+		size = testutil.ClusterSmall
+	}
+	deferClusterStop(script, testutil.AcquireClusterSlots(size))
 }
 
 // startUnreplicatedCluster implements "start-unreplicated-cluster", for scripts that test only members' and moderators' commands.
