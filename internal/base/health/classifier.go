@@ -60,6 +60,8 @@ type Classifier struct {
 
 	samples, peerLags window
 	holdEnd           time.Time
+	// outlierLag is the greatest lag since the hold began.
+	outlierLag time.Duration
 	// score rises by 1 with each sample at which the node is an outlier, and falls by 1 with each without lag.
 	score int
 }
@@ -78,10 +80,17 @@ func (c *Classifier) AddSample(now time.Time, sample, peerLag time.Duration) Lev
 	// The comparison covers the whole window, or the last node to recover from a common stall would be an outlier.
 	switch {
 	case lag > max(MinOutlierLag, outlierRatio*slices.Max(c.peerLags[:])):
+		if !now.Before(c.holdEnd) {
+			c.outlierLag = 0
+		}
+		c.outlierLag = max(c.outlierLag, lag)
 		c.holdEnd = now.Add(min(max(c.holdEnd.Sub(now), 0)+holdPerSample, maxHold))
 		c.score = min(c.score+1, 2*ejectionScore)
-	case peerLag >= max(MinOutlierLag, lag): // A peer is now the worse choice.
-		c.holdEnd, c.score = now, 0
+	case peerLag >= max(MinOutlierLag, lag):
+		// The peer now has this node's work too. It is the worse choice only if it lags as much as this node did with its own.
+		if c.score = 0; peerLag >= c.outlierLag {
+			c.holdEnd = now
+		}
 	case lag <= MinOutlierLag:
 		c.score = max(c.score-1, 0)
 	}

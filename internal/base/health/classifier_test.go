@@ -39,6 +39,11 @@ func TestLevels(t *testing.T) {
 			{100, time.Second, healthyLag, LevelEjected},
 			{1, time.Second, MaxLag, LevelNormal},
 		},
+		"the work does not return because the peer that took it lags a little": {
+			{100, time.Second, healthyLag, LevelEjected},
+			{2 * windowSize, MinOutlierLag, 2 * MinOutlierLag, LevelAvoided},
+			{1, MinOutlierLag, MaxLag, LevelNormal},
+		},
 		"the last node to recover from a common stall is no outlier": {
 			{100, time.Second, MaxLag, LevelNormal},
 			{windowSize - 1, time.Second, healthyLag, LevelNormal},
