@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
 )
@@ -24,6 +25,8 @@ const (
 	recoveryRounds    = 32
 	// A failover or a stall skips consecutive write rounds once. An overload skips again within maxSkipGapRounds.
 	maxSkipGapRounds = 8
+	// A stall delays at most maxStalledRounds consecutive passes. So they cut only a capacity that they had filled.
+	maxStalledRounds = directory.MaxUndecidedRounds
 	// Skipped write rounds leave protectedPageFactor pages for each submission, so they cap only the catch-ups. The
 	// excess over 1 covers a lane with twice the mean count. journal/alert.md describes the collapse without this bound.
 	protectedPageFactor = 1.5
@@ -51,6 +54,8 @@ type capacityController struct {
 	loweredRound uint64
 	// skippedRound is the last skipped write round, or 0.
 	skippedRound uint64
+	// firstSlowRound is the first of the consecutive rounds whose passes were too long, or 0.
+	firstSlowRound uint64
 }
 
 func newCapacityController(class onion.Class, maxDuration time.Duration) *capacityController {
@@ -92,10 +97,16 @@ func (c *capacityController) planCapacity(load roundLoad, limit uint32) uint32 {
 		}
 	}
 	// A slow machine delays the passes of every class, and a smaller round would be no faster.
-	maxDuration := min(max(2*load.writeLag, c.maxDuration), c.maxDuration*3/2)
-	switch duration := time.Duration(median.GetDurationNs()); {
+	maxStallDuration := c.maxDuration * 3 / 2
+	maxDuration, duration := min(max(2*load.writeLag, c.maxDuration), maxStallDuration), time.Duration(median.GetDurationNs())
+	if duration > maxDuration {
+		c.firstSlowRound = cmp.Or(c.firstSlowRound, median.Round)
+	} else if !median.GetRunning() {
+		c.firstSlowRound = 0
+	}
+	switch {
 	case duration <= 0 || median.Round < c.loweredRound: // An earlier round says nothing about the lowered capacity.
-	case duration > maxDuration:
+	case duration > maxStallDuration, duration > maxDuration && (median.ReachedCapacity > 0 || median.Round >= c.firstSlowRound+maxStalledRounds):
 		lowerCapacity(0)
 	case isWriteBehind:
 		lowerCapacity(uint64(protectedPageFactor * float64(load.submissionCount)))

@@ -67,6 +67,8 @@ func TestBudgetRefillsAndIsForgotten(t *testing.T) {
 const (
 	modelInterval    = 500 * time.Millisecond
 	modelMaxDuration = 4 * modelInterval
+	// A stall of one machine delays the rounds that are in the chain.
+	stallPeriod, stalledRoundCount = 20, 3
 )
 
 // chainModel offers demand onions in each round, from half as many members, to a queue that serves throughput onions in each.
@@ -76,6 +78,8 @@ type chainModel struct {
 	stragglerDelay time.Duration
 	// skipPeriod, if not 0, is the number of rounds from one skipped write round to the next.
 	skipPeriod int
+	// stallDelay lengthens the passes of the first stalledRoundCount rounds in every stallPeriod.
+	stallDelay time.Duration
 }
 
 // simulateChain returns the sizes and durations of the rounds. The controller sees a round only once it has finished or is
@@ -112,6 +116,9 @@ func simulateChain(roundCount int, model chainModel) (samples []*hushpb.LaneSamp
 		}
 		backlog = max(backlog-throughput, 0) + int(sample.OnionCount)
 		sample.DurationNs = int64(fixedDelay) + int64(modelInterval)*int64(backlog)/int64(throughput)
+		if index%stallPeriod < stalledRoundCount {
+			sample.DurationNs += int64(model.stallDelay)
+		}
 		samples = append(samples, sample)
 	}
 	return samples
@@ -143,6 +150,26 @@ func TestSlowMachineLeavesEveryMemberItsPage(t *testing.T) {
 		for _, sample := range simulateChain(400, model)[200:] {
 			if sample.OnionCount < expected {
 				t.Fatalf("with skipPeriod %d, round %d has %d onions, expected at least %d", skipPeriod, sample.Round, sample.OnionCount, expected)
+			}
+		}
+	}
+}
+
+func TestStallCapsNoRead(t *testing.T) {
+	const demand = 48_000
+	model := chainModel{demand: demand, throughput: 100_000, stragglerDelay: 500 * time.Millisecond, stallDelay: 1500 * time.Millisecond}
+	for _, sample := range simulateChain(400, model)[200:] {
+		if sample.OnionCount != demand {
+			t.Fatalf("round %d has %d onions, expected the demand of %d", sample.Round, sample.OnionCount, demand)
+		}
+	}
+}
+
+func TestDemandJustAboveTheThroughputStaysWithinTheTimeout(t *testing.T) {
+	for _, demand := range []int{21_000, 25_000, 30_000, 40_000} {
+		for _, sample := range simulateChain(400, chainModel{demand: demand, throughput: 20_000}) {
+			if duration := time.Duration(sample.DurationNs); duration > 5*time.Second {
+				t.Fatalf("with demand %d, round %d took %v, which exceeds the default timeout", demand, sample.Round, duration)
 			}
 		}
 	}
