@@ -56,6 +56,27 @@ type capacityController struct {
 	skippedRound uint64
 	// firstSlowRound is the first of the consecutive rounds whose passes were too long, or 0.
 	firstSlowRound uint64
+	// recentLoads is indexed by round, modulo its length, which covers a sample's pass.
+	recentLoads [maxRunningRounds + 1]loadTotals
+}
+
+// loadTotals summarizes a roundLoad.
+type loadTotals struct {
+	round, onionCount uint64
+	writeLag          time.Duration
+}
+
+// recordLoad returns the greatest totals of the recent plans. One plan omits the lanes that are at maxRunningRounds,
+// and its writeLag may follow the stall that its samples show.
+func (c *capacityController) recordLoad(newest loadTotals) (peak loadTotals) {
+	roundCount := uint64(len(c.recentLoads))
+	c.recentLoads[newest.round%roundCount] = newest
+	for _, recent := range c.recentLoads {
+		if recent.round+roundCount > newest.round {
+			peak.onionCount, peak.writeLag = max(peak.onionCount, recent.onionCount), max(peak.writeLag, recent.writeLag)
+		}
+	}
+	return peak
 }
 
 func newCapacityController(class onion.Class, maxDuration time.Duration) *capacityController {
@@ -91,14 +112,15 @@ func (c *capacityController) planCapacity(load roundLoad, limit uint32) uint32 {
 		return cmp.Compare(a.GetDurationNs(), b.GetDurationNs())
 	})
 	median, isWriteBehind := byDuration[len(byDuration)/2], c.observeWriteRound(load)
+	peak := c.recordLoad(loadTotals{load.round, onionCount, load.writeLag})
 	lowerCapacity := func(floor uint64) {
 		if onionCount > c.floor {
-			c.capacity, c.loweredRound = max(min(c.capacity, onionCount)*3/4, min(c.capacity, floor), c.floor), load.round
+			c.capacity, c.loweredRound = max(min(c.capacity, peak.onionCount)*3/4, min(c.capacity, floor), c.floor), load.round
 		}
 	}
 	// A slow machine delays the passes of every class, and a smaller round would be no faster.
 	maxStallDuration := c.maxDuration * 3 / 2
-	maxDuration, duration := min(max(2*load.writeLag, c.maxDuration), maxStallDuration), time.Duration(median.GetDurationNs())
+	maxDuration, duration := min(max(2*peak.writeLag, c.maxDuration), maxStallDuration), time.Duration(median.GetDurationNs())
 	if duration > maxDuration {
 		c.firstSlowRound = cmp.Or(c.firstSlowRound, median.Round)
 	} else if !median.GetRunning() {

@@ -175,6 +175,25 @@ func TestDemandJustAboveTheThroughputStaysWithinTheTimeout(t *testing.T) {
 	}
 }
 
+// A lane with maxRunningRounds does not join, so the first plan of an overload may have only an almost empty lane's sample.
+func TestCutStartsFromTheSizeOfAllLanes(t *testing.T) {
+	controller, sample := newCapacityController(onion.ClassRead, modelMaxDuration), &hushpb.LaneSample{Round: 8, OnionCount: 2000, DurationNs: int64(modelInterval)}
+	controller.planCapacity(roundLoad{round: 10, samples: slices.Repeat([]*hushpb.LaneSample{sample}, 12)}, 1<<20)
+	slow := &hushpb.LaneSample{Round: 9, OnionCount: 2000, DurationNs: int64(2 * modelMaxDuration)}
+	if actual := controller.planCapacity(roundLoad{round: 11, samples: []*hushpb.LaneSample{slow}}, 1<<20); actual != 18_000 {
+		t.Errorf("capacity is %d, expected 18000: three quarters of 12 lanes of 2000 onions", actual)
+	}
+}
+
+func TestPassIsComparedWithTheWriteRoundsOfItsTime(t *testing.T) {
+	controller := newCapacityController(onion.ClassRead, modelMaxDuration)
+	controller.planCapacity(roundLoad{round: 12, samples: []*hushpb.LaneSample{nil}, writeLag: 3 * modelInterval}, 1<<20)
+	slow := &hushpb.LaneSample{Round: 10, OnionCount: initialCapacity, ReachedCapacity: initialCapacity, DurationNs: int64(5 * modelInterval)}
+	if actual := controller.planCapacity(roundLoad{round: 15, samples: []*hushpb.LaneSample{slow}, writeLag: modelInterval}, 1<<20); actual != initialCapacity {
+		t.Errorf("capacity is %d, expected %d, because the write rounds were as slow as round 10", actual, initialCapacity)
+	}
+}
+
 func TestOnlyALargeRoundCountsAsOverload(t *testing.T) {
 	buildSample := func(onionCount uint32, duration time.Duration) *hushpb.LaneSample {
 		return &hushpb.LaneSample{Round: 9, OnionCount: onionCount, DurationNs: int64(duration)}
