@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/client/photo"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -109,12 +110,12 @@ func TestAttachments(t *testing.T) {
 	page.waitForText("main h1", tenantName)
 
 	page.checkPhotoSizes()
-	photo := page.sendCameraPhoto(tenant, chatID, 240, 180)
+	sent := page.sendCameraPhoto(tenant, chatID, 240, 180)
 	// Its preview and the last pixel of its placeholder are white, which the photo is not.
-	whitePreview, placeholder := image.NewGray(image.Rect(0, 0, 18, 24)), slices.Clone(photo.Attachment.Placeholder)
+	whitePreview, placeholder := image.NewGray(image.Rect(0, 0, 18, 24)), slices.Clone(sent.Attachment.Placeholder)
 	draw.Draw(whitePreview, whitePreview.Rect, image.White, image.Point{}, draw.Src)
 	copy(placeholder[len(placeholder)-3:], "\xff\xff\xff")
-	file := client.PreparedFile{Data: testutil.RequireValue(tenant.ReadFile(photo.ID)), Preview: encodeJPEG(whitePreview), Placeholder: placeholder}
+	file := client.PreparedFile{Data: testutil.RequireValue(tenant.ReadFile(sent.ID)), Preview: encodeJPEG(whitePreview), Placeholder: placeholder}
 	returned := testutil.RequireValue(tenant.SendFile(chatID, file, "Mine says the same", ""))
 	page.checkReceivedPhoto(file.Data)
 	page.holdElement(".message.in .bubble", "Mine says the same")
@@ -277,4 +278,24 @@ func (b *tab) checkVoiceNote(contact *client.Client, chatID string) {
 	b.waitUntil("document.querySelector('.message.in audio[src]')")
 	evaluateScript[chromedp.Void](b, "(window.player = result).play()")
 	b.waitUntil("player.currentTime > 0.2")
+}
+
+func TestNewcomerOpensAPinnedPhoto(t *testing.T) {
+	_, console := startNetwork(t)
+	steward, newcomer := joinMember(t, console, "Steward"), joinMember(t, console, "Newcomer")
+	groupID := testutil.RequireValue(steward.CreateGroup("Building 4")).ID
+	runMember(t, func() *client.Client { return steward })
+	post := testutil.RequireValue(steward.SendFile(groupID, testutil.RequireValue(photo.Prepare(encodeCameraPhoto(80, 60))), "The notice", ""))
+	testutil.RequireValue(steward.WaitMessage(t.Context(), post.ID))
+	testutil.PanicOnError(steward.PinMessage(post.ID))
+	page := openMemberTab(t, t.TempDir(), newcomer)
+	page.emulatePhone()
+	page.fillRequest(testutil.RequireValue(steward.CreateLink(client.LinkOptions{GroupID: groupID})).Code, "")
+	page.submitDialog("Send request")
+	page.acceptRequest(steward)
+	page.clickControls("Photo · The notice")
+	page.waitUntil("hasText('dialog', 'before you joined') && document.querySelector('dialog .photo img')?.naturalWidth")
+	page.checkPhoneScreen("pinned-photo")
+	page.clickControls("Open the photo")
+	page.waitUntil("document.querySelector('.photo-viewer img')?.naturalWidth && findControl('Save to this device')")
 }

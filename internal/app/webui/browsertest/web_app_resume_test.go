@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -102,4 +103,24 @@ func (p *phone) checkResumption(relay *entryRelay, exchangeMessages func(label s
 	exchangeMessages("after a change of network")
 	p.t.Logf("end of a suspension to the first packet: %v", p.measureReconnection(relay, p.suspendApp()))
 	exchangeMessages("after a suspension")
+	p.checkOutage(relay, exchangeMessages)
+}
+
+// checkOutage closes every connection, and expects the app to recover once the entry answers again.
+func (p *phone) checkOutage(relay *entryRelay, exchangeMessages func(label string)) {
+	// A socket worker without sockets is one whose client is in its backoff. Package session tests that "resumed" ends that.
+	kinds := evaluateScript[[]string](p.tab, `import('/shared/platform.js').then(({ trustScriptURL }) => new Promise((resolve) => {
+		const worker = new Worker(trustScriptURL('/worker/sockets.js'), { type: 'module' }), kinds = [];
+		worker.onmessage = ({ data: { kind } }) => kind === 'closed' ? (worker.terminate(), resolve(kinds)) : kinds.push(kind);
+		for (const command of [{ kind: 'wake' }, { kind: 'network' }, { kind: 'open', id: 1, url: 'invalid:' }]) worker.postMessage(command);
+	}))`)
+	if len(kinds) < 2 || slices.ContainsFunc(kinds, func(kind string) bool { return kind != "resumed" }) { // A stall adds one.
+		p.t.Errorf("the socket worker answered a wake-up and a change of network with %q, expected resumed for each", kinds)
+	}
+	relay.isRefusing.Store(true)
+	p.changeNetwork()
+	p.waitForText(".banners", "You are offline")
+	relay.isRefusing.Store(false)
+	p.t.Logf("end of an outage to the first packet: %v", p.measureReconnection(relay, p.changeNetwork))
+	exchangeMessages("after an outage")
 }

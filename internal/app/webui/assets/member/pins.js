@@ -6,9 +6,11 @@ import { formatTime } from '../shared/locale.js';
 import { openDialog, showToast } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { renderAttachment } from './attachment.js';
 import { reportMessages } from './edits.js';
 import { summarizeMessage } from './message_summary.js';
 import { renderAuthor } from './names.js';
+import { openPhotoViewer } from './photo_viewer.js';
 import { renderReportButton } from './report_dialog.js';
 import { findConversation, state } from './state.js';
 import { applyChange, openConversation } from './store.js';
@@ -83,14 +85,16 @@ export function renderDescription({ id, is_admin }) {
  * @param {Content} buttons
  */
 function renderPin(pin, isAdmin, buttons) {
-  const { message } = pin, summary = summarizePin(pin);
-  const isCopy = Boolean(pin.message_id) && !pin.is_in_history; // A copy has the time at which its author sent it again.
-  const reportButton = message?.direction === 'in' && (message.edit_id
+  const { message, is_in_history } = pin, attachment = message?.attachment;
+  const summary = attachment ? message.text : summarizePin(pin);
+  const reportButton = message?.direction === 'in' && (message.edit_id && is_in_history
     ? renderButton(strings.report, () => reportMessages(message.id), { class: 'button small danger' }) : renderReportButton(message.id));
   return [
-    message && h('p', { class: 'row wrap' }, renderAuthor(message), !isCopy && h('small', {}, formatTime(message.time))),
-    h('p', { class: message ? 'evidence' : 'hint' }, renderText(summary, findLinkSpans(summary, 0))),
-    message && isCopy && h('small', {}, strings.copiedPin),
+    message && h('p', { class: 'row wrap' }, renderAuthor(message),
+      h('small', {}, [formatTime(message.time), message.edit_id && strings.edited].filter(Boolean).join(' · '))),
+    attachment && renderAttachment({ id: message.id, attachment }, 0, () => openPhotoViewer(message.id)),
+    summary && h('p', { class: message ? 'evidence' : 'hint' }, renderText(summary, findLinkSpans(summary, 0))),
+    message && pin.message_id && !is_in_history && h('small', {}, strings.copiedPin),
     isAdmin && pin.is_unshared && renderBanner('neutral', strings.unsharedPin),
     h('div', { class: 'row wrap' }, buttons, reportButton),
   ];

@@ -51,9 +51,10 @@ export function findConversation(id) {
   return state.overview.conversations.find((conversation) => conversation.id === id);
 }
 
-/** @param {string} id A message in the open chat's window. A dialog that shows it stops doing so once it has disappeared. */
+/** @param {string} id A message in the open chat's window or pins. A dialog that shows it stops doing so once it has disappeared. */
 export function findMessage(id) {
-  return state.chat?.history.messages.find((message) => message.id === id);
+  const history = state.chat?.history;
+  return history?.messages.find((message) => message.id === id) ?? history?.pins?.posts?.find(({ message }) => message?.id === id)?.message;
 }
 
 /** @param {string} conversationId */

@@ -443,7 +443,7 @@ export const english = {
   unpinMessage: 'Unpin for everyone',
   goToMessage: 'Show in the chat',
   missingPins: { waiting: 'It appears once its author is online.', unavailable: 'It was deleted, or its author has left.' },
-  copiedPin: 'It was posted before you joined, so you have only its text. You cannot vote on it, or open its file.',
+  copiedPin: 'It was posted before you joined, so you cannot react to it or vote on it.',
   unsharedPin: 'New members do not get this, because its author has left. Write it again yourself.',
 
   // Details

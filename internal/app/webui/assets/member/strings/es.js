@@ -438,7 +438,7 @@ export const spanish = {
   unpinMessage: 'Dejar de fijar para todos',
   goToMessage: 'Ver en el chat',
   missingPins: { waiting: 'Aparecerá cuando su autor se conecte.', unavailable: 'Se eliminó, o su autor salió del grupo.' },
-  copiedPin: 'Se publicó antes de que te unieras, así que solo tienes su texto. No puedes votar en él ni abrir su archivo.',
+  copiedPin: 'Se publicó antes de que te unieras, así que no puedes reaccionar ni votar en él.',
   unsharedPin: 'Los miembros nuevos no lo reciben porque su autor salió del grupo. Escríbelo tú de nuevo.',
 
   // Details
