@@ -93,10 +93,15 @@ func newContactCommand() *cobra.Command {
 }
 
 func newDeclineAction(parentName string) action {
-	return action{
+	decline := action{
 		use: "decline ID", short: "Decline a request, which stays reportable; the requester is not told", example: parentName + " decline \"$REQUEST_ID\"",
 		run: func(i *invocation) error { return i.confirmChange(i.DeclineRequest(i.arguments[0]), "Declined.") },
 	}
+	if parentName == "group" { // The other admins of a shared link are told.
+		decline.addFlags = addWaitFlag
+		decline.run = func(i *invocation) error { return i.confirmSent(i.DeclineRequest(i.arguments[0]), "Declined.") }
+	}
+	return decline
 }
 
 // resolveMember returns the fingerprint of the named contact, or else its argument.

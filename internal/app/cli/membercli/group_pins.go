@@ -96,5 +96,8 @@ func (i *invocation) writePin(output io.Writer, title string, pin client.Pin) {
 	}
 	fmt.Fprintln(output)
 	fmt.Fprint(output, i.formatMessageBody(*pin.Message))
+	if pin.Message.Attachment != nil && pin.Message.ID != pin.MessageID {
+		fmt.Fprintf(output, "  save it with 'hush message save %s PATH'\n", pin.Message.ID)
+	}
 	fmt.Fprintf(output, "  written %s\n", i.caller.Zone.FormatTime(pin.Message.Time))
 }
