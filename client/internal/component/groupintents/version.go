@@ -94,18 +94,41 @@ func (v *Versions) MoveToVersion(conversation *schema.Conversation, state *group
 // RetireVersion keeps what is needed to judge the remaining posts on the current channel, which successor supersedes.
 func (v *Versions) RetireVersion(conversation *schema.Conversation, successor *group.Version) {
 	g := conversation.Group
-	lastRound := successor.StoredRound + v.Network.CountRoundsCeil(schema.MaxGroupLag)
-	g.Retired = append(g.Retired, schema.RetiredChannel{
-		Key: g.State.Key, LastRound: lastRound, OriginalRound: successor.EnforcedRound, State: g.State, Successor: successor.State,
-	})
-	v.DB.PutValue(schema.BuildRetiredKey(conversation, g.State.Key), schema.RetiredStates{
-		State: g.State.EncodeSnapshot(), Successor: successor.EncodeSnapshot(),
-	})
+	v.retireChannel(conversation, successor.State, successor.StoredRound, successor.EnforcedRound)
 	// A member who read the change before the servers lost it has stopped reading this version's responses.
 	v.outbox.RequeueResponses(conversation, schema.RoundRange{
 		FirstRound: successor.Round + v.Network.CountRoundsCeil(schema.MaxGroupLag) + 1, LastRound: math.MaxUint64,
 	})
 	v.DB.PutValue(BuildVersionKey(conversation, schema.DeriveKeyID(g.State.Key)), successor.Round)
+}
+
+// RetireReplacedVersion precedes the adoption of snapshot, the answer to joining. The current channel may still have unread posts.
+func (v *Versions) RetireReplacedVersion(conversation *schema.Conversation, snapshot *group.State, joining *schema.Joining) {
+	g := conversation.Group
+	changeRound, enforcedRound := joining.MissedRound, joining.MissedRound
+	if changeRound == 0 { // Any round may have had the first missed change, so snapshot must allow each post too.
+		changeRound, enforcedRound = joining.Round, max(g.VersionRound, 1)
+	}
+	if g.Removal != nil {
+		changeRound = min(changeRound, g.Removal.Deadline.Round)
+	}
+	v.retireChannel(conversation, snapshot, changeRound, enforcedRound)
+}
+
+// retireChannel takes the round that stored the change to successor, and the one from which that forbids posts.
+func (v *Versions) retireChannel(conversation *schema.Conversation, successor *group.State, changeRound, enforcedRound uint64) {
+	g := conversation.Group
+	g.Retired = append(g.Retired, schema.RetiredChannel{
+		Key: g.State.Key, LastRound: changeRound + v.Network.CountRoundsCeil(schema.MaxGroupLag), OriginalRound: enforcedRound,
+		State: g.State, Successor: successor,
+	})
+	v.DB.PutValue(schema.BuildRetiredKey(conversation, g.State.Key), schema.RetiredStates{
+		State: g.State.EncodeSnapshot(), Successor: successor.EncodeSnapshot(),
+	})
+	if g.FindRetired(successor.Key) != nil { // The member has returned to a version that a snapshot replaced.
+		g.Retired = slices.DeleteFunc(g.Retired, func(retired schema.RetiredChannel) bool { return retired.Key == successor.Key })
+		v.DB.Delete(schema.BuildRetiredKey(conversation, successor.Key))
+	}
 }
 
 func (v *Versions) LoadGroupState(conversation *schema.Conversation) (err error) {

@@ -214,6 +214,7 @@ func (j *Joins) ReceiveSnapshot(conversation *schema.Conversation, key channel.K
 			return true
 		}
 		replaced.abandoned = resolution.ListVersionsSince(joining.MissedRound + 1)[1:]
+		j.versions.RetireReplacedVersion(conversation, state, joining)
 	}
 	if conversation.State == schema.ConversationPending {
 		conversation.State = schema.ConversationActive
