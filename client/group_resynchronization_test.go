@@ -3,18 +3,37 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// acceptBriefLoss is acceptLossWithIndexGap with an outage that is shorter than schema.MinInterruption.
-func (s *simulation) acceptBriefLoss(backupRound uint64) {
-	lastRound := s.round
-	s.acceptLossWithIndexGap(backupRound)
-	s.round, s.losses[len(s.losses)-1].AnnouncedRound = lastRound, lastRound+1
+func TestAbsentMemberReadsAChangeThatWasLostBeforeManyAborts(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Removed", "Absent")
+	admin, removed, absent := s.members[0], s.members[1], s.members[2]
+	s.runOnly(admin)
+	for _, change := range []func() error{
+		func() error { return admin.RemoveGroupMember(id, removed.GetProfile().Member) },
+		func() error { return admin.SetGroupDescription(id, "second") },
+	} {
+		backupRound := s.round
+		testutil.PanicOnError(change())
+		s.runOnly(admin)
+		s.rollBackServers(backupRound)
+		s.runRounds(4)
+		s.runOnly(admin)
+		for range 6 {
+			s.skipTime(5 * time.Second)
+			s.runRounds(4)
+		}
+	}
+	s.sendDelivered(admin, id, "after the removal")
+	s.runOnly(admin, absent)
+	s.expectTexts(absent, id, "after the removal")
+	expectEqual(t, "the roster", absent.describeRoster(id), admin.describeRoster(id))
 }
 
-// After four further losses, the member no longer reads the lost change, and so gets a snapshot while its backlog is unread.
+// No member repeats the lost change, so the absent one gets a snapshot while its backlog is unread.
 func TestResynchronizationKeepsUnreadPostsAndVotes(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Poster", "Absent")
 	admin, poster, absent := s.members[0], s.members[1], s.members[2]
@@ -32,13 +51,10 @@ func TestResynchronizationKeepsUnreadPostsAndVotes(t *testing.T) {
 	s.runOnly(admin, poster)
 	backupRound := s.round
 	testutil.PanicOnError(admin.RemoveGroupMember(id, poster.GetProfile().Member))
-	for range 5 {
-		s.runOnly(admin)
-		s.acceptBriefLoss(backupRound)
-		s.runOnly(admin)
-		backupRound = s.round
-		s.runRounds(8)
-	}
+	s.runOnly(admin)
+	s.deleteRetainedChanges(id)
+	s.restoreServers(backupRound)
+	s.runOnly(admin)
 	s.runOnly(admin, absent)
 	expectEqual(t, "has resynchronized", absent.hasNoticeKind(NoticeResynchronized), true)
 	s.expectTexts(absent, id, admin.listTexts(id)...)

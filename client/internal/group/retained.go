@@ -63,3 +63,12 @@ func (r *Resolution) ListRetainedChannels(losses Losses, lagRoundCount uint64) (
 	}
 	return channels
 }
+
+// MayHoldChange reports whether lost has the round of a known change, or could have held the tip's.
+// A member who was away reads that change only from the tip's fork channel, however many losses have followed.
+func (r *Resolution) MayHoldChange(lost RoundRange) bool {
+	isLost := func(version *Version) bool {
+		return lost.FirstRound <= version.Round && version.Round <= lost.LastRound
+	}
+	return lost.LastRound > r.GetTip().Round || slices.ContainsFunc(r.Chain[1:], isLost) || slices.ContainsFunc(r.Discarded, isLost)
+}

@@ -60,11 +60,13 @@ func (f *Forks) RecordAbort(aborted schema.RoundRange) {
 	}
 }
 
-// listRecentLosses returns those that retain channels. Rounds abort far more often than servers lose records.
-func (f *Forks) listRecentLosses() (recent group.Losses) {
+// listRecentLosses returns those that retain channels. Rounds abort far more often than servers lose records, so a brief loss
+// counts only if it is among the newest, or if mayHoldChange, which may be nil, selects it.
+func (f *Forks) listRecentLosses(mayHoldChange func(group.RoundRange) bool) (recent group.Losses) {
 	losses := grouphistory.LoadLosses(f.Environment)
 	for index, lost := range losses {
-		if !f.Clock.IsExpired(lost.LastRound) && (f.isLongLoss(lost) || index >= len(losses)-briefLossCount) {
+		if !f.Clock.IsExpired(lost.LastRound) &&
+			(f.isLongLoss(lost) || index >= len(losses)-briefLossCount || mayHoldChange != nil && mayHoldChange(lost)) {
 			recent = append(recent, lost)
 		}
 	}
@@ -92,7 +94,8 @@ func (f *Forks) UpdateRetainedChannels(conversation *schema.Conversation, previo
 	if resolution == nil || g.IsReadingBacklog() {
 		return
 	}
-	g.RetainedChannels = resolution.ListRetainedChannels(f.listRecentLosses(), f.Network.CountRoundsCeil(schema.MaxGroupLag))
+	g.RetainedChannels = resolution.ListRetainedChannels(f.listRecentLosses(resolution.MayHoldChange),
+		f.Network.CountRoundsCeil(schema.MaxGroupLag))
 	if g.State == nil { // A former member reads only the changes that discard its removal, or that forbid its last posts.
 		g.RetainedChannels = slices.DeleteFunc(g.RetainedChannels, func(retained group.RetainedChannel) bool {
 			return retained.Kind != group.ChannelFork
@@ -161,7 +164,7 @@ func (f *Forks) ConfirmVersion(conversation *schema.Conversation) {
 // A brief loss is almost always an abort, so it counts only within its grouphistory.RetransmissionWindow.
 func (f *Forks) MayHaveRefusedPost(conversation *schema.Conversation) bool {
 	envelopes := f.outbox.ListSentEnvelopes(conversation)
-	return slices.ContainsFunc(f.listRecentLosses(), func(lost group.RoundRange) bool {
+	return slices.ContainsFunc(f.listRecentLosses(nil), func(lost group.RoundRange) bool {
 		isOpen := f.isLongLoss(lost) || f.Clock.GetCurrentRound() <= lost.LastRound+f.Network.CountRounds(grouphistory.RetransmissionWindow)
 		return isOpen && slices.ContainsFunc(envelopes, func(sent *database.Transient[schema.SentEnvelope]) bool {
 			return sent.Value.Route.Kind == schema.RoutePost && sent.Round > lost.LastRound && f.messages.HasText(&sent.Value)
