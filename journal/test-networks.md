@@ -57,3 +57,17 @@ The longer deadlines and the single replicated operator stay, for the costs abov
 The `sites` script of `hush-bench` had a gap of 10.9 s. Its generator, which also emulates the links, needed up to 1.5 s for steps within one client, so it was probably short of CPU time. Four runs at once had gaps of 1.1 to 1.5 s. With sixteen at once, eight of this code had 1.7 to 3.6 s, and eight from before the latest fixes of the entry had 1.4 to 2.2 s. By reading, [the refusal of decided rounds](bugs/released-round-mixed-again.md) can cause that difference: a returning front's fetch is retried, and holds later segments for 0.7 s. The processes of `client.TestModel`, which start at the same time and use every core, now have the lowest priority.
 
 That was not enough: another run had a gap of 3.0 s. In both, the entry refused most submissions while rounds committed, and `go test ./...` has about five runnable threads for each core at that time. Waiting for idle cores changed only the conditions of the test, and was removed. The cause was [in the entry](bugs/late-rounds-admit-nothing.md).
+
+## The cost of the browser tests
+
+Two causes had nothing to do with what the tests check.
+
+| Cause | How it was found | Change | CPU time |
+| --- | --- | --- | --- |
+| Headless Chromium loads two hidden pages for its address bar | The list of its targets | The tests turn those features and the spare renderer off | One launch: 3.5 s, then 1.2 to 1.4 |
+| Under the race detector `sync.Pool` drops a quarter of its buffers. Each write between nodes then took a new one of 288 KiB, for which the detector remaps shadow memory | `perf` showed TLB shootdowns, and the allocation profile 2.4 of 3.2 GB | The buffer grows with its use | `TestRequestsAndTimers` under the detector: 132 s, then 10. `TestOrganizerTools`: 810 s, then 59 |
+
+The second saturated four cores with one network of 7 nodes, at which `TestAttachments` timed out. It applies to every test network under the detector.
+
+Without the detector, a short test takes about 3 s of CPU time for its network and members, and 5 s for its browser. A poll interval of 100 ms, and Chromium's services in one process, gained nothing beyond the noise.
+A shared network would save about a seventh of the package (on paper), and nothing under the detector, where each test has its own process. It would also let one test's members affect another's.

@@ -43,10 +43,39 @@ Stack traces keep only the functions' names. `wasmtrim` depends on the layout of
 - I assumed that the functions' data directly follows their table. It did in some builds only, which the check of the inline trees caught. Its address now comes from the runtime's `moduledata`.
 - `VmHWM` fell between readings, so the benchmark polls it.
 
+## Splitting the largest functions
+
+After attachments and the organizers' tools, the peak was still 384 to 425 MB. The module links no image codec, and the download had grown by only 0.24 MB.
+
+`--trace-wasm-compilation-times` showed the cause. V8 charges each return by the function's size, so it optimizes the largest functions after a few calls, at every start.
+SQLite's two largest, of 240 and 196 KB, took 84 and 61 MB, and 1.7 and 1.3 s of CPU time. With `--liftoff-only`, the threads that compile used 0.4 to 0.5 s of a start, instead of 2.1 to 2.9.
+
+Go compiles a function to a loop around a table of segments. So `wasmtrim` can move runs of about 12 KB of segments into functions of their own, and pass the locals between them in globals.
+
+| Three runs each, in pairs, at load averages of 60 to 110 | Before | After |
+| --- | --- | --- |
+| Peak of a start | 384 to 422 MB | 319 to 325 MB |
+| Peak of a join | 409 to 425 MB | 354 to 363 MB |
+| Start to the chat list | 5.1, 2.9, 3.3 s | 3.8, 2.8, 3.0 s |
+| CPU time of the compiling threads until the chat list, with the split as the only change | 2.4 to 2.7 s | 1.2 to 1.4 s |
+| 60,000 random SQLite operations in Node.js, two runs | 6.9, 5.6 s | 5.9, 5.9 s |
+
+Those operations gave the same digest natively, unsplit and split. The package's test also splits nearly every function of a program, the runtime's included, at each segment.
+
+The first three rows include one more change: the page starts its worker before its other modules have loaded. Alone, that changed the start from 6.0, 4.7 and 4.4 s to 5.6, 3.8 and 4.2 s.
+
+| Rejected | Why |
+| --- | --- |
+| Argon2id from `hash-wasm`, in C | 0.41 to 0.65 s in Chromium, against Go's 0.74 to 1.17 s. I expected four times. A third of a second does not justify an opaque binary that sees the passphrase |
+| The package `argon2id`, with SIMD | In Node.js it took 1.5 times as long as `hash-wasm` |
+| Compiling all functions at once (`--no-wasm-lazy-compilation`, which a page cannot set) | The unlock took about 0.8 s less, the page's load 0.5 s more, and the renderer 70 MB more at rest |
+
 ## What remains
 
-| Miss | Next step |
-| --- | --- |
-| Memory at rest and at the peak | SQLite as its own WebAssembly build, instead of through Go. It needs a second binding of the encrypting VFS |
-| Idle CPU. Half of the client's is X25519 for cover, and a sixth is signature checks | WebCrypto's X25519 is 7 times faster. `crypto/hpke` takes no external key exchange for a sender, so members would have to run the project's own key schedule |
-| The start, which was measured only on an overloaded machine. At a load average of 40, four starts without drawing the chat list took 1.4 to 2.0 s, of which Argon2id and its worker took 0.7 to 1.0 s | Start that worker with the page, or use a C build of Argon2id in it |
+All figures are from the loaded machine.
+
+| Miss | Its parts | Next step |
+| --- | --- | --- |
+| 275 MB at rest | Chromium's mapped files 135 MB, the module's bytes 26, linear memory 21, machine code 17. Go's live heap has 2 to 3 MB | Loading the data segments from a separate file would save at most 10 MB. SQLite as its own WebAssembly build needs a second binding of the encrypting VFS |
+| A start of 3 s | Before these changes: the page's modules 0.7 s, compiling and initializing 0.6, Argon2id 1.0 to 1.2, opening the profile 0.6 to 0.9, and the first connection before the chat list 0.5 | Argon2id and opening alone exceed 1.5 s here. Opening is mostly first calls, which could overlap with Argon2id |
+| Idle CPU, in a run with 3.7% | X25519 for cover 0.7, signature checks 0.2, the rest of the client 1.6 in 34 wake-ups a second, the socket worker 0.4, the browser's other threads 0.8 | WebCrypto's X25519 would save at most a fifth, and members would have to run the project's own key schedule. The target needs fewer wake-ups |

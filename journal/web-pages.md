@@ -90,3 +90,18 @@ Members lost drafts on a reload, could not open a second tab, and saw groups cal
 axe-core ran on 23 screens, each at two widths and in both themes. It found one fault, now fixed: the phone's chat list had no main landmark.
 It ran again on every screen of the browser tests after the move to Preact, and found a scrolling text without a tab stop, which now has one.
 Nobody has tried the pages with a real screen reader, and the Spanish is model-written.
+
+## What a member's trial found in the newer features
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| A threat that was edited into a greeting was reported as the greeting, and a photo with an edited caption without the photo | The page chose a version for the member | The member chooses among all versions. None is preselected, because reporting several can suggest who reported |
+| A forwarded photo kept its first sender's preview, which the forwarder may never have seen | The client copies the renditions, and the web app's has no decoder | The page encodes a received photo again |
+| A screenshot of 1,080 by 14,000 pixels became illegible | A photo's side is limited to 2,048 pixels | The page sends overlapping slices |
+| A link without approval announced each request | A request stays listed until its member is added | `Request.IsAutomatic`, which the page omits |
+| A reinstated member never saw the answer | Only the suspension's banner opened the appeal | A banner and the settings open it. A stored flag was rejected, because the page's settings are not encrypted |
+
+`TestOrganizerTools` and `TestAttachments` had covered only `hush ui`. They now run the built app, and `hush ui` under the race detector.
+
+With these features, `BenchmarkLongChat` on 1,500 messages had no task over 100 ms (longest 76 ms), and 47 at `-slowdown 4` (longest 211 ms), in one run each at a load average of 70.
+Rendering was 2.7 of the 8.9 s that the profile counted as busy, and half of that was layout. No script stood out, so nothing was changed.

@@ -20,6 +20,8 @@ The client keeps identifying replicas by `public_address`, and maps that to the 
 
 The server first used coder/websocket. Its port to WebAssembly (v1.8.15, `ws_js.go`) was rejected after reading it: it links `net/http`, queues received messages without a bound, blocks in `Close` until the peer answers, and can drop messages that arrived just before a close, such as a refusal. `browsersocket` has its own `net.Conn` instead.
 
+The programs link only gobwas/ws, through `wstunnel`. coder/websocket stays as the independent peer in that package's tests.
+
 ## The store
 
 The alternatives were a SQLite VFS on the origin private file system, or Node's `fs` interface, which Go's `syscall` package calls. The second also serves the key file, the markers and `durable`, so the store has one implementation.
