@@ -26,3 +26,14 @@ A last-writer-wins register among the posts would need its own repetition for ne
 
 - The first rule showed the post to those who had it, and the copy to the others. An author could then show newcomers a text that no admin sees. Everyone now shows the newest copy.
 - `TestModel` found that a copy which arrived during a block was lost for good. It is now deferred, as names are.
+
+## Attachments and times
+
+A copy first held only a caption, and showed its own time, so last week's "tomorrow" read as today's. It now has the rounds of the post and of its last edit, and the post's attachment.
+
+| Option for the file | Result |
+| --- | --- |
+| The author uploads it again for a new member | It would always be available. But the entry sees uploads, so whoever can join the group could make the author's connection stand out. Rejected on paper |
+| **The copy names the original chunks** | No further upload. A member who joins over 32 days after the post sees the placeholder and the name, and the file is `unavailable` |
+
+A member who has the post or an earlier copy shares that file, and downloads nothing again.

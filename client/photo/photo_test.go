@@ -157,3 +157,13 @@ func FuzzPrepare(f *testing.F) {
 		}
 	})
 }
+
+func TestPrepareKeepsAScrollingScreenshotLegible(t *testing.T) {
+	const width, minLegibleWidth = 540, 400
+	file := testutil.RequireValue(photo.Prepare(encodePNG(image.NewGray(image.Rect(0, 0, width, 7000)))))
+	var checkErr error
+	if testutil.RequireValue(media.ParseJPEG(file.Data)).Width < minLegibleWidth {
+		checkErr = errors.New("the photo is narrower than minLegibleWidth")
+	}
+	testutil.ExpectFailure(t, "hush send --file makes a long scrolling screenshot illegible", checkErr)
+}

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestForwardedPhotoHasNoPreviewThatItsSenderChose(t *testing.T) {
+	s, alice, bob, id := newFilePair(t)
+	photo := generatePhoto(1)
+	photo.Preview = generatePhoto(2).Preview
+	sent := alice.sendFile(id, photo, "")
+	s.expectFile(bob, sent, photo)
+	preview := testutil.RequireValue(bob.ReadPreview(testutil.RequireValue(bob.ForwardFile(sent.ID, id, "")).ID))
+	expectGroupIssue(t, "ForwardFile keeps the preview that the photo's sender chose", bytes.Equal(preview, photo.Preview), false)
+}
+
+func TestLostFileReturnsAfterItsSenderHasDeletedIt(t *testing.T) {
+	s, alice, bob, id := newFilePair(t)
+	backupRound := s.round
+	bob.isOffline = true
+	sent := alice.sendFile(id, generatePhoto(1), "")
+	s.runUntilIdle()
+	testutil.PanicOnError(alice.DeleteMessage(sent.ID))
+	s.chunkStore.loseChunks(backupRound)
+	s.reconnectMember(bob)
+	s.runRounds(100)
+	s.expectTexts(bob, id, "")
+	expectGroupIssue(t, "a file that the servers lose stays unavailable if its sender has deleted it",
+		bob.getAttachmentView(sent).State, AttachmentComplete)
+}
+
+func TestLateReactionToADisappearingPostStaysReportable(t *testing.T) {
+	s, alice, bob, _, id := newTimedGroup(t)
+	post := s.sendDelivered(alice, id, "post")
+	s.skipTime(50 * time.Second)
+	reaction := bob.sendReaction(post, "🔪")
+	s.runUntilIdle()
+	expectEqual(t, "the number of reactions", len(alice.getMessage(post).Reactions), 1)
+	s.skipTime(15 * time.Second)
+	s.runRounds(2)
+	expectGroupIssue(t, "a reaction disappears with its message", getError(alice.PreviewReport(reaction.ID)) == nil, true)
+}
+
+func TestNewMemberCanVoteInAPinnedPoll(t *testing.T) {
+	s, admin, _, _ := newContactPair(t)
+	id, newcomer := s.createGroup(admin), s.addMember("Newcomer")
+	poll := admin.createPoll(id)
+	s.runUntilIdle()
+	testutil.PanicOnError(admin.PinMessage(poll.ID))
+	s.joinGroup(id, admin, newcomer)
+	copied := testutil.RequireValue(newcomer.GetGroupPins(id)).Posts[0].Message
+	expectGroupIssue(t, "a pinned poll reaches a later member as a text", getError(newcomer.Vote(copied.ID, 1)) == nil, true)
+}
+
+func TestEditMakesItsPostUnread(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	sent := s.sendDelivered(bob, id, "at six")
+	testutil.PanicOnError(alice.MarkRead(id, ""))
+	bob.editText(sent, "at seven")
+	s.runUntilIdle()
+	expectGroupIssue(t, "an edit makes nothing unread", alice.findConversation(id).UnreadCount, 1)
+}

@@ -1,0 +1,11 @@
+# A member who was away lacked posts after brief losses
+
+An independent recorder and checker found these on real processes, with losses of under 30 s.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A member showed 7 of 121 posts after a snapshot | Only a change retired a version. A snapshot closed its channels at once, with their backlog | A snapshot retires the version too. Without the round of the first missed change, both versions must allow each post | `TestResynchronizationKeepsUnreadPostsAndVotes` |
+| A member stayed on a stale version, without a notice | Only the newest four brief losses retained channels, so four aborts hid the copy of a lost change | A brief loss also counts if it follows the tip's change, or has held a known one. That adds only the tip's fork channel for aborts | `TestAbsentMemberReadsAChangeThatWasLostBeforeManyAborts` |
+| A reader skipped the first records after a restore (found by `TestModel`) | A page of a lost round was handled after the index that showed the loss, so nothing rewound its cursor | Results of rounds in a known gap are dropped | `TestPageOfALostRoundThatFollowsTheLaterIndexSkipsNoRecord` |
+
+The last order occurred only in the simulation. A random search of 500 schedules with an absent member and accepted losses found none of the three: the model's losses last over 30 s.
