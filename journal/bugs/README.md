@@ -57,6 +57,8 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 
 ## State that was updated in order of arrival
 
+- [Edits and pinned copies outlived their text](derived-texts-outlive-erasure.md)
+- [An author showed its interrupted post before the readers did](interrupted-post-position.md)
 - [A suspended member could accept a request](accept-while-suspended.md)
 - [A block did not stop a queued acceptance, name or offer](block-queued-name.md)
 - [A block did not stop a queued request](block-queued-request.md)
@@ -94,6 +96,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 
 ## Group joins, departures and removals
 
+- [An admin listed a returning member who had no keys](listed-member-without-keys.md)
 - [`accept-all` added a removed member, if the admin had joined after the removal](accept-all-readmits.md)
 - [A member who had deleted a pending group was listed in it](deleted-pending-group-joins.md)
 - [Leaving a group discarded its unread posts](departure-discards-backlog.md)
@@ -120,6 +123,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 
 ## Forked, lost and expired group changes
 
+- [A member who was away lacked posts after brief losses](resynchronization-drops-backlog.md)
 - [An admin who read a discarded removal stayed out](admin-not-readmitted.md)
 - [A change whose notice was lost let a refused post count as delivered](change-without-notice.md)
 - [With Data saver, posts are slower once in six hours (open)](data-saver-repair-probes.md)
