@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/replica/replicatest"
+	"hushmarket.example/hush/internal/role/mailbox/dbfiles"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -144,7 +145,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	missedSize, spillDirectory := float64(leader.appliedSize.Load()-initialSize), filepath.Join(c.GetDirectory(c.leaderIndex), "spill")
 	b.ReportMetric(time.Since(startTime).Seconds(), "s/absence")
 	b.ReportMetric(missedSize/1e9, "GB-missed")
-	b.ReportMetric(measureDirectory(spillDirectory)/1e9, "GB-spilled")
+	b.ReportMetric(dbfiles.MeasureDirectory(spillDirectory)/1e9, "GB-spilled")
 	c.runWithRounds("catch-up", func() {
 		startTime = time.Now()
 		c.Restart(c.followerIndex)
@@ -155,7 +156,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		if snapshotCount := follower.loadCount.Load() - 1; snapshotCount != 0 {
 			b.Errorf("the replica restored %d snapshots, expected 0", snapshotCount)
 		}
-		if !testutil.PollUntil(time.Minute, time.Second, func() bool { return measureDirectory(spillDirectory) < missedSize/2 }) {
+		if !testutil.PollUntil(time.Minute, time.Second, func() bool { return dbfiles.MeasureDirectory(spillDirectory) < missedSize/2 }) {
 			b.Error("the leader has kept its spill files for a minute after the catch-up")
 		}
 	})
@@ -173,7 +174,7 @@ func BenchmarkRebuild(b *testing.B) {
 	var size, peakSize, dataSize, interruptedSize, keptSize float64
 	sampleSizesUntil := func(condition func() bool) {
 		for ; !condition(); time.Sleep(250 * time.Millisecond) {
-			size, dataSize = measureDirectory(followerDirectory), float64(c.Get(c.leaderIndex).GetDiskSize())
+			size, dataSize = dbfiles.MeasureDirectory(followerDirectory), float64(c.Get(c.leaderIndex).GetDiskSize())
 			peakSize, keptSize = max(peakSize, size), min(keptSize, size)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -21,7 +20,6 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/cli/operatorcli"
-	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/deploy/provision"
@@ -31,6 +29,7 @@ import (
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/mailbox/dbfiles"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 	"hushmarket.example/hush/internal/role/mailbox/statehead"
 	"hushmarket.example/hush/internal/testutil"
@@ -39,6 +38,7 @@ import (
 
 var (
 	fixtureDirectory = flag.String("fixtures", "", "a directory that keeps the benchmarks' populated databases between runs")
+	isEvicting       = flag.Bool("evict", false, "drop the databases' files from the page cache every second, except for those of the last 10 s")
 	storageCoreCount = flag.Int("cores", 1, "GOMAXPROCS during the measurements of BenchmarkStorage")
 )
 
@@ -187,19 +187,15 @@ func populateFixtures(b *testing.B) string {
 	return root
 }
 
-// cloneFixture copies a database, with hard links for its immutable files.
 func cloneFixture(b *testing.B, root string, recordCount int, destination string) {
-	source := filepath.Join(root, fmt.Sprint(recordCount))
-	testutil.RequireNoError(b, fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
-		sourcePath, path := filepath.Join(source, name), filepath.Join(destination, name)
-		if extension := filepath.Ext(name); err != nil || entry.IsDir() {
-			return errors.Join(err, os.MkdirAll(path, 0o700))
-		} else if extension == ".sst" || extension == ".blob" {
-			return os.Link(sourcePath, path)
-		}
-		content, err := os.ReadFile(sourcePath)
-		return errors.Join(err, durable.WriteFile(path, content))
-	}))
+	dbfiles.CloneDatabase(b, filepath.Join(root, fmt.Sprint(recordCount)), destination)
+}
+
+// startEviction implements -evict for directories.
+func startEviction(b *testing.B, directories ...string) {
+	if *isEvicting {
+		dbfiles.StartEviction(b, directories...)
+	}
 }
 
 // BenchmarkStorage measures how one replica's costs grow with its record count. An op is a round of

@@ -2,12 +2,10 @@ package moderation_test
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/process"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
@@ -18,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role/moderation/moderationtest"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/internal/testutil/usage"
 )
 
 const floodReportsPerSecond = 2000
@@ -65,7 +64,7 @@ func measureIntake(b *testing.B, isPaced bool, kinds ...string) {
 		sealed[index] = n.sealReport(recipient, reports[index], attachments)
 	})
 
-	startCPUSeconds := readCPUSeconds()
+	startCPUTime := usage.ReadCPUTime()
 	b.ResetTimer()
 	for round := range slices.Chunk(sealed, int(floodReportsPerSecond*n.Network.RoundInterval.Seconds())) {
 		if n.mailbox.commitRound(round...); isPaced {
@@ -75,7 +74,7 @@ func measureIntake(b *testing.B, isPaced bool, kinds ...string) {
 	testutil.RequireNoError(b, n.mailbox.changed.WaitUntil(n.ctx, func() bool { return n.mailbox.countAddresses() == b.N }))
 	b.StopTimer()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "reports/s")
-	b.ReportMetric((readCPUSeconds()-startCPUSeconds)*1e6/float64(b.N), "CPU-µs/report")
+	b.ReportMetric((usage.ReadCPUTime()-startCPUTime).Seconds()*1e6/float64(b.N), "CPU-µs/report")
 
 	parallel.RunTasks(b.N, func(index int) {
 		report := sealed[index]
@@ -90,9 +89,4 @@ func (m *fakeMailbox) countAddresses() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return len(m.answers)
-}
-
-func readCPUSeconds() float64 {
-	times := testutil.RequireValue(testutil.RequireValue(process.NewProcess(int32(os.Getpid()))).Times())
-	return times.User + times.System
 }

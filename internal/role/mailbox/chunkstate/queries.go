@@ -2,6 +2,7 @@ package chunkstate
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -16,6 +17,20 @@ func (c Config) FindChunk(reader *kv.Reader, address []byte, asOf uint64) *Chunk
 		return nil
 	}
 	return &Chunk{Address: address, Round: entry.round, Data: bytes.Clone(loadData(reader, entry, address))}
+}
+
+// FindChunks returns the results of FindChunk that are not nil, in the order of addresses.
+func (c Config) FindChunks(reader *kv.Reader, addresses [][]byte, asOf uint64) []*Chunk {
+	chunks := make([]*Chunk, len(addresses))
+	for index, address := range addresses {
+		chunks[index] = &Chunk{Address: address}
+	}
+	kv.RunParallel(reader, chunks, func(reader *kv.Reader, chunks []*Chunk) {
+		for index, chunk := range chunks {
+			chunks[index] = c.FindChunk(reader, chunk.Address, asOf)
+		}
+	})
+	return slices.DeleteFunc(chunks, func(chunk *Chunk) bool { return chunk == nil })
 }
 
 // FindStoredRound returns the round that first stored chunk, or 0 if its address holds other data or none.

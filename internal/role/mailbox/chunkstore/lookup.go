@@ -129,16 +129,6 @@ func (l *lookup) addChunks(chunks []*chunkstate.Chunk) {
 }
 
 func (s *Store) findChunks(running *instance, asOf uint64, addresses [][]byte) (chunks []*chunkstate.Chunk, _ error) {
-	chunks = make([]*chunkstate.Chunk, len(addresses))
-	for index, address := range addresses {
-		chunks[index] = &chunkstate.Chunk{Address: address}
-	}
-	err := running.readState(func(reader *kv.Reader) {
-		kv.RunParallel(reader, chunks, func(reader *kv.Reader, chunks []*chunkstate.Chunk) {
-			for index, chunk := range chunks {
-				chunks[index] = s.rules.FindChunk(reader, chunk.Address, asOf)
-			}
-		})
-	})
-	return slices.DeleteFunc(chunks, func(chunk *chunkstate.Chunk) bool { return chunk == nil }), err
+	err := running.readState(func(reader *kv.Reader) { chunks = s.rules.FindChunks(reader, addresses, asOf) })
+	return chunks, err
 }

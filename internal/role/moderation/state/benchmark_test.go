@@ -4,6 +4,7 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/internal/testutil/usage"
 )
 
 const (
@@ -75,7 +78,8 @@ func (m *testMachine) fileMonthOfCases() (filingRate float64) {
 
 // BenchmarkConsole measures the queries with which the page opens each view: the summary, a list, and its first case.
 func BenchmarkConsole(b *testing.B) {
-	m, page := newTestMachine(b), &hushpb.Page{Size: 25}
+	directory, page := b.TempDir(), &hushpb.Page{Size: 25}
+	m := &testMachine{t: b, database: openDatabase(b, directory), nowUnixMs: 1_800_000_000_000}
 	m.admitMembers()
 	filingRate, viewer := m.fileMonthOfCases(), &hushpb.Moderator{Name: "viewer", Senior: true, Member: buildFingerprint(1)}
 	openCase := func(view *View, first *hushpb.Case) {
@@ -127,6 +131,7 @@ func BenchmarkConsole(b *testing.B) {
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
 			var longest time.Duration
+			startCPUTime := usage.ReadCPUTime()
 			for b.Loop() {
 				start := time.Now()
 				queryView(m, func(view *View) *hushpb.ConsoleSummary { return view.Summarize(viewer, m.nowUnixMs) })
@@ -136,7 +141,20 @@ func BenchmarkConsole(b *testing.B) {
 				longest = max(longest, time.Since(start))
 			}
 			b.ReportMetric(float64(longest.Milliseconds()), "max-ms")
-			b.ReportMetric(filingRate, "filed/s")
+			b.ReportMetric((usage.ReadCPUTime()-startCPUTime).Seconds()*1000/float64(b.N), "cpu-ms/op")
 		})
 	}
+	b.Run("restart", func(restart *testing.B) {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		for restart.Loop() {
+			testutil.RequireNoError(restart, m.database.Close())
+			m.database = openDatabase(b, directory)
+			queryView(m, listQueue(nil))
+		}
+		restart.ReportMetric(float64(memory.HeapAlloc)/1e6, "MB-heap")
+		restart.ReportMetric(float64(m.database.GetDiskSize())/1e6, "MB-disk")
+		restart.ReportMetric(filingRate, "filed/s")
+	})
 }

@@ -38,15 +38,19 @@ type testMachine struct {
 }
 
 func newTestMachine(t testing.TB) *testMachine {
+	return &testMachine{t: t, database: openDatabase(t, t.TempDir()), nowUnixMs: 1_800_000_000_000}
+}
+
+func openDatabase(t testing.TB, directory string) *pebblestate.State {
 	sign := func(document proto.Message) *hushpb.Signed {
 		return &hushpb.Signed{Payload: hushpb.Marshal(document), Signature: []byte{1}}
 	}
-	database, err := pebblestate.Open(t.TempDir(), pebblestate.Config{Apply: Machine{Sign: sign}.Apply})
+	database, err := pebblestate.Open(directory, pebblestate.Config{Apply: Machine{Sign: sign}.Apply})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { database.Close() })
-	return &testMachine{t: t, database: database, nowUnixMs: 1_800_000_000_000}
+	return database
 }
 
 // applyCommand completes command as a proposer does, unless it was applied before, and applies it.

@@ -1,10 +1,13 @@
 //go:build !linux
 
-package mailbox_test
+package dbfiles
 
 import (
 	"errors"
 	"os"
+	"time"
 )
 
 func evictFile(*os.File) error { return errors.ErrUnsupported }
+
+func blockThread(duration time.Duration) { time.Sleep(duration) }
