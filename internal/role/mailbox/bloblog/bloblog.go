@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/replica/kv"
 )
 
@@ -27,7 +28,8 @@ func (l Log) ConfigureOptions(options *pebble.Options) {
 		options.TargetFileSizes[level] = 32 << 20
 	}
 	options.TargetFileSizes[0], options.FlushSplitBytes = 256<<20, 1<<40
-	options.MaxOpenFiles = 16384
+	// A shard has 30,000 files, and a read of a closed one takes twice the disk reads. A node has two such databases.
+	options.MaxOpenFiles = min(connlimit.GetDescriptorLimit()/4, 1<<18)
 
 	// The mailbox keys of a flush are few and overlap the whole base level, so compact four flushes into a small one.
 	options.L0CompactionThreshold, options.L0StopWritesThreshold, options.LBaseMaxBytes = 8, 100, 16<<20
@@ -47,8 +49,15 @@ func (l Log) ConfigureOptions(options *pebble.Options) {
 	}
 }
 
-// FindSpan returns the rounds whose values may share a file with those of round.
-func (l Log) FindSpan(round uint64) (start, end uint64) {
+// DeleteValues deletes the keys below end, of which none precedes firstRound. A tombstone from the start of the table
+// would be split into a file for every past span.
+func (l Log) DeleteValues(writer kv.Writer, firstRound uint64, end []byte) {
+	startRound, _ := l.findSpan(firstRound)
+	writer.DeleteRange(kv.BuildKey(l.Table, startRound), end)
+}
+
+// findSpan returns the rounds whose values may share a file with those of round.
+func (l Log) findSpan(round uint64) (start, end uint64) {
 	return round - round%l.SpanRounds, round - round%l.SpanRounds + l.SpanRounds
 }
 
@@ -66,6 +75,6 @@ func (l Log) getSpanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, 
 	if len(start) >= kv.NumberKeySize {
 		round, _ = kv.ParseKey(start)
 	}
-	_, endRound := l.FindSpan(round)
+	_, endRound := l.findSpan(round)
 	return policy, kv.BuildKey(l.Table, endRound), nil
 }

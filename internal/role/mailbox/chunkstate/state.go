@@ -64,9 +64,13 @@ type Config struct {
 	LifetimeRounds uint64
 }
 
+func (c Config) describeChunkLog() bloblog.Log {
+	return bloblog.Log{Table: chunkTable, SpanRounds: c.LifetimeRounds/bloblog.SpansPerLifetime + 1}
+}
+
 // ConfigureOptions implements pebblestate.Config.ConfigureOptions.
 func (c Config) ConfigureOptions(options *pebble.Options) {
-	bloblog.Log{Table: chunkTable, SpanRounds: c.LifetimeRounds/bloblog.SpansPerLifetime + 1}.ConfigureOptions(options)
+	c.describeChunkLog().ConfigureOptions(options)
 }
 
 // indexEntry is a value of indexTable.
@@ -188,15 +192,21 @@ func (t transaction) removeEntry(chunk *Chunk) {
 }
 
 func (t transaction) eraseBefore(round uint64) {
-	start, end, count := []byte{chunkTable}, kv.BuildKey(chunkTable, round), 0
-	for key := range t.Scan(start, end) {
-		if count++; count > maxEraseCount {
+	var expired []*Chunk
+	end := kv.BuildKey(chunkTable, round)
+	for key := range t.Scan([]byte{chunkTable}, end) {
+		if len(expired) == maxEraseCount {
 			end = bytes.Clone(key)
 			break
 		}
-		t.removeEntry(parseChunkKey(key))
+		expired = append(expired, parseChunkKey(key))
 	}
-	t.DeleteRange(start, end)
+	for _, chunk := range expired {
+		t.removeEntry(chunk)
+	}
+	if len(expired) > 0 {
+		t.describeChunkLog().DeleteValues(t.Writer, expired[0].Round, end)
+	}
 	t.DeleteRange([]byte{verdictTable}, kv.BuildKey(verdictTable, round))
 	t.head.Losses = slices.DeleteFunc(t.head.Losses, func(loss *hushpb.AcceptedLoss) bool { return loss.LastRound < round })
 }

@@ -54,9 +54,7 @@ func (t transaction) eraseExpired() {
 	}
 	// A record has no link if it is a duplicate or its partition has moved away.
 	t.updateMailboxes(removals, func(m *mailbox, _ *change) { m.removeFirstLink(t.head.EraseEndRound) })
-	// A tombstone from the start of the table would be split into a file for every past span.
-	firstRound, _ = t.findSpan(firstRound)
-	t.DeleteRange(kv.BuildKey(pageTable, firstRound), kv.BuildKey(pageTable, endRound))
+	t.describePageLog().DeleteValues(t.Writer, firstRound, kv.BuildKey(pageTable, endRound))
 	if t.head.EraseKey != nil || t.head.EraseEndRound+t.LifetimeRounds < t.head.ReportHoldRound {
 		return
 	}

@@ -14,8 +14,3 @@ func (c Config) describePageLog() bloblog.Log {
 func (c Config) ConfigureOptions(options *pebble.Options) {
 	c.describePageLog().ConfigureOptions(options)
 }
-
-// findSpan returns the rounds whose pages may share a file with those of round.
-func (c Config) findSpan(round uint64) (start, end uint64) {
-	return c.describePageLog().FindSpan(round)
-}
