@@ -9,19 +9,26 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
-
-	"hushmarket.example/hush/internal/base/parallel"
 )
 
 // NumberKeySize is the size of a key from BuildKey without its suffixes.
 const NumberKeySize = 1 + 8
 
-// itemsPerTask keeps the setup cost of a task's iterators small.
-const itemsPerTask = 128
+// These tune RunParallel. journal/thirty-days.md has the measurements.
+const (
+	// A lookup may wait for the disk, so each core gets several workers, until their number fills the disk's queue.
+	workersPerCore, diskQueueDepth = 4, 32
+	// minItemsPerWorker keeps the setup cost of a worker's iterators small.
+	minItemsPerWorker = 32
+	// itemsPerTask is small because the items that need the disk are often adjacent.
+	itemsPerTask = 16
+)
 
 // BuildKey returns a key that sorts by table, then by number, then by the suffixes.
 func BuildKey(table byte, number uint64, suffixes ...[]byte) []byte {
@@ -156,17 +163,35 @@ func (r *Reader) scanRange(start, end []byte, seekFirst, seekNext func(*pebble.I
 	}
 }
 
-// RunParallel splits items into contiguous ranges and processes them concurrently. Each call gets
-// its own Reader, on which it may call only Get.
+// RunParallel splits items into contiguous ranges and processes them concurrently. Concurrent calls get
+// different Readers, on which they may call only Get.
 func RunParallel[T any](r *Reader, items []T, process func(*Reader, []T)) {
-	taskErrors := make([]error, (len(items)+itemsPerTask-1)/itemsPerTask)
-	parallel.RunTasks(len(taskErrors), func(index int) {
+	coreCount := runtime.GOMAXPROCS(0)
+	maxWorkerCount := max(coreCount, min(workersPerCore*coreCount, diskQueueDepth))
+	workerErrors := make([]error, min(maxWorkerCount, (len(items)+minItemsPerWorker-1)/minItemsPerWorker))
+	var claimedCount atomic.Int64
+	claimTask := func() []T {
+		end := int(claimedCount.Add(itemsPerTask))
+		return items[min(end-itemsPerTask, len(items)):min(end, len(items))]
+	}
+	runWorker := func(index int) {
 		reader := &Reader{source: r.source, sourceMutex: r.sourceMutex, err: r.err}
-		process(reader, items[index*len(items)/len(taskErrors):(index+1)*len(items)/len(taskErrors)])
+		for task := claimTask(); len(task) > 0; task = claimTask() {
+			process(reader, task)
+		}
 		reader.closeLookups()
-		taskErrors[index] = reader.err
-	})
-	r.SetError(cmp.Or(taskErrors...))
+		workerErrors[index] = reader.err
+	}
+	var workers sync.WaitGroup
+	for index := range workerErrors {
+		if index < len(workerErrors)-1 {
+			workers.Go(func() { runWorker(index) })
+		} else {
+			runWorker(index)
+		}
+	}
+	workers.Wait()
+	r.SetError(cmp.Or(workerErrors...))
 }
 
 // Writer adds to an indexed batch, and reads its own writes.

@@ -2,6 +2,8 @@ package kv_test
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,5 +41,24 @@ func TestLookupsSeeEveryEarlierWrite(t *testing.T) {
 				}
 			}
 		}))
+	})
+}
+
+func TestRunParallelProcessesEachItemOnceAndKeepsAnError(t *testing.T) {
+	errLastItem := errors.New("the last item failed")
+	rapid.Check(t, func(t *rapid.T) {
+		visitCounts := make([]int, rapid.IntRange(0, 2000).Draw(t, "itemCount"))
+		err := kv.Read(nil, func(reader *kv.Reader) {
+			kv.RunParallel(reader, visitCounts, func(reader *kv.Reader, task []int) {
+				for index := range task {
+					if task[index]++; &task[index] == &visitCounts[len(visitCounts)-1] {
+						reader.SetError(errLastItem)
+					}
+				}
+			})
+		})
+		if !slices.Equal(visitCounts, slices.Repeat([]int{1}, len(visitCounts))) || errors.Is(err, errLastItem) != (len(visitCounts) > 0) {
+			t.Fatalf("the visit counts are %v and the error is %v, expected 1 each and the last item's error", visitCounts, err)
+		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -146,9 +147,22 @@ func (s *Shard) applyDecisions(ctx context.Context, response *hushpb.WatchShardR
 	}
 }
 
+// eraseExpired proposes one command between two rounds. Its lookups go to the disk, and later commands wait for it.
 func (s *Shard) eraseExpired(ctx context.Context) error {
-	if _, err := s.group.waitForHead(ctx, s.config.IsEraseDue); err != nil {
+	head, err := s.group.waitForHead(ctx, s.config.IsEraseDue)
+	if err != nil {
 		return err
 	}
-	return s.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_Erase_{Erase: &hushpb.MailboxShardCommand_Erase{}}})
+	interval := s.env.Network.RoundInterval
+	if err := notify.Sleep(ctx, interval/4); err != nil { // The decided round's results go first.
+		return err
+	}
+	erase := &hushpb.MailboxShardCommand_Erase_{Erase: &hushpb.MailboxShardCommand_Erase{}}
+	if err := s.proposeCommand(ctx, &shardstate.Command{Command: erase}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*interval) // Expiry also continues while no round is decided.
+	defer cancel()
+	_, _ = s.group.waitForHead(ctx, func(next *shardstate.Head) bool { return next.LastDecision.GetRound() > head.LastDecision.GetRound() })
+	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
 	"hushmarket.example/hush/internal/base/parallel"

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"hushmarket.example/hush/internal/base/parallel"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
@@ -60,6 +61,8 @@ func (c Config) findRecord(m *mailbox, id writeID, round uint64) (index uint64, 
 // SignFunc signs each acknowledgement for the mailbox operator. It must be deterministic and safe for concurrent use.
 type SignFunc func([]*hushpb.ReportAcknowledgement) []*hushpb.Signed
 
+const signatureBatchSize = 64
+
 // blankSignature reserves the end of an encoded result until its batch is signed.
 var blankSignature = make([]byte, ed25519.SignatureSize)
 
@@ -71,6 +74,8 @@ type selection struct {
 	links         []link
 	firstIndex    uint64
 	firstPosition position
+	// acknowledgement is set once the result is encoded, if it needs a signature.
+	acknowledgement *hushpb.ReportAcknowledgement
 }
 
 // ComputeResults answers the operations of a round that is among the head's committed rounds. It reads the mailboxes
@@ -94,23 +99,29 @@ func (c Config) ComputeResults(reader *kv.Reader, round uint64, input *Input, si
 	parts := input.AllocateResults()
 	kv.RunParallel(reader, selections, func(reader *kv.Reader, selections []selection) {
 		var encoded []byte
-		var acknowledgements []*hushpb.ReportAcknowledgement
-		var signatures [][]byte
-		for _, next := range selections {
-			var acknowledgement *hushpb.ReportAcknowledgement
-			encoded, acknowledgement = c.appendResult(encoded[:0], reader, next)
-			element := slices.Concat(next.operation.element[:dataflow.InputIndexSize], encoded)
-			if parts[next.operation.part].Elements[next.operation.position] = element; acknowledgement != nil {
-				acknowledgements, signatures = append(acknowledgements, acknowledgement), append(signatures, element[len(element)-len(blankSignature):])
-			}
-		}
-		if len(acknowledgements) > 0 {
-			for index, signed := range sign(acknowledgements) {
-				copy(signatures[index], signed.Signature)
-			}
+		for index, next := range selections {
+			encoded, selections[index].acknowledgement = c.appendResult(encoded[:0], reader, next)
+			parts[next.operation.part].Elements[next.operation.position] = slices.Concat(next.operation.element[:dataflow.InputIndexSize], encoded)
 		}
 	})
+	signResults(parts, slices.DeleteFunc(selections, func(s selection) bool { return s.acknowledgement == nil }), sign)
 	return parts
+}
+
+// signResults replaces the blankSignature of each selection's element in parts.
+func signResults(parts dataflow.Parts, selections []selection, sign SignFunc) {
+	batches := slices.Collect(slices.Chunk(selections, signatureBatchSize))
+	parallel.RunTasks(len(batches), func(batchIndex int) {
+		batch := batches[batchIndex]
+		acknowledgements := make([]*hushpb.ReportAcknowledgement, len(batch))
+		for index, next := range batch {
+			acknowledgements[index] = next.acknowledgement
+		}
+		for index, signed := range sign(acknowledgements) {
+			element := parts[batch[index].operation.part].Elements[batch[index].operation.position]
+			copy(element[len(element)-len(blankSignature):], signed.Signature)
+		}
+	})
 }
 
 func (c Config) selectLinks(v view, operation *Operation) selection {
