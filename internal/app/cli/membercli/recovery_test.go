@@ -15,14 +15,18 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// The client never goes online and the context has no deadline, so only a part of --timeout, or oneShotSendTimeout, ends the read.
-func TestReadBeforeASendIsLimitedByTheTimeout(t *testing.T) {
+func joinTestNetwork(t *testing.T, options client.Options) *client.Client {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	cluster.WaitReady()
 	console := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	defer console.Close()
 	code := testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code
-	member := testutil.RequireValue(client.Join(t.Context(), client.Options{}, code, "Tenant"))
+	return testutil.RequireValue(client.Join(t.Context(), options, code, "Tenant"))
+}
+
+// The client never goes online and the context has no deadline, so only a part of --timeout, or oneShotSendTimeout, ends the read.
+func TestReadBeforeASendIsLimitedByTheTimeout(t *testing.T) {
+	member := joinTestNetwork(t, client.Options{})
 	defer member.Close()
 	command := &cobra.Command{Use: "send"}
 	command.Flags().Duration("timeout", 100*time.Millisecond, "")

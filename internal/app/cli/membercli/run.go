@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,11 +51,27 @@ func warnOfUnsentTexts(command *cobra.Command, status client.Status) {
 	}
 }
 
-// openWhenUnlocked opens a profile, and allows a one-shot command that holds it time to finish.
+// openWhenUnlocked opens a profile. It waits for as long as a one-shot command can hold the profile by default, but only briefly
+// for another agent, which may be stopping.
 func openWhenUnlocked(ctx context.Context, options client.Options) (member *client.Client, err error) {
-	err = retryWhileLocked(ctx, oneShotSendTimeout, func() (err error) {
+	attempt := func() (err error) {
 		member, err = openProfile(options)
 		return err
-	})
-	return member, err
+	}
+	for deadline := time.Now().Add(defaultTimeout); ; {
+		err = retryWhileLocked(ctx, oneShotSendTimeout, attempt)
+		if !errors.Is(err, client.ErrLocked) || ctx.Err() != nil || time.Now().After(deadline) || hasAgent(ctx, options.Directory) {
+			return member, err
+		}
+	}
+}
+
+func hasAgent(ctx context.Context, home string) bool {
+	ctx, cancel := context.WithTimeout(ctx, oneShotSendTimeout)
+	defer cancel()
+	connection, err := dialAgent(ctx, home)
+	if err == nil {
+		connection.Close()
+	}
+	return err == nil
 }
