@@ -71,7 +71,8 @@ func (e *fakeEntry) acceptFront() *fakeFront {
 }
 
 func (f *fakeFront) buildTable() *live.Table {
-	return live.NewTable(live.NewWindow(f.segments, live.BucketLimits), live.NewWindow(nil, live.BroadcastLimits), live.GetRowSize(f.entry.network.OnionLayout))
+	segments := live.TrimWindow(f.segments, live.BucketLimits, func(segment *live.Segment) int { return segment.RowCount })
+	return live.NewTable(live.NewWindow(segments), live.NewWindow(nil), live.GetRowSize(f.entry.network.OnionLayout))
 }
 
 func (f *fakeFront) offerRow(round uint64, isReal bool) {

@@ -61,7 +61,7 @@ func (f *fixture) drawWindow(limits Limits, rowCounts ...int) *Window {
 	for _, rowCount := range rowCounts {
 		segments = append(segments, testutil.RequireValue(NewSegment(drawBytes(rowCount*f.rowSize), f.rowSize, limits)))
 	}
-	return NewWindow(segments, limits)
+	return NewWindow(TrimWindow(segments, limits, func(segment *Segment) int { return segment.RowCount }))
 }
 
 func (f *fixture) newSession() *SessionKeys {
@@ -185,7 +185,7 @@ func TestSharesOfSimilarTablesAreUnrelated(t *testing.T) {
 	difference := make([]byte, SlotCount*f.rowSize)
 	for value := range byte(2) {
 		rows[0] = value
-		bucket := NewWindow([]*Segment{testutil.RequireValue(NewSegment(rows, f.rowSize, BucketLimits))}, BucketLimits)
+		bucket := NewWindow([]*Segment{testutil.RequireValue(NewSegment(rows, f.rowSize, BucketLimits))})
 		f.xorShares(difference, NewTable(bucket, broadcast, f.rowSize), session, FirstShareHop)
 	}
 	bitCount := 0

@@ -74,9 +74,9 @@ type Window struct {
 	groups   []xorpir.Group
 }
 
-// NewWindow returns the window of the last of segments, as many as limits allows.
-func NewWindow(segments []*Segment, limits Limits) *Window {
-	window := &Window{Segments: slices.Clone(TrimWindow(segments, limits, func(segment *Segment) int { return segment.RowCount }))}
+// NewWindow returns the window of all of segments. Only the front trims them, because its limits may be those of another release.
+func NewWindow(segments []*Segment) *Window {
+	window := &Window{Segments: slices.Clone(segments)}
 	digests := []byte(labelWindow)
 	for _, segment := range window.Segments {
 		digests, window.groups = append(digests, segment.Digest[:]...), append(window.groups, segment.groups...)

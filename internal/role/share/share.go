@@ -72,15 +72,15 @@ type Windows struct{ Bucket, Broadcast []*Segment }
 
 // BuildTable returns the table of segments whose rows have rowSize bytes.
 func (w Windows) BuildTable(rowSize int) *live.Table {
-	return live.NewTable(buildWindow(w.Bucket, live.BucketLimits), buildWindow(w.Broadcast, live.BroadcastLimits), rowSize)
+	return live.NewTable(buildWindow(w.Bucket), buildWindow(w.Broadcast), rowSize)
 }
 
-func buildWindow(segments []*Segment, limits live.Limits) *live.Window {
+func buildWindow(segments []*Segment) *live.Window {
 	unwrapped := make([]*live.Segment, len(segments))
 	for index, segment := range segments {
 		unwrapped[index] = segment.Segment
 	}
-	return live.NewWindow(unwrapped, limits)
+	return live.NewWindow(unwrapped)
 }
 
 // A Chunk is a pooled buffer for the shares of up to ChunkSessionCount sessions.
