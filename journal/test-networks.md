@@ -69,5 +69,7 @@ Two causes had nothing to do with what the tests check.
 
 The second saturated four cores with one network of 7 nodes, at which `TestAttachments` timed out. It applies to every test network under the detector.
 
+The detector also skips scrypt and Argon2id now, which took `TestOfflineProfile` from 79 s to 27.
+
 Without the detector, a short test takes about 3 s of CPU time for its network and members, and 5 s for its browser. A poll interval of 100 ms, and Chromium's services in one process, gained nothing beyond the noise.
 A shared network would save about a seventh of the package (on paper), and nothing under the detector, where each test has its own process. It would also let one test's members affect another's.
