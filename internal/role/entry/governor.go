@@ -62,7 +62,7 @@ type governor struct {
 	lastDemand, sustainedDemand demand
 	// lastSize is the expected size of the last round that was planned.
 	lastSize float64
-	// provenSize is the mean size of recent rounds that met the demand. futileCount is the number of
+	// provenSize is the mean size of recent rounds that met the demand, or the size at which throttling began. futileCount is the number of
 	// consecutive rounds that were slow at half of that size.
 	provenSize  health.Estimator[float64]
 	futileCount int
@@ -119,6 +119,8 @@ func (g *governor) observeRound(sample roundSample) {
 		g.isThrottling = false
 	case !g.isThrottling && quotaMargin*g.capacity.Value < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
 		g.isThrottling = true
+		// The delay may have risen with the demand, so that no round of this size was fast. Halving it must still show a gain.
+		g.provenSize.Value = max(g.provenSize.Value, min(sample.onionCount, quotaMargin*g.capacity.Value))
 		g.capacity.Value *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
 	}
 	g.detectFixedDelay(sample, congestion)

@@ -41,6 +41,8 @@ type chainModel struct {
 	ignoresAllowance, hasFixedQuota       bool
 	// addedWork is the share by which each onion's work grows at disturbanceStart, as when CPUs are lost.
 	addedWork float64
+	// delayJitter is the most by which a round's addedDelay is longer or shorter.
+	delayJitter time.Duration
 }
 
 type modelRound struct {
@@ -52,7 +54,7 @@ type modelRound struct {
 	number, stage int
 	// stageWork is the time that the round needs at each stage, and remainingWork that at the current one.
 	stageWork, remainingWork time.Duration
-	workPerTick              time.Duration
+	workPerTick, jitter      time.Duration
 }
 
 // computeDemand returns what members offer to a round under slotAllowance.
@@ -107,6 +109,9 @@ func (m chainModel) simulateRounds() []modelRound {
 			if number >= disturbanceStart {
 				round.stageWork += time.Duration(m.addedWork * float64(round.stageWork))
 			}
+			if m.delayJitter > 0 {
+				round.jitter = time.Duration((2*random.Float64() - 1) * float64(m.delayJitter))
+			}
 			round.remainingWork, undecided = round.stageWork, append(undecided, round)
 		} else if !m.hasFixedQuota {
 			g.observeSkippedRounds(uint64(number - undecided[len(undecided)-1].number))
@@ -149,7 +154,7 @@ func (m *chainModel) advanceRounds(undecided []*modelRound, now time.Duration) t
 		if round.stage++; round.stage < m.stageCount {
 			round.remainingWork += round.stageWork
 		} else if round.remainingWork = 100*time.Millisecond + m.fixedDelay; sinceDisturbance >= 0 {
-			round.remainingWork += m.addedDelay
+			round.remainingWork += m.addedDelay + round.jitter
 		}
 	}
 	return now + step

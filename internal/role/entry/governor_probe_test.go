@@ -19,3 +19,23 @@ func TestGovernorSettlesAfterALossOfThroughput(t *testing.T) {
 		}
 	}
 }
+
+// Starved machines delay every round, whatever its size, from the start of a burst. So no round of that size has been fast.
+func TestGovernorAcceptsAFixedDelayThatRisesWithTheDemand(t *testing.T) {
+	const settlingRoundCount = 120
+	for _, baseLoad := range []float64{0.02, 0.1, 0.3} {
+		for _, delayMs := range []time.Duration{1500, 1800} {
+			for _, jitterMs := range []time.Duration{0, 500} {
+				model := chainModel{
+					stageCount: 1, baseLoad: baseLoad, burstLoad: 0.5, burstRoundCount: modelRoundCount,
+					addedDelay: delayMs * time.Millisecond, delayJitter: jitterMs * time.Millisecond,
+				}
+				governed := computeGoodput(model.simulateRounds()[disturbanceStart:][:settlingRoundCount])
+				model.hasFixedQuota = true
+				if fixed := computeGoodput(model.simulateRounds()[disturbanceStart:][:settlingRoundCount]); governed < fixed/2 {
+					t.Errorf("%+v: goodput is %.2f, expected at least half of the %.2f without the governor", model, governed, fixed)
+				}
+			}
+		}
+	}
+}
