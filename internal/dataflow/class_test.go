@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -68,34 +67,6 @@ func TestOnlyTheLowerClassYields(t *testing.T) {
 			start := time.Now()
 			if test.yielding.yieldCores(t.Context()); time.Since(start) != test.expected {
 				t.Errorf("%v waited %v for %v, expected %v", test.yielding.class, time.Since(start), test.busy.class, test.expected)
-			}
-			time.Sleep(time.Second)
-		}
-	})
-}
-
-func TestOnlyAShorterReadPeelRunsBesideAWritePeel(t *testing.T) {
-	write, read, _ := newLocalEngines(t)
-	write.usualElementCounts[Peel] = health.Estimator[float64]{Value: 1000}
-	synctest.Test(t, func(t *testing.T) {
-		const taskDuration = 50 * time.Millisecond
-		for name, test := range map[string]struct {
-			stage                    hushpb.Stage
-			usualCount, arrivedCount int64
-			expected                 time.Duration
-		}{
-			"shorter":        {Peel, 1400, 0, 0},
-			"longer":         {Peel, 1600, 0, taskDuration},
-			"start of burst": {Peel, 100, 1600, taskDuration},
-			"replies":        {Unshuffle, 100, 100, taskDuration},
-		} {
-			task := newExecution()
-			task.stage, task.usualElementCount = test.stage, float64(test.usualCount)
-			task.elementCount.Store(test.arrivedCount)
-			time.AfterFunc(taskDuration, write.forwardCores.beginTask(time.Second))
-			start := time.Now()
-			if read.yieldCores(context.WithValue(t.Context(), executionKey{}, task)); time.Since(start) != test.expected {
-				t.Errorf("%s: the task waited %v, expected %v", name, time.Since(start), test.expected)
 			}
 			time.Sleep(time.Second)
 		}

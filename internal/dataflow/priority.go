@@ -19,9 +19,6 @@ import (
 // sendTimePerElement estimates how long a finished task's output stays in socket buffers, at about 1 Gbit/s.
 const sendTimePerElement = 10 * time.Microsecond
 
-// readsPerWrite is the number of read onions that take as long to peel as one write.
-const readsPerWrite = 1.5
-
 // forwardActivity counts the uses of one resource of this node by forward tasks.
 type forwardActivity struct {
 	taskCount atomic.Int32
@@ -54,28 +51,11 @@ func (e *Engine) getMaxReplyDelay() time.Duration { return e.store.Network.Round
 
 // yieldCores precedes the computation of each chunk.
 func (e *Engine) yieldCores(ctx context.Context) {
-	if e.isShorterThanWritePeel(ctx) {
-		return
-	}
 	for _, higher := range e.engines[:e.class] {
 		endYield := steptrace.StartActivity(ctx, steptrace.Yield)
 		higher.forwardCores.waitUntilIdle(ctx, e.getMaxReplyDelay())
 		endYield()
 	}
-}
-
-// isShorterThanWritePeel reports whether ctx has a read round's Peel task that usually computes less than a write round's.
-// Behind that one, it would follow it through every hop, and their replies would then share every link. Beside it, it gets
-// ahead at the first hop that they share. journal/alert.md has the measurements.
-func (e *Engine) isShorterThanWritePeel(ctx context.Context) bool {
-	running, isTask := ctx.Value(executionKey{}).(*execution)
-	if !isTask || e.class != onion.ClassRead || running.stage != Peel {
-		return false
-	}
-	write := e.engines[onion.ClassWrite]
-	write.mutex.Lock()
-	defer write.mutex.Unlock()
-	return max(running.usualElementCount, float64(running.elementCount.Load())) < readsPerWrite*write.usualElementCounts[Peel].Value
 }
 
 // yieldLinks precedes the sending of each chunk of stage. The read class's forward pass is too small to delay a write's.
