@@ -26,3 +26,11 @@ func TestTwiceInterruptedTextHasOneTag(t *testing.T) {
 		{"send", a, b, 4}, {kind: "run", parameter: 3}, skipDay, {kind: "run", parameter: 2}, skipDay,
 	}, false))
 }
+
+func TestUnblockingBetweenTwoStepsOfTheClockHidesNoLaterPost(t *testing.T) {
+	const a, b = 0, 1
+	testutil.ExpectFailure(t, "an offline action under a wrong clock is dated just before the next run", checkModelSchedule([]modelAction{
+		{"toggleOffline", a, b, 0}, {"stepClock", a, b, 3}, {"toggleBlock", a, b, 0}, {kind: "settle"}, {"toggleBlock", a, b, 0},
+		{"stepClock", a, b, 4}, {"post", b, a, 4}, {kind: "run", parameter: 3}, {"crash", a, b, 0},
+	}, false))
+}
