@@ -127,6 +127,9 @@ func (e *Engine) GetNetwork() *directory.Network { return e.store.Network }
 // RegisterStage sets the handler of a stage. Call it before the node serves.
 func (e *Engine) RegisterStage(stage hushpb.Stage, handler Handler) {
 	e.handlers[stage] = handler
+	// A rate needs the initial zero, and a class can be idle for hours.
+	e.taskDuration.WithLabelValues(FormatStage(stage))
+	e.taskLatency.WithLabelValues(FormatStage(stage))
 }
 
 // Run releases the finished rounds of every class until ctx ends. It then cancels the running tasks and waits for them.
