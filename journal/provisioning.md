@@ -35,3 +35,33 @@ Provisioning 1,000 nodes took 6.3 s and 5.3 MB, on a machine with a load average
   between nodes, and the runbook says to wait 3 rounds.
 - **The first version of the quorum check compared the wrong lists.** It required a majority to stay in the list of nodes. Reading the
   node's code showed that a replica stops as soon as it leaves its group's list, so the check now uses that list.
+
+## Setting up from one file
+
+Counted from the manual, seven nodes took 59 commands: 7 each of `init`, `backup`, `sign` and `bundle`, one `genesis`, 4 on each machine, `export-keys` and a first invite.
+An operator of one node ran 8, and that of `hop5` and `mailbox` 16. `init` and `bundle` failed when repeated after their last write.
+
+| Option | Result |
+| --- | --- |
+| A command for each phase | The operator must know the phase, and each command needs its own repetition rule |
+| **One command that is a function of the directory's files** | It calls the existing steps, and skips those whose last file exists |
+| A genesis that everyone derives, from a start time in one identity file | Two exchanges, but a second format of that file, and still three runs |
+| Identity files through one coordinator | Fewer copies, but the coordinator can replace a key unless everyone compares a hash by hand |
+| A bootstrapped data directory in the bundle | One command fewer on each machine, but copying an old bundle to a new disk would bootstrap it again |
+
+Moderation's operator goes last, and creates its key, the genesis and its topology in one run. That leaves it a command for `export-keys`.
+`setup` signs without a pause, so "check the parameters that it prints" became a comparison with each operator's own file.
+
+| | Before | After |
+| --- | --- | --- |
+| Commands of an operator of one node | 8, and 10 for moderation with its first invite | 5: three `setup`, `bootstrap` and `systemctl`. Moderation has two `setup`, and `export-keys` |
+| Each further node | 5 | 2, on its own machine. So the operator of `hop5` and `mailbox` runs at least 7 |
+| Commands for seven nodes | 59, of which 15 only check or invite | 32, without those 15 |
+| Exchanges | 3 | 3 |
+| Public files copied | 75, in 13 messages to all | 75, in 11 |
+
+Six directories were set up on loopback while each command was killed with SIGKILL after a growing delay, until a run completed: 356 kills of `setup`, and 115 of `bootstrap` and `export-keys`.
+The network then carried a photo, and the two key backups that were tried restored. No temporary file held a key. Two of the seven `bootstrap` commands were killed after their last write,
+and the repetition then advised `--discard-state`. The command now keeps its marker until the node starts.
+
+Of 26 rewritings of a setup file, as other editors and people save it, 12 gave the same bundle. The other 14 were invalid TOML or named no group, and each error gave the line or the value.

@@ -22,7 +22,7 @@ import (
 // FirstIncarnation is the incarnation of a group that has never lost a majority of its disks.
 const FirstIncarnation = 1
 
-// bootstrapMarkerName holds the arguments of an unfinished Bootstrap. A start deletes it.
+// bootstrapMarkerName holds the arguments of a Bootstrap that may be repeated. A start deletes it.
 const bootstrapMarkerName = "bootstrap-v1"
 
 // BootstrapOptions selects what Bootstrap writes.
@@ -35,6 +35,8 @@ type BootstrapOptions struct {
 	DiscardState bool
 	// KeepState makes this node's stored state the initial state of the groups. Set it on exactly one replica.
 	KeepState bool
+	// RepeatsUntilStart lets a call with the same arguments succeed after a complete one too, until Run starts the node.
+	RepeatsUntilStart bool
 }
 
 // SelectsGroup reports whether the options apply to group.
@@ -75,7 +77,7 @@ func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, opt
 	if err = bootstrapGroups(topology, nodeName, dataDirectory, options, string(earlierMarker) == marker); err == nil {
 		err = bootstrapChunkGroups(topology, nodeName, dataDirectory, options)
 	}
-	if err == nil || errors.Is(err, fs.ErrExist) {
+	if err == nil && !options.RepeatsUntilStart || errors.Is(err, fs.ErrExist) {
 		return errors.Join(err, removeBootstrapMarker(dataDirectory))
 	}
 	return err

@@ -130,7 +130,7 @@ Never run it for a node that joins or rejoins an existing group. That node start
 data directory, and copies the state of its peers.`,
 		Example: "  hush node bootstrap --config /etc/hush/node.toml\n  hush node bootstrap --config /etc/hush/node.toml --incarnation 2 --discard-state",
 	}
-	var options daemon.BootstrapOptions
+	options := daemon.BootstrapOptions{RepeatsUntilStart: true}
 	command.Flags().StringSliceVar(&options.RaftGroups, "raft-group", nil, "only this `group`: control, rounds or shard-NUMBER")
 	command.Flags().Uint64Var(&options.Incarnation, "incarnation", daemon.FirstIncarnation, "a `number` that the group has never used, the same on each replica")
 	command.Flags().BoolVar(&options.DiscardState, "discard-state", false, "first delete what the groups have stored on this node")
