@@ -34,3 +34,17 @@ func TestUnblockingBetweenTwoStepsOfTheClockHidesNoLaterPost(t *testing.T) {
 		{"stepClock", a, b, 4}, {"post", b, a, 4}, {kind: "run", parameter: 3}, {"crash", a, b, 0},
 	}, false))
 }
+
+func TestMemberWhoReadsARenewalFirstTakesTheOriginalsTag(t *testing.T) {
+	const a, b, c, d = 0, 1, 2, 3
+	schedule := []modelAction{
+		{"remove", b, d, 0}, {kind: "run", parameter: 4}, {"join", d, a, 1}, {"join", d, b, 1}, {"oneShot", a, b, 0}, {kind: "run", parameter: 2},
+		{"leave", c, a, 0}, {"answerRequests", b, a, 1}, {"post", b, a, 0}, {"toggleOffline", d, a, 0}, {kind: "skip", parameter: 2},
+		{"oneShot", b, a, 0}, {"join", d, b, 5}, {kind: "absence"},
+	}
+	var checkErr error
+	for attempt := 0; attempt < 50 && checkErr == nil; attempt++ { // The clients' random choices cause that order in two of three runs.
+		checkErr = checkModelSchedule(schedule, false)
+	}
+	testutil.ExpectFailure(t, "a member who reads a post's renewal first keeps that copy", checkErr)
+}
