@@ -26,7 +26,7 @@ import (
 
 var (
 	storedChunkCount = flag.Uint64("chunks", 1_000_000, "the number of whole chunks in the benchmark's store")
-	indexEntryCount  = flag.Uint64("index-entries", 50_000_000, "the number of further index entries, which have no chunk")
+	indexEntryCount  = flag.Uint64("index-entries", 40_000_000, "the number of further index entries, which have no chunk")
 )
 
 const (

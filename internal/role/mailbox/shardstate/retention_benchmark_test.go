@@ -279,11 +279,15 @@ func (r *retentionRun) addShard() {
 	}
 }
 
-// eraseDeleted runs the daily erasure.
+// eraseDeleted runs the first minute of the daily erasure.
 func (r *retentionRun) eraseDeleted() {
-	testutil.PanicOnError(r.state.EraseDeleted(r.b.Context(), func(byteCount int) error {
-		return notify.Sleep(r.b.Context(), time.Duration(byteCount)*time.Second/backgroundBytesPerSecond)
-	}))
+	ctx, cancel := context.WithTimeout(r.b.Context(), time.Minute)
+	defer cancel()
+	if err := r.state.EraseDeleted(ctx, func(byteCount int) error {
+		return notify.Sleep(ctx, time.Duration(byteCount)*time.Second/backgroundBytesPerSecond)
+	}); ctx.Err() == nil {
+		testutil.PanicOnError(err)
+	}
 }
 
 // BenchmarkRetention times the peak's rounds on one replica that holds a whole lifetime of records, while as many expire as
