@@ -53,6 +53,17 @@ There they make 0.54 ms on `normal`, of a target of 0.62, and 0.20 ms on `low`, 
 `quarter-burst.toml` has 112,000 onions a second, or 15 cores of X25519 on machine B's servers, and more in the generator. So it saturates that machine.
 Under an allowance, a computer now omits a round's read slot with its write slot. That change was not timed alone.
 
+A later comparison, at commit a7f25fea, had 19 to 28% more cores than the third release with 8,000 members on `normal`. `low` took 2.3 to 2.4 times its target.
+
+## Recovery from overload
+
+Three runs of each bottleneck alternated with three of 696bf91d, which precedes the change to how reads yield. Those had goodputs of 92 and 106% for the hops, with one run unfinished after 250 s, and 153, 49 and 85% for the entry.
+Their p50 took 21 rounds or more to recover. So the two commits cannot be told apart: the ramp's peak varied by a fifth for the same members.
+
+- **With slow hops,** the rounds had their usual size within 1 s of the overload's end. The p50 then varied between 0.6 and 1.1 s, against a limit of about 0.85. A round has only 25 messages, and ten in a row must pass, so this miss is partly noise.
+- **With a slow entry,** the p50 stayed at 1.7 to 1.9 s in the runs with 1,277 or more members, and the replies took about 1 s. The benchmark's load is half of the peak in write onions. But a member's reads and live queries cost more than its writes, so that core presumably has no spare time.
+  Live queries that were shed then become reads through the mix, and are made up for at twice the rate. That was not traced, and the controllers are unchanged.
+
 ## Wrong guesses
 
 - *`perf` can profile an idle node.* Its samples for each thread covered a tenth of the CPU time, and favored the busiest threads.
