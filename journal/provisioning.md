@@ -65,3 +65,8 @@ The network then carried a photo, and the two key backups that were tried restor
 and the repetition then advised `--discard-state`. The command now keeps its marker until the node starts.
 
 Of 26 rewritings of a setup file, as other editors and people save it, 12 gave the same bundle. The other 14 were invalid TOML or named no group, and each error gave the line or the value.
+
+## Publishing through the Raft log
+
+The vote in `internal/node/gossip` remains. A compare-and-swap in the control group's log was judged on paper only, and would not replace all of it. A topology must also be published to a group
+that has no quorum or has halted, as after wrong addresses or for `accepted_loss_round`, so `--force` and the resolution of its conflicts would stay. A new command in a hop's log would also end that hop's rolling upgrade.

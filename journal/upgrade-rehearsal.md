@@ -1,4 +1,4 @@
-# The upgrade from the first release
+# Upgrades, and their rehearsals
 
 ## Problem
 
@@ -59,3 +59,24 @@ upgraded member did not see the old clients' posts, which have no proof. It saw 
 An old client that accepts an upgraded member's request cannot prove its key, so its messages are not shown. Accepting them would restore the
 impersonation that the proofs prevent, so that remains. In the rehearsal, the conversation worked once the old client had upgraded and
 the other member had written again.
+
+## One procedure for three releases
+
+The manual had a section for each release, and the newest said that mixed versions had not been tested under load. `scripts/rehearse-upgrade` now takes the steps from any release's binaries.
+It runs 24 node processes from six operators' directories, with epochs of 80 s. The load is 200 members of the old `hush-bench`, at 20 messages a second until the entry's step,
+and three streams of texts from real old profiles through all steps. Other profiles hold an unread text, a queued text, a pending request, a group, a backup and an open report.
+Afterwards it checks those, and then a photo, an edit of an old post, a reaction, a poll and a description, each with its report, and a pin, a claim, an inviter, a timed suspension and an appeal.
+WebSockets are checked only up to their handshake. Each row is one run, on a 32-core machine with other load.
+
+| From | Restart of mailbox, moderation, entry | Old benchmark: read, verdicts | Its p50 and p99 | Its live reads | Real profiles' texts, each once and in order |
+| --- | --- | --- | --- | --- | --- |
+| 87aa122, before the fix of the shares, which it does not use | 1.6, 1.2, 1.1 s | 1,796 of 1,796, 35 of 35 | 1.16, 2.64 s | None exist | 159 of 159 |
+| 242e042 | 1.2, 1.0, 1.2 s | The same | 0.48, 1.19 s | 100% | 159 of 159 |
+| 53978871 | 1.2, 1.3, 1.0 s | The same | 0.47, 1.02 s | 100% | 159 of 159 |
+| 53978871, with windows refused | 1.4, 1.2, 1.0 s | The same | 1.71, 4.46 s | 36% | 162 of 162 |
+| 53978871, with windows accepted and trimmed | 1.2, 0.9, 1.0 s | The same | 3.17, 4.20 s | 34% | 162 of 162 |
+
+No stored data was lost in any run. The faults were all between programs of two releases: [live reads ended](bugs/shares-for-earlier-front.md) with the first upgraded share hop,
+and [new clients accepted old servers](bugs/earlier-server-ignores-fields.md). Both runs without live reads had no violation, so the script now also requires the share of live reads.
+
+The rehearsal has no burst. From the code, an old front refuses a broadcast segment of over 512 rows, which an upgraded shard can send, and its members then read that round through the mix.
