@@ -150,6 +150,8 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [real-machines](real-machines.md) | What broke on up to 1,000 machines, and what limits throughput there |
 | [quarter-burst](quarter-burst.md) | The first runs of live reads on 108 machines, and why they missed the target |
 | [live-burst](live-burst.md) | The layouts that led to a p99 of 2.52 s at the full burst; sites, scaling and overload |
+| [alert](alert.md) | 100,000 phones on 336 cores: a collapse, where the time goes, and failures at the peak |
+| [where-time-goes](where-time-goes.md) | Each phase of a round against its limit, on one machine |
 | [full-burst](full-burst.md) | Carrying 8,000 messages/s on 360 machines, and why the p99 is 4 s |
 | [round-simulation](round-simulation.md) | Seeded simulation of a round across operators |
 | [fault-testing](fault-testing.md) | Checking the promises in real processes, under load and faults |
