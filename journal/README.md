@@ -37,6 +37,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [entry-admission](entry-admission.md) | Receipts, true refusals, and shards that lost their log |
 | [entry-overload](entry-overload.md) | A capacity controller that distinguishes overload from a failover |
 | [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |
+| [thirty-days](thirty-days.md) | A shard, a chunk store and moderation at full retention, and a soak |
 | [live-reads-design](live-reads-design.md) | Reading new records by private information retrieval, and what a review of that design found |
 | [live-reads-servers](live-reads-servers.md) | Streaming shares along the chain, what a session costs, and running out of file descriptors |
 | [share-routes](share-routes.md) | Why shares were limited by pairs of machines, and spreading them over eight workers |

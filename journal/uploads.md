@@ -12,7 +12,7 @@ A photo is 300 records. As writes, it would take 150 s of a computer's slots, fi
 | Upload of 150 KB, at a round trip of 90 ms | 3 round trips to connect, up to 0.5 s to the first close, a second round, and a pass: about 1.5 s | 1.6 s |
 | Download | 49 pages, at 2 a second and at one in 1.5 s: 24.5 s and 73.5 s | 24.5 s and 73.5 s |
 | Bytes written for each chunk | 1 without a log, and 2 with Raft's | 3.0 for the whole process at 1,000 chunks/s, and 4.2 at 250/s for half of the time |
-| Index | 49 bytes a chunk, or 32 GB of 10 TB, which the daily erasure rewrites | Not measured at that size |
+| Index | 49 bytes a chunk, or 32 GB of 10 TB, which the daily erasure rewrites | [Measured with 41 million entries](thirty-days.md#the-chunk-store) |
 
 The process's bytes are the kernel's `write_bytes`, and include the records and three Raft logs. A line through both runs gives 2.6 for each chunk byte, plus 3 MB/s. The excess over 2 is not explained.
 

@@ -405,6 +405,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [Three stalls had no isolated cause (no fault found)](unexplained-stalls.md)
 - [An unreadable file restarted a node's roles without end](unreadable-file.md)
 - [A shard that had started empty kept the least block cache](cache-sized-at-open.md)
+- [Each expiry of chunks wrote a file for every six hours of the network's age](chunk-expiry-file-count.md)
 - [An idle mailbox node's memory seemed to grow without end (no leak found)](idle-mailbox-memory.md)
 - [`TestScripts/sites` sometimes had a gap of 3 to 11 s (reproduced only by a lack of CPU)](site-outage-gap.md)
 - [After a reconnect storm, the entry refused messages for minutes](storm-refuses-messages.md)

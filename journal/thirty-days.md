@@ -1,0 +1,62 @@
+# Thirty days of data
+
+## Problem
+
+A network of 400,000 daily members keeps 1.8 billion records, or 450 million in each of four shards. The largest shard measured had 40 million, and no run had
+expired records as fast as it wrote them. The target is 100 ms at p99 for a round's work at the alert's peak. [The manual](../docs/mailbox.md#a-full-shard) has the current figures.
+
+All runs shared a 32-core AMD EPYC VM with other jobs. Its disk served 8,800 random reads a second to one thread and 25,000 to eight, and each cost about 45 µs of CPU time.
+
+## What stands for what
+
+A real shard has 500 GB, and the disk had 30. So `shardstate.BenchmarkRetention` keeps every key and every file, and empties the values that it does not read.
+
+| In a real shard | In the benchmark | What that hides |
+| --- | --- | --- |
+| 450 million records in 225 million mailboxes | The same 281 million keys, in 28,500 files and 12 GB | Compactions and rebuilds move fewer bytes for each key |
+| A block cache of 4 GiB, and a page cache | 1 GiB, and files older than 10 s are evicted every few seconds | A real page cache holds the last hours, so most of the alert's reads would be warm |
+| Every file is open | Cold reads go to the older half, whose files fit a limit of 20,000 descriptors. They are opened before the run | The first minute after a restart |
+| Three replicas and Raft | One state machine, driven in real time | The log's sync, and the transfers |
+| Read rounds close at their own times | A read round and a write round start together | Nothing: this is the worst case |
+| A rebuilt replica or a new shard has its own machine | It shares the process and its 5 cores | The new shard stays small, and gets only the 400,000 records that have values |
+
+## Roofline
+
+A round has 2,000 writes, 2,500 reads of which 250 are cold, and 2,000 expired records. By a profile, the write round takes 137 ms of CPU time, the read round 150 and expiry 132.
+The first two need 57 ms on 5 cores that nothing else uses. The profile is flat: a lookup takes about 20 µs, in cache misses on the filters, indexes and blocks of each level.
+A cold read takes about 4.5 disk reads, and an expired record 0.6. So 1,000 cold reads make 5,600 disk reads in a round, or 220 ms of this disk.
+
+**The target is missed.** No run had 5 cores to itself: the load average was 28 to 84. The sized machine, with 8 cores and NVMe, has not been measured.
+
+## Changes
+
+These runs have 64 rounds, and `-read-latency 100us`, which emulates a disk without a queue. Times are in ms. With so few rounds, p99 is the second slowest.
+
+| Variant | Load average | Write, p50 and p99 | Read, p50 and p99 | CPU time of a round |
+| --- | --- | --- | --- | --- |
+| Before | 37 to 41 | 84, 488 | 221, 315 | 501 |
+| One expiry command between two rounds | 37 to 77 | 110, 321 | 271, 395 | 518 |
+| and four workers for each core, with tasks of up to 128 | 27 to 35 | 87, 116 | 222, 307 | 524 |
+| and tasks of 16, with one reader for each worker (chosen; two runs) | 41 to 43; 59 to 64 | 130, 172; 131, 172 | 140, 179; 145, 178 | 514; 570 |
+
+- **Expiry** ran eight commands of 4,096 cold lookups back to back, and a round's commands waited behind each. One in each round still erases 46 times the usual rate of writes.
+- **Tasks.** Results are read in log order, so all cold records fell into the first two tasks, which read them one at a time. Small tasks spread them.
+  That costs the write round 45 ms in the median, because the read round now competes for every core. The slower of the two rounds ends 130 ms sooner at p99.
+  On 400,000 cached records, `BenchmarkStorage` took 8.9 to 9.5 s of CPU time before this change and 8.9 to 9.3 s after it, in three alternating runs.
+- **Open files.** A shard has a table and a blob file for each 32 MiB, and kept only 16,384 open. A first run read from all of them, without a warm-up. It took 8,700 disk reads a round instead of 4,800, and fell seconds behind.
+  The limit is now a quarter of the process's descriptors, so two databases can also no longer exhaust them. Its gain was not measured alone, because this machine allows only 20,000.
+
+## What failed, and what was left
+
+- `pebble.Reader.Get` for the results of writes stops at the first level with the key. Switched every 16 rounds in one process, it took 14% less CPU time in one run and 5% more in the next. It was dropped.
+- I first kept bytes only in 200 runs of pages, and had 300 files. That hid the cost of opening files.
+- An export looks its mailboxes up one at a time. Parallel lookups would move a shard's share sooner, but would take the disk from the rounds.
+- A whole daily erasure was stopped after 7 minutes, when it had rewritten 37% of the mailboxes' tables. At that rate it takes 20 minutes.
+
+## The chunk store
+
+`chunkstate.BenchmarkRetention` has 1 million whole chunks, and 40 million index entries that stand for a shard's 172 million. [The manual](../docs/attachments.md#measurements) has its figures.
+Reading the code for it found that [each expiry wrote hundreds of files](bugs/chunk-expiry-file-count.md).
+
+An expiry command still looks up its 1,024 index entries one at a time, at 280 µs each on this disk. It runs eight times in a row each minute, and uploads wait behind it.
+The records' two changes, parallel lookups and one command in each round, should apply, and have not been made.
