@@ -284,6 +284,8 @@ func TestUploadInAnErasedRoundIsRepeatedButNotAfterAShortOutage(t *testing.T) {
 		}
 		s.skipTime(outage)
 		s.expectFile(bob, sent, voiceNote)
+		s.runRounds(30) // The sender checks its chunk.
+		expectEqual(t, "the number of active files", len(alice.files.Active), 0)
 		expectEqual(t, "the number of upload slots", s.chunkStore.slotCounts[alice], expectedSlotCount)
 	}
 }
@@ -478,4 +480,26 @@ func TestForwardedFileHoldsOnlyWhatWasShown(t *testing.T) {
 	forwarded := testutil.RequireValue(bob.ForwardFile(sent.ID, id, ""))
 	s.runUntilIdle()
 	expectEqual(t, "the reported name", testutil.RequireValue(alice.PreviewReport(forwarded.ID)).FileName, "lease.pdf")
+}
+
+func TestUploadThatABriefRestoreErasedIsRepeated(t *testing.T) {
+	for _, isPartlyLost := range []bool{false, true} {
+		s, alice, bob, id := newFilePair(t)
+		file, backupRound := PreparedFile{Data: generateBytes(1, 10*onion.ChunkSize)}, s.round
+		sent := alice.sendFile(id, file, "")
+		for range 2 {
+			s.round++
+			s.serveUpload(alice)
+		}
+		if isPartlyLost {
+			backupRound++
+		}
+		s.rollBackServers(backupRound)
+		s.skipTime(5 * time.Second)
+		s.runUntilIdle()
+		s.runRounds(30)
+		testutil.PanicOnError(bob.RequestFile(sent.ID))
+		s.expectFile(bob, sent, file)
+		expectEqual(t, "the number of active files", len(alice.files.Active), 0)
+	}
 }

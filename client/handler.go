@@ -80,7 +80,11 @@ func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
 		if traceOutcome != nil {
 			traceOutcome(outcome.Round, outcome.Kind.String())
 		}
-		if isWrite && (outcome.Kind == session.OutcomeAborted || outcome.Kind == session.OutcomeRefused) {
+		switch {
+		case !isWrite:
+		case outcome.Kind == session.OutcomeAborted && outcome.Round < h.env.Connection.FirstOnlineRound:
+			h.outbox.MarkAttemptsRead(outcome.Round)
+		case outcome.Kind == session.OutcomeAborted || outcome.Kind == session.OutcomeRefused:
 			h.outbox.DiscardAttempts(outcome.Round)
 		}
 		h.slots.Scheduler.FinishRound(outcome)

@@ -292,3 +292,22 @@ func TestTextOfAnOutageIsCancelledIfItsSenderStayedOnline(t *testing.T) {
 		expectEqual(t, "state", alice.getState(message), expected)
 	}
 }
+
+func TestAbortThatRestoredServersReportDoesNotFailAShownText(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backupRound, message := s.round, alice.sendText(id, "shown")
+	s.injectFault(alice, faultRepliesDelayed)
+	s.runRound()
+	attemptRound, handler := s.round, sessionHandler{alice.Client}
+	s.chooseFault, alice.delayedOutcome, alice.isOffline = nil, nil, true
+	s.runUntil(func() bool { return len(bob.listTexts(id)) == 1 })
+	s.rollBackServers(backupRound)
+	s.runRounds(4)
+	testutil.PanicOnError(handler.HandleStatus(session.Status{State: session.StateSuspended}))
+	testutil.PanicOnError(handler.HandleStatus(session.Status{State: session.StateOnline, SyncRound: s.round}))
+	s.deliverIndexes(alice)
+	testutil.PanicOnError(handler.HandleOutcome(session.Outcome{Round: attemptRound, Kind: session.OutcomeAborted}))
+	alice.isOffline = false
+	s.runUntil(func() bool { return alice.getState(message).IsFinal() })
+	expectEqual(t, "state", alice.getState(message), MessageHeld)
+}

@@ -101,7 +101,7 @@ func (f *File) IsDownloading() bool { return slices.ContainsFunc(f.Renditions[:]
 
 // IsActive reports whether f stays in memory.
 func (f *File) IsActive() bool {
-	return f.IsDownloading() || f.IsReportCopy || f.Upload != nil && f.Upload.IsImmediate
+	return f.IsDownloading() || f.IsReportCopy || f.Upload != nil && (f.Upload.IsImmediate || f.Upload.NeedsCheck)
 }
 
 // Upload is the state of the upload of a File's held renditions.
@@ -112,6 +112,9 @@ type Upload struct {
 	Generation uint32 `cbor:",omitzero"`
 	// IsImmediate is set on an unfinished upload that waits neither for an outbox entry nor for a cover upload.
 	IsImmediate bool `cbor:",omitzero"`
+	// NeedsCheck means that the servers may have lost a chunk. CheckedCount counts the first chunks that a read has found since.
+	NeedsCheck   bool `cbor:",omitzero"`
+	CheckedCount int  `cbor:",omitzero"`
 	// Problem is why the last attempt failed. The next starts in RetryRound.
 	Problem    TransferProblem `cbor:",omitzero"`
 	RetryRound uint64          `cbor:",omitzero"`
@@ -123,7 +126,9 @@ func (u *Upload) IsComplete() bool {
 }
 
 // Restart discards the acknowledgements.
-func (u *Upload) Restart() { u.Progress, u.Generation = session.UploadProgress{}, u.Generation+1 }
+func (u *Upload) Restart() {
+	u.Progress, u.Generation, u.NeedsCheck, u.CheckedCount = session.UploadProgress{}, u.Generation+1, false, 0
+}
 
 // TransferProblem is documented as client.TransferProblem.
 type TransferProblem string

@@ -45,6 +45,19 @@ func (o *Outbox) DiscardAttempts(round uint64) {
 	}
 }
 
+// MarkAttemptsRead sets MayBeRead for the attempts of round, which a decision has shown as aborted only after an interruption.
+// The round may have committed meanwhile, because restored servers give the same decision for one that they have lost.
+func (o *Outbox) MarkAttemptsRead(round uint64) {
+	for _, entry := range o.Entries {
+		for _, fragment := range entry.Fragments {
+			if slices.Contains(fragment.UnansweredRounds, round) {
+				fragment.MayBeRead = true
+				o.DB.SaveRecord(entry)
+			}
+		}
+	}
+}
+
 // MarkUncommittedAttempts sets MayBeRead for each unanswered attempt whose round index shows as not committed.
 // An index does not distinguish an aborted round from one that a restore of the servers has erased.
 func (o *Outbox) MarkUncommittedAttempts(index session.Index) {

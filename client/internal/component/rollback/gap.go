@@ -18,8 +18,8 @@ import (
 // maxGapCount bounds schema.ReplyLog.Gaps.
 const maxGapCount = 16
 
-// minRestoreGap is less than any restore of the servers takes. An upload leaves no reply in the schema.ReplyLog, so one within a longer
-// gap counts as lost. With a shorter gap, the entry could abort a few rounds to see whether an upload was cover, which is never repeated.
+// An upload leaves no reply in the schema.ReplyLog, so one within a gap of over minRestoreGap counts as lost. One within a shorter
+// gap is only checked, or the entry could abort a few rounds to see whether an upload was cover, which is never repeated.
 const minRestoreGap = 30 * time.Second
 
 // TrackGaps takes an index of the member's bucket that follows previousRound.
@@ -33,6 +33,8 @@ func (d *Detector) TrackGaps(index session.Index, previousRound uint64) {
 		}
 		if committed.Round > firstIdleRound+d.Network.CountRounds(minRestoreGap) {
 			d.uploads.RepeatLostUploads(schema.RoundRange{FirstRound: firstIdleRound, LastRound: committed.Round - 1})
+		} else if committed.Round >= firstIdleRound+groupchanges.MinLostRoundCount {
+			d.uploads.CheckUploads(schema.RoundRange{FirstRound: firstIdleRound, LastRound: committed.Round - 1})
 		}
 		firstIdleRound = committed.Round + 1
 	}

@@ -47,7 +47,7 @@ func (s *Scheduler) FillSlots(offer session.Offer) session.Slots {
 		s.admissions.AdmitRequests()
 		flows = s.statuses.appendStatusFlows(flows, round)
 		flows = s.reportSender.AppendReportFlows(s.writes.appendWriteFlows(flows), round)
-		deferred = s.downloads.AppendDownloadFlow(deferred, round)
+		deferred = s.uploads.AppendCheckFlow(s.downloads.AppendDownloadFlow(deferred, round))
 		s.copies.SweepCopies(round)
 		s.uploads.StartDueUpload()
 	}

@@ -39,6 +39,11 @@ type Uploads struct {
 	// running is nil, or the result of TakeAttempt that has not finished.
 	running        *Attempt
 	nextEventRound uint64
+	// lastUploadRound is 0, or at least that of the newest acknowledged chunk. It spares most gaps a scan of the files.
+	lastUploadRound uint64
+	// isChecking means that a read of AppendCheckFlow is in flight.
+	isChecking       bool
+	checkServedRound uint64
 }
 
 // Attempt is one call of session.Session.UploadChunks.
@@ -160,6 +165,9 @@ func (u *Uploads) saveProgress(attempt *Attempt, progress session.UploadProgress
 		progress.IsAcknowledged = slices.Clone(progress.IsAcknowledged)
 		upload := file.Upload
 		upload.Progress, upload.Problem, upload.RetryRound = progress, "", 0
+		if u.lastUploadRound != 0 {
+			u.lastUploadRound = max(u.lastUploadRound, progress.LastRound)
+		}
 		if upload.IsComplete() {
 			upload.IsImmediate, u.nextEventRound = false, 0
 		}
@@ -199,13 +207,17 @@ func (u *Uploads) FinishAttempt(attempt *Attempt, err error) {
 // RepeatLostUploads follows a loss of the chunks that were stored in rounds. It keeps each seed, which a message may have named.
 func (u *Uploads) RepeatLostUploads(rounds schema.RoundRange) {
 	for _, file := range u.files.ListLostUploads(rounds) {
-		file.Upload.Restart()
-		if message := u.messages.FindMessage(file.MessageID); message != nil && !file.IsReportCopy {
-			file.Upload.IsImmediate = message.State != schema.MessageFailed && message.State != schema.MessageCancelled && !message.IsDeleted()
-		}
-		u.files.SaveFile(file)
-		u.progress.emitChange(file)
+		u.repeatUpload(file)
 	}
+}
+
+func (u *Uploads) repeatUpload(file *schema.File) {
+	file.Upload.Restart()
+	if message := u.messages.FindMessage(file.MessageID); message != nil && !file.IsReportCopy {
+		file.Upload.IsImmediate = message.State != schema.MessageFailed && message.State != schema.MessageCancelled && !message.IsDeleted()
+	}
+	u.files.SaveFile(file)
+	u.progress.emitChange(file)
 }
 
 // HasImmediateUpload reports whether an upload outside the outbox is unfinished and due.
