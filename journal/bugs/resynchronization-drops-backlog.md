@@ -9,3 +9,12 @@ An independent recorder and checker found these on real processes, with losses o
 | A reader skipped the first records after a restore (found by `TestModel`) | A page of a lost round was handled after the index that showed the loss, so nothing rewound its cursor | Results of rounds in a known gap are dropped | `TestPageOfALostRoundThatFollowsTheLaterIndexSkipsNoRecord` |
 
 The last order occurred only in the simulation. A random search of 500 schedules with an absent member and accepted losses found none of the three: the model's losses last over 30 s.
+
+## The sender's side
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A text was `failed`, and its recipient showed it | Restored servers reported its lost round as aborted, and the client took that as proof | An abort is proof only if the client has been online since before that round | `TestAbortThatRestoredServersReportDoesNotFailAShownText` |
+| A `delivered` message had no file | Only a gap of over 30 s repeated an upload | After a shorter gap, the sender reads a page of each chunk in idle slots, and repeats the upload if one is absent | `TestUploadThatABriefRestoreErasedIsRepeated` |
+
+Repeating the upload after every gap was rejected: the entry could then tell a file from a cover upload by aborting two rounds. A report's copy is not checked.
