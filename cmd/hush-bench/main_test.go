@@ -27,7 +27,11 @@ func evaluateCondition(name string) (bool, error) {
 func TestScripts(t *testing.T) {
 	testutil.SkipInQuickTier(t, "the scripts start networks")
 	testscript.Run(t, testscript.Params{Dir: "testdata", Condition: evaluateCondition, Setup: func(env *testscript.Env) error {
-		env.Defer(testutil.AcquireClusterSlots(testutil.ClusterLarge))
+		size := testutil.ClusterLarge
+		if filepath.Base(env.WorkDir) == "script-sites" {
+			size = testutil.ClusterSole // Its limit on the gap in delivery holds only while the network gets a core.
+		}
+		env.Defer(testutil.AcquireClusterSlots(size))
 		workloads, err := filepath.Abs("../../workloads")
 		env.Setenv("WORKLOADS", workloads)
 		return err

@@ -21,6 +21,8 @@ const (
 	ClusterMedium ClusterSize = 2
 	// ClusterLarge has a process for each replica, carries load, or must meet a deadline. It has 2 cores to itself.
 	ClusterLarge ClusterSize = 4
+	// ClusterSole takes every slot, so that no other test network competes with it for the cores.
+	ClusterSole = ClusterSize(maxSlotCount)
 )
 
 const (
@@ -46,7 +48,7 @@ func AcquireClusterSlots(size ClusterSize) (release func()) {
 	defer func() { PanicOnError(queue.Unlock()) }()
 	var held []*flock.Flock
 	slotCount := min(max(runtime.GOMAXPROCS(0), int(ClusterLarge)), maxSlotCount)
-	for index := 0; len(held) < int(size); index++ {
+	for index := 0; len(held) < min(int(size), slotCount); index++ {
 		if slot := newLock(index % slotCount); RequireValue(slot.TryLock()) {
 			held = append(held, slot)
 		} else if (index+1)%slotCount == 0 {

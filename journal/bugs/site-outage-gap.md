@@ -26,3 +26,11 @@ The last two rows left messages unfinished after the drain. No other run had a v
 
 **Open.** It is not shown that the failed runs lacked CPU. It is plausible: a test's cluster slots exclude other networks, but not the client's simulations, which use every core. No fault of the system was found, and none was fixed.
 If it recurs, keep the run's directory, and compare the `CORES` column of its summary with 0.8.
+
+## It recurred, on saturated cores
+
+Two runs of all tests failed with it, at load averages of 150 and over 200 on 32 cores. The second had a gap of 3.0 s. Long after the site had returned, its rounds still took 0.76 s in the median, and a receipt's p95 was 0.95 s.
+The same code then had gaps of 1.1, 1.2 and 1.4 s at a load average of 80, and `TestSiteOutageDelaysTextsByAboutOneSecond`, which has virtual time, passed in both runs.
+
+The slots had promised the script 2 cores, but the other networks, with their browsers and set-ups, took far more than their slots. The script now takes every slot.
+Its limit, workload, fault and seed are unchanged. **This changes the conditions of the test, and nothing in the system:** a network without a core still misses the limit.
