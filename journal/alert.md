@@ -23,7 +23,7 @@ No machine was left out. The hosts withheld a tenth of all CPU time, and 30 to 6
 
 | Step | Evidence | Change |
 | --- | --- | --- |
-| One starved entry replica delayed every round | It was last in 62% of them. Half of the lanes were sealed after 93 ms, and the last after 631. Decisions took 1.2 s, and 43 of 383 rounds were skipped | |
+| One starved entry replica delayed every round | It was last in 62% of them. Half of the lanes were sealed after 93 ms, and the last after 631. Decisions took 1.2 s, and 43 of 383 rounds were skipped | [Only in part](#what-stands-in-the-way) |
 | Each skipped write round cut the read capacity by a quarter. It grew only after a pass of under 1.5 s | It ended at 1,300 pages a round, of a demand of over 45,000. Those tiny rounds still took 1.0 s | One series of skips cuts nothing. Repeated ones leave 1.5 pages for each submission, and the pass's limit follows the write rounds' delay |
 | Each cut refused all uploads for 16 s. They accumulated, and each retried within 5 s, with a handshake and six chunks | Each generator sent 15 MB/s instead of 5, and the entry's packets rose from 38,000 to 63,000 a second for each replica | A refused upload waits up to a minute, and returns with one chunk |
 | A phone in a catch-up gets no merged frames, and no catch-up ended | Sending indexes took 11% of a replica's CPU time | |
@@ -91,3 +91,48 @@ All machines together waited for their disks for 2 cores' time, and a log write 
 - **The starved entry replica changed its outlier level 13 times,** because its lag vanishes when it has no work.
 - **One noisy round cut the read capacity,** which capped 143,000 reads of catch-ups, and refused all uploads for 35 s. A photo's upload took 28 s in the median, and the accumulated ones then tripled the class's rounds.
 - **The slowest 1% of messages wait at the busiest phones** for their own slots. Messages whose two phones had no other had a p99 of 5.5 s.
+
+## Five further runs met slower machines
+
+The run above is A in [the manual](../docs/scaling.md#the-alert), which has every run's latencies. Each later run had other machines, and none was as good. So no run shows the gain of a change, or excludes that one did harm. The changes' own figures are from models.
+
+| Run | What it showed | Change, and its gain |
+| --- | --- | --- |
+| A | One pass of 2.3 s cut the read capacity, and so refused uploads | Three slow passes in a row cut nothing if they left capacity unused. In the model, a stall of 1.5 s capped a quarter of the reads, and now none. Tolerating them at a filled capacity too raised an overload's longest pass from 4.8 to 5.5 s, which exceeds the timeout |
+| A | A starved replica's work returned as soon as the peer that took it lagged a little | It now returns only if that peer lags as much as the replica did. Only a unit test shows this |
+| B | The read capacity fell from 59,000 to 4,200 in one step, and took a minute to recover. Lanes with six unfinished rounds do not join, so the cut started from the size of the few that did | The cut starts from the largest recent size, and a pass is compared with the write rounds of its own time. The capacity's minimum after the ramp was 15,000 in F, and 21,000 in E |
+| C | All three replicas of one entry shard lost half of their CPU time. The governor lowered rounds to 10,000 writes, of a demand of about 57,000, and decisions stayed at 1.8 s. It probes for a fixed delay only below half of a size that was once fast, and no size had been | The size at which throttling began counts too. In the model, with 1.5 to 1.8 s added as the demand rises from a low load, the goodput of the first minute went from 21 to 37% of that without a governor to 59 to 71%. With 2.5 s and jitter it is still 26% |
+| D | Without AVX-512, a hop's peel of 3,100 writes took 110 ms, and the workers limited the round | None. `commitment_batch` was not tried |
+
+### What was tried and not kept
+
+| Option | Result |
+| --- | --- |
+| A read round's peel does not yield to a write round's, so that it gets ahead and their replies no longer share each link | Run B changed among four priorities every 12 rounds. From the seal to the pages, the medians of about 95 rounds each were 1,705 ms as before; 1,309 with this; 1,385 with no yield by reads or replies at all; and 1,535 with the writes yielding. But the write rounds were faster with it too, which it cannot cause, so much of that is noise. In D the reads got only 130 ms ahead, and the two peels shared the cores at every hop. That probably costs the writes more than the 100 ms that reads may add. Commit 6ba1287d has it, and 3d122b3b reverts it |
+| Copy a lane's peel to another replica 125 ms after the median lane | Replayed on A's steps, it gains 11 ms in the mean round. A late lane's whole shard is usually late, because its seal waits for the starved replica's members |
+| Five spares in place of two | Without its four slowest workers, a hop's peel in B would have ended 10 to 140 ms sooner. But C and E were limited by the entry, and D by the fewer workers |
+| Fewer, larger workers | Not run. A machine of 4 cores moved no more bytes than one of 2, so the transfers would take twice as long |
+| Less CPU time for each byte | A worker's profile is flat: copies 13%, TLS 14%, system calls 12%, X25519 11% |
+
+## Failures
+
+[The manual](../docs/scaling.md#failures) has the latencies. The power loss of one node aborted no round in any of three runs.
+
+**The loss of a site timed out three rounds,** at the full load and at half of it. In D, the groups had new leaders within 1.8 s, and most within 1 s. A third of each hop's 13 or 14 tasks had been in that site, in each of six write rounds: three undecided, and three that lacked only their replies.
+All went to the hop's remaining spares, of which there were about three, and which the roster had chosen as its slowest workers. One such task waited 7.8 s for a core. Each repeated stage also needs all of the previous one, so hops 2 and 3 took 2 to 4 s each.
+Spreading a site's tasks over all workers, and not repeating committed rounds while undecided ones wait, should end the timeouts. Neither is built. The first changes an order on which all operators must agree.
+
+In run B, 14 fragments were "neither acknowledged nor retrying" 5 s after their receipts. At least one generator of that run stalled for 3 s, but the cause was not traced.
+
+## What stands in the way
+
+| Obstacle | Measurement | What would remove it |
+| --- | --- | --- |
+| Only three rounds may be undecided, so a decision of over 1.3 s opens later rounds late, and then skips them | In B, late openings moved every shard's seal from 20 ms to 200 to 450 ms, which kept the decisions late | A larger window. It was [rejected before](sites.md#placement), because three rounds are a promise |
+| A round waits for every entry shard, and a member cannot change its shard. An outlier needs two fast peers | At the peaks of E and F, half of the lanes were peeled after 67 and 56 ms, and the last after 343 and 406. In the slowest 1% of the rounds, it took 2.6 and 2.9 s | A round that goes on without a late shard, or shards that replace a slow replica |
+| A round is at one hop at a time | The servers were a third busy, while each hop's 200 ms of work was on the path | Fewer bytes: 88% of the writes and 76% of the reads do not reach a mailbox, and each has a full reply |
+| The hosts stall machines at random | No worker was last in over 30% of A's rounds | Dedicated cores |
+| Uploads are refused for 16 s after each cut of the read capacity | In E and F, 86 and 93% of the uploads had not ended | Nothing while the network is overloaded: they are refused first by design |
+| The busiest phones' own slots | The p99 from send to read was 17 s at half the load, as at the whole | More slots, which [cost data](phone-read-capacity.md) |
+
+Four times the alert, and a network of 1,000 machines, were not run.

@@ -31,7 +31,7 @@ Other machines had 2 cores. The p99 of 8.57 s came from one three-core generator
 ## Why 2.52 s
 
 The p99 is the wait for a slot, three more rounds for a text of four fragments, the client's lead of 0.13 s, and 0.72 s from the close to the answer. So it follows the decision, millisecond for millisecond.
-The decision takes 595 ms against a [roofline](../docs/scaling.md#a-round-against-its-roofline) of 208. In the traced runs, the last Peel of a hop ended 20 to 60 ms after the median one.
+The decision takes 595 ms against a [roofline](superseded-figures.md#a-round-against-its-roofline) of 208. In the traced runs, the last Peel of a hop ended 20 to 60 ms after the median one.
 With eight workers and 15,000 members the same steps took 0.43 s, so 0.35 s needs faster or quieter machines. The one large gap that is not waiting for a slow machine is staging: a mailbox shard's commit takes 23 to 38 ms, where a hop's takes 4 to 6.
 
 The verdict's p99 of 5.64 s was not traced. Letting replies [wait for the next receipt](member-cost.md) probably costs it 0.4 s: on one machine it went from 3.6 to 4.1 s between 29e50c0 and 8e50ee1.

@@ -3,7 +3,7 @@
 ## Problem
 
 Live reads met their latency target on one machine at 12,500 members. The full burst costs about 250 core-hours a run, so a quarter came first: 25,000 members, 2,000 deliveries/s and
-500 reports/s on 108 servers, laid out as in [scaling.md](../docs/scaling.md#method). It missed by so much that the full burst was not run. Each row is one run, on one of three sets of machines.
+500 reports/s on 108 servers, laid out as in [the full burst](superseded-figures.md#method). It missed by so much that the full burst was not run. Each row is one run, on one of three sets of machines.
 
 ## Runs
 

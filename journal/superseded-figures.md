@@ -111,3 +111,110 @@ On reserved cores of a shared 32-core AMD EPYC machine with AVX-512 IFMA, at a l
 | Uniformly random read | 23 to 27 µs | 35 to 50 µs | 1.5 to 1.8 |
 | Commit of a write | 6.7 to 7.4 µs | 9.4 to 11.3 µs | 1.3 to 1.7 |
 | Opening the database alone | 6 to 15 ms | 14 to 21 ms | 1.4 to 2.5 |
+
+## The burst on 850 cores
+
+These runs had 100,000 members on `normal`, who were already connected. They precede the traffic classes, which changed what such a member costs. [The alert](alert.md) has replaced them in the manual.
+
+### What a scaled run stands for
+
+`workloads/burst.toml` is the burst around a meeting. A run at N% multiplies each count and rate below by N%, so each member behaves the same. Round interval, padding, cover traffic, replication and fsync are never scaled.
+
+| At 100% | Stands for |
+| --- | --- |
+| 100,000 foreground members, and so 200,000 onions/s and 800,000 live queries/s | A quarter of the 400,000 daily active members |
+| 8,000 deliveries/s of 20 to 1,500 bytes, with Zipf 0.5 skew. A quarter come from 2,000 quiet groups of 25, and an eighth from 11 lively groups with 4 posts/s | The peak message rate |
+| 750 more members, with 2,000 reports/s and 12,000 onions/s | A coordinated flood |
+
+### Method
+
+The machines were virtual, with AMD EPYC cores on shared hosts of varying speed. None was left out, and no `sysctl` was set. Their network ran through tunnels on their own cores, with round trips of about 3 ms.
+Each figure is from one run, unless stated. [The journal](live-burst.md) has the commits, and the runs with other layouts.
+
+| Role, at 100% | Machines | Cores each |
+| --- | --- | --- |
+| Entry shards; fronts | 17 × 3; 27 | 4 |
+| Mix workers; share workers | 5 × 31; 3 × 24 | 2 |
+| Mailbox shards; control groups | 6 × 3; 6 × 3 | 2 |
+| Moderation | 3 | 4 |
+| Load generators, which are not counted | 50 | 4 |
+
+```sh
+hush cluster provision --dir network --hosts-file hosts --dedicated-control --expose-admin --max-round-size 450000 --active-members 400000 \
+  --entry-shards 17 --fronts 27 --extra-workers 31 --partitions 29 --share-workers 24 --mailbox-shards 6
+hush cluster start --dir network --host "$HOST" --state-dir /srv/hush --bootstrap   # on each server
+hush-bench run workloads/burst.toml --dir network --slice "$I" --slices 50 --start-at "$START" --history "$I.zst" --set 'warmup="20s"'
+hush-bench summarize --fault-at 80s,120s,160s,200s,240s,280s ./*.zst
+```
+
+Each generator's history was checked by itself, and their latencies were merged, rounded up to 10 ms.
+
+### The full burst
+
+The run lasted 5 minutes, with 2.4 million deliveries and 642,000 verdicts. No round aborted or was skipped, 0.05% of the submissions were refused, and the checker found no violation.
+
+| Measure | Target | Measured | Result |
+| --- | --- | --- | --- |
+| Send to read p50 | 1.2 s | 1.16 s | Met |
+| Send to read p99 | 2.5 s | 2.52 s, and 2.48 s before the first failure | **Missed** |
+| The same, for one fragment | 2.0 s | 2.03 s | **Missed** |
+| Verdict p99, of 4,659 recipients' reports | 5 s | 5.64 s | **Missed** |
+| Close to decision p50 | 0.35 s | 0.57 s | **Missed** |
+| Foreground client | 70 MB/hour | 65.9 MB | Met |
+
+A machine failed every 40 s. Those that lost power or were killed stayed down. The longest gap in delivery was 1.5 s.
+
+| Failure | p99 in the 30 s around it (target 3.5 s) |
+| --- | --- |
+| A mix worker loses power | 2.75 s |
+| An entry shard's leader pauses for 10 s | 2.44 s |
+| A front is killed | 2.43 s |
+| A mailbox shard's leader loses power | 2.45 s |
+| A share worker pauses for 10 s | 2.47 s |
+| A follower of a hop's control group loses power | 2.59 s |
+
+**Long texts set the p99.** One in a hundred has four fragments, and its last one leaves 1.5 s after its first. They are 71% of the deliveries over 2.5 s.
+
+#### A round against its roofline
+
+A worker has 3,660 onions, or 3.8 MB. These machines move about 230 MB/s each way, peel an onion in 11 µs of one core, and commit in 4 ms. The measured column is from the mean time at which each stage's tasks ended.
+
+| Step | Bound | Roofline, ms | Measured, ms |
+| --- | --- | --- | --- |
+| Seal, and hop 1's Peel | A wait of 20 ms, a commit, and 2,080 onions | 30 | 39 |
+| Four exchanges | 3.8 MB each | 76 | 232 |
+| Four transfers between hops, with Peel and the binding | 3,660 onions on two cores | 88 | 197 |
+| Staging and decision | Two small transfers and two commits | 14 | 127 |
+| **Close to decision** | | **208** | **595** |
+| Offer to answer | A share worker's 18 MB | 80 | 130 |
+
+Every step waits for the slowest of up to 51 machines, and a worker's tunnel takes its CPU time from the same two cores. On one large machine, the decision takes [0.27 s](../docs/performance.md#roofline).
+
+### Three sites
+
+These runs are at 25%. The sites and the members are 40 ms apart, with 5 ms of jitter and 0.1% loss. Each site has one replica of each group, and enough workers for a whole round. The first site is cut off for 16 s.
+
+| Measure | Target | 195 servers: 7 entry shards, P = 8, two runs | 168 servers: 4 entry shards, P = 7 |
+| --- | --- | --- | --- |
+| Send to read p99 before the outage | 3.5 s | 2.67 s, 2.35 s | 2.76 s |
+| Submissions refused then | 0.5% | 0.16%, 0.13% | 0.17% |
+| Verdict p99 then | 5 s | **6.1 s, 6.0 s** | **6.5 s** |
+| p99 in the 30 s around the loss | 6 s | 5.7 s, 5.1 s | **7.9 s** |
+| The same around the return | 6 s | 5.5 s, 4.0 s | **7.4 s** |
+| Longest gap in delivery | 3 s | **3.6 s, 3.1 s** | 1.6 s |
+
+No run had a violation. Size the entry for the loss of a site: two replicas of each shard then serve all of its members. With workers in all three sites for each round, 108 servers had a p99 of 3.7 s, and 12.5 s around the outage.
+
+### More load and more machines
+
+**Twice the burst is not sustained on 850 cores.** With 16,000 deliveries/s and 400,000 onions/s offered by the same 100,000 members, the network carried 330,000 onions/s for 40 s, at a p99 of 8.6 s. One generator still had 185 answers missing after a drain of 25 s.
+
+Networks of one-core machines ran `burst.toml` without groups, skew or flood, for 20 s at each load. The target for four times the machines is 3.5 times the peak.
+
+| Servers | Layout | Peak, onions/s | Over the best of 21 servers |
+| --- | --- | --- | --- |
+| 21 | Every role on three machines of each operator | 2,872, and 1,776 on other machines | |
+| 84 | Four times the shards and workers | 8,763 | **3.1** |
+| 84 | Control groups and fronts on their own machines | 14,811 | 5.2 |
+
+The entry's packets limit each. A run on 1,000 machines has not been made with live reads.
