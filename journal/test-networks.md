@@ -73,3 +73,8 @@ The detector also skips scrypt and Argon2id now, which took `TestOfflineProfile`
 
 Without the detector, a short test takes about 3 s of CPU time for its network and members, and 5 s for its browser. A poll interval of 100 ms, and Chromium's services in one process, gained nothing beyond the noise.
 A shared network would save about a seventh of the package (on paper), and nothing under the detector, where each test has its own process. It would also let one test's members affect another's.
+
+## A flaky scan
+
+`TestScannerReadsAJoinLink` once read nothing from the fake camera, and that link then failed 12 of 12 times. I first blamed the decoder's time limit, but 120 random codes all decoded from their JPEGs.
+A saved frame showed the cause: Chromium's fake camera had corrupted about 20 blocks of the JPEG. The video is now uncompressed, and that link is read.

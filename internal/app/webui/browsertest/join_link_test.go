@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"image/jpeg"
+	"image"
+	"image/draw"
 	"image/png"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -118,11 +120,15 @@ func TestNewcomerJoinsByOneLinkOnAnIPhone(t *testing.T) {
 // saveScreen returns the paths of a picture of b, and of a video with that one frame.
 func saveScreen(b *tab) (picturePath, videoPath string) {
 	picture := testutil.RequireValue(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))
-	var frame bytes.Buffer
-	testutil.PanicOnError(jpeg.Encode(&frame, testutil.RequireValue(png.Decode(bytes.NewReader(picture))), nil))
-	picturePath, videoPath = filepath.Join(b.t.TempDir(), "screen.png"), filepath.Join(b.t.TempDir(), "screen.mjpeg")
+	decoded := testutil.RequireValue(png.Decode(bytes.NewReader(picture)))
+	luma := image.NewGray(decoded.Bounds())
+	draw.Draw(luma, luma.Rect, decoded, image.Point{}, draw.Src)
+	// The frame is uncompressed, because the fake camera's JPEG decoder corrupts some blocks of a QR code.
+	header := fmt.Appendf(nil, "YUV4MPEG2 W%d H%d F30:1 Ip A1:1 C420jpeg\nFRAME\n", luma.Rect.Dx(), luma.Rect.Dy())
+	video := slices.Concat(header, luma.Pix, bytes.Repeat([]byte{128}, len(luma.Pix)/2))
+	picturePath, videoPath = filepath.Join(b.t.TempDir(), "screen.png"), filepath.Join(b.t.TempDir(), "screen.y4m")
 	testutil.PanicOnError(os.WriteFile(picturePath, picture, 0o600))
-	testutil.PanicOnError(os.WriteFile(videoPath, frame.Bytes(), 0o600))
+	testutil.PanicOnError(os.WriteFile(videoPath, video, 0o600))
 	return picturePath, videoPath
 }
 
