@@ -134,7 +134,7 @@ func TestPrepareJudgesTheTypeByContent(t *testing.T) {
 
 func TestWebAppLinksNoImageDecoder(t *testing.T) {
 	list := exec.Command("go", "list", "-deps", "hushmarket.example/hush/cmd/hush-worker")
-	list.Env = append(list.Environ(), "GOOS=js", "GOARCH=wasm")
+	list.Env = append(list.Environ(), "GOOS=js", "GOARCH=wasm", "GOFLAGS=") // The race detector does not support that target.
 	packages := strings.Fields(string(testutil.RequireValue(list.Output())))
 	if !slices.Contains(packages, "hushmarket.example/hush/client") || slices.Contains(packages, "image/jpeg") {
 		t.Fatalf("the dependencies are %q, expected the client and no image/jpeg", packages)
