@@ -61,7 +61,7 @@ The peak quota was part of the replicated state machine. A log of the previous v
 
 [Performance](../docs/performance.md#phones) has the figures. A run cannot contain the digests of a real absence, so each phone first downloads as many bytes over its emulated link.
 
-- **The month is 450 to 453 MB, against 450.** Twenty hours in the foreground take about 347 MB, the opens 73 MB, and the digests 32 MB. An open is nearly all pages: the handshake is about 5 kB (computed), so shortening it could gain only 3 MB.
+- **The month was 450 to 453 MB, against 450.** Twenty hours in the foreground take about 347 MB, the opens 73 MB, and the digests 32 MB. An open is nearly all pages: the handshake is about 5 kB (computed), so shortening it could gain only 3 MB.
 - **Some opens never become current.** The catch-up's size may not depend on the backlog (I10). After a short absence it has 12 pages, so 300 posts still take about 130 s on `low` (computed), although the newest now come first.
   Each run had such opens, and in one they came close enough to 1% to raise the p99 to 9.1 s.
 - **The week has little margin.** Its backlog needs about 470 of 512 pages. More direct messages in more ten-minute periods, or one lost wave, would exceed 20 s.

@@ -41,7 +41,30 @@ We listed the deliveries of over 4 s in runs of 110 s, and compared them with th
 | Texts of three records, which are 1% of all | Most of those from 4 to 4.8 s | Three write slots and one read: 3.6 s on average |
 | A lost packet, in 0.5% of the frames | A few | One more second |
 
-The first is a property of the workload, which we left unchanged. The second alone puts the p99's bound at about 3.6 s.
+The first is a property of the workload, which we left unchanged. It was identified from the plans of the slowest recipients. The second alone puts the p99's bound at about 3.6 s.
+
+## The whole workload
+
+The final runs have the whole phase of 200 s, and seeds 637 to 639. Their p99 between phones was 11.9, 54 and 9.7 s, and that of an open 9.0 to 12.8 s.
+Before these changes, three seeds that included 637 had 4.5 to 8.9 s and 3.5 to 9.1 s. **So the tail may have regressed, and the short runs above did not show it.** We did not run both commits on the whole workload.
+
+The suspect is 9f29a3a9. A backlog always fills a page, so it takes seven pages of eight from single new texts, and the write slot beside a full page cannot read. That leaves a phone with a backlog one new text in 2 s, less its own writes.
+This was not traced. The next step is to compare 3571d2f1 and its two successors on seeds 637 and 638.
+
+In the same runs, `low` with photos had a preview's p95 of 20 to 176 s, because texts precede downloads.
+
+## Privacy
+
+`hush-bench privacy` now also compares phones that download a file with idle ones. Its control is a phone that boosts because it has something to read.
+With `--members 400 --pairs 100 --buckets 2 --rounds 200 --reports 100` at commit be795d8e, on a busy machine, no claim failed.
+
+| Against idle phones, 400 samples each | AUC of five measures of the link, each ± 0.06 | Control, by bytes |
+| --- | --- | --- |
+| Phones with a backlog in two chats, and a text to send | 0.47 to 0.52 | 1.00 |
+| Phones that download 120 kB | 0.48 to 0.53 | 1.00 |
+
+A run of 800 rounds, with the rejected change to the receipts, had 0.48 to 0.52 ± 0.04 for both. This is the entry's view. Hops 2 to 4 see only the numbers of onions, which follow from it.
+The exit sees that somebody downloads, and no member. Whether it can link a download to a mailbox by their times was not measured.
 
 ## Where the bytes go
 
@@ -68,7 +91,7 @@ A receipt's Merkle path has 32 bytes for each doubling of its batch, so up to 32
 | --- | --- | --- |
 | Before (8074000f) | 495 to 506 | |
 | No receipt, if the replies share its write | 474 to 481 | Built, measured and rejected. A sender whose onion was dropped would hold nothing signed |
-| **A signature for each receipt, and so no path** (f30cba39) | [See the current figures](../docs/performance.md#phones) | It is a tree of one leaf, so the format is unchanged. It costs the entry a signature for each phone and second |
+| **A signature for each receipt, and so no path** (f30cba39) | 486 to 492, on the whole workload and other seeds. Without photos and framing, it fell from about 451 to 433 to 440 | It is a tree of one leaf, so the format is unchanged. It costs the entry a signature for each phone and second |
 
 ## Not built
 
@@ -76,7 +99,7 @@ A receipt's Merkle path has 32 bytes for each doubling of its batch, so up to 32
 | --- | --- | --- |
 | Overlay the whole reply on the page | 20 MB | A real write and a full page could not share a frame. A download would halve the member's write slots, and the exit could match the gaps |
 | The same, and overlay it again on the next frame's reply, to resolve that conflict | 17 MB | The acknowledgement comes a second later, near the deadline of three rounds, and one lost frame spoils two |
-| A page in every third second | 24 MB | A photo takes half as long again |
+| A page in every third second, and a whole reply in every frame | 24 MB | A photo takes half as long again |
 | Bucket hints of 20 bits | 3 MB | A member with many contacts would read empty mailboxes, which the exit sees |
 | Handshakes without ML-KEM | 4 MB | It protects the member's key and bucket in a recorded connection |
 | A size class of 8 slots | 12 MB | Each further class shows the entry more of a file's size |
