@@ -24,7 +24,7 @@ A real shard has 500 GB, and the disk had 30. So `shardstate.BenchmarkRetention`
 
 A round has 2,000 writes, 2,500 reads of which 250 are cold, and 2,000 expired records. By a profile, the write round takes 137 ms of CPU time, the read round 150 and expiry 132.
 The first two need 57 ms on 5 cores that nothing else uses. The profile is flat: a lookup takes about 20 µs, in cache misses on the filters, indexes and blocks of each level.
-A cold read takes about 4.5 disk reads, and an expired record 0.6. So 1,000 cold reads make 5,600 disk reads in a round, or 220 ms of this disk.
+A cold read takes 3 to 4 disk reads, and an expired record up to 1. With 1,000 cold reads there were 5,600 disk reads in a round, or 220 ms of this disk.
 
 **The target is missed.** No run had 5 cores to itself: the load average was 28 to 84. The sized machine, with 8 cores and NVMe, has not been measured.
 
@@ -43,13 +43,13 @@ These runs have 64 rounds, and `-read-latency 100us`, which emulates a disk with
 - **Tasks.** Results are read in log order, so all cold records fell into the first two tasks, which read them one at a time. Small tasks spread them.
   That costs the write round 45 ms in the median, because the read round now competes for every core. The slower of the two rounds ends 130 ms sooner at p99.
   On 400,000 cached records, `BenchmarkStorage` took 8.9 to 9.5 s of CPU time before this change and 8.9 to 9.3 s after it, in three alternating runs.
-- **Open files.** A shard has a table and a blob file for each 32 MiB, and kept only 16,384 open. A first run read from all of them, without a warm-up. It took 8,700 disk reads a round instead of 4,800, and fell seconds behind.
+- **Open files.** A shard has a table and a blob file for each 32 MiB, and kept only 16,384 open. A first run had 1,000 cold reads from all of them, without a warm-up. It took 8,700 disk reads a round instead of 4,800, and fell seconds behind.
   The limit is now a quarter of the process's descriptors, so two databases can also no longer exhaust them. Its gain was not measured alone, because this machine allows only 20,000.
 
 ## What failed, and what was left
 
 - `pebble.Reader.Get` for the results of writes stops at the first level with the key. Switched every 16 rounds in one process, it took 14% less CPU time in one run and 5% more in the next. It was dropped.
-- I first kept bytes only in 200 runs of pages, and had 300 files. That hid the cost of opening files.
+- I first kept bytes only in 200 runs of pages, and so had few files. That hid the cost of opening files.
 - An export looks its mailboxes up one at a time. Parallel lookups would move a shard's share sooner, but would take the disk from the rounds.
 - A whole daily erasure was stopped after 7 minutes, when it had rewritten 37% of the mailboxes' tables. At that rate it takes 20 minutes.
 
@@ -58,5 +58,5 @@ These runs have 64 rounds, and `-read-latency 100us`, which emulates a disk with
 `chunkstate.BenchmarkRetention` has 1 million whole chunks, and 40 million index entries that stand for a shard's 172 million. [The manual](../docs/attachments.md#measurements) has its figures.
 Reading the code for it found that [each expiry wrote hundreds of files](bugs/chunk-expiry-file-count.md).
 
-An expiry command still looks up its 1,024 index entries one at a time, at 280 µs each on this disk. It runs eight times in a row each minute, and uploads wait behind it.
+An expiry command still looks up its 1,024 index entries one at a time, at 280 µs each on this disk. It runs 15 times in a row each minute, and uploads wait behind it.
 The records' two changes, parallel lookups and one command in each round, should apply, and have not been made.
