@@ -60,3 +60,17 @@ Reading the code for it found that [each expiry wrote hundreds of files](bugs/ch
 
 An expiry command still looks up its 1,024 index entries one at a time, at 280 µs each on this disk. It runs 15 times in a row each minute, and uploads wait behind it.
 The records' two changes, parallel lookups and one command in each round, should apply, and have not been made.
+
+## The soak
+
+The protocol fixes the lifetimes, so the script builds with an overlay: a day is 2 minutes, a mailbox's period 1 minute, and a record lasts 10 days. The run thus covers 55 daily erasures and epochs, and 5.5 lifetimes of a record.
+It sent 84,127 messages, at a load average of 26 to 535. [The manual](../docs/mailbox.md#a-soak) has the memory and the disks. Goroutines and open files were level too.
+
+- The build preceded the changes above, so the soak has not run with them. Its links were not emulated.
+- At this load the bounded caches do not fill. A mailbox node's live heap rose from 190 to 194 MiB in the last hour, and the largest increase in its profile was Pebble's own memory. Moderation's rose by 1 MiB.
+- The run also had a report flood, whose four members spent their slot budgets after 20 minutes. About 21,700 of their reports were then never sent, so the run cannot pass the checker. The workload no longer has a flood.
+
+## Moderation
+
+`BenchmarkConsole` has 3 million members and 600,000 cases, and now also reports CPU time, the heap and a restart. It was not run to its end, because the machine was overloaded.
+So the console's target of 300 ms is unconfirmed since its views were indexed. [The earlier figures](report-intake.md#floods-joins-and-the-console) missed it for the summary, the chart and a search.
