@@ -68,7 +68,8 @@ It sent 84,127 messages, at a load average of 26 to 535. [The manual](../docs/ma
 
 - The build preceded the changes above, so the soak has not run with them. Its links were not emulated.
 - At this load the bounded caches do not fill. A mailbox node's live heap rose from 190 to 194 MiB in the last hour, and the largest increase in its profile was Pebble's own memory. Moderation's rose by 1 MiB.
-- The run also had a report flood, whose four members spent their slot budgets after 20 minutes. About 21,700 of their reports were then never sent, so the run cannot pass the checker. The workload no longer has a flood.
+- The run also had a report flood, whose four members spent their slot budgets after 20 minutes. So **the checker failed the run**: 21,714 of their reports had no verdict, and 120 were `expired`, each over 28 minutes after its message.
+  It found no other violation, and the 179 reports of ordinary members were verified. The workload no longer has a flood.
 
 ## Moderation
 
