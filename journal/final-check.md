@@ -364,3 +364,100 @@ A model that was fixing tests ran these at `353fa0d`, with seed 91127, on a shar
 | 30 days, by the same model | `542b3bc` | A text was read on day 29.98. Reports were `verified` on days 29.98 and 31.98, and `expired` on day 32.02 |
 
 Not repeated: several machines, the privacy runs, `soak.toml`, macOS and Windows.
+
+# Seventh check, with traffic classes, files and actions
+
+A model that wrote none of the code listed the promises, and checked them with a recorder and a checker that share no code with `hush-bench check`. Neither is committed.
+It found seven bugs, of which five are fixed. Only the first can occur without a loss of committed rounds.
+
+## Method of the seventh check
+
+A run has 21 to 27 nodes and 17 members. Each is a process in one network namespace, and each member has a profile on disk and its own source address.
+
+| Members | What happens to them |
+| --- | --- |
+| 5 computers on `normal` | Two are interrupted as the phones are, and also go to the background. One calls `Sync` and `WaitResponses` in a loop |
+| 6 phones on `low` | After 1 to 25 s online, each is killed, closed, cut off, or paused and cut off, for up to 40 s. Half of the kills wait for a call, and so can hit its transaction |
+| 2 web apps in Chromium, on `low` | The same, for all of the browser's processes. The recorder unlocks the page through its form, and then makes the page's own calls |
+| 4 others | One is offline until the end. One is suspended for 15 or 30 s again and again. One is removed from the large group, and one is added to it |
+
+They share 13 direct chats, and groups of 6 and 16. They send texts of 20 to 8,192 bytes, files, photos and voice notes of up to 160 KB, and polls. They also cancel, edit, delete, react, vote, pin and report.
+Three moderators claim, renew, release and dismiss cases concurrently, and sometimes act on another's claim. A call that a kill interrupts may have either result.
+
+One to three faults of the nodes overlap, each for 0.2 to 25 s, and the next start once rounds commit again. The *ordinary* ones are kills, stops, pauses, whole, partial and one-way partitions, resets, packet loss, and an old or empty disk of one node or of one chunk store replica.
+They hit a node, a leader, a majority, a Raft group, an operator or every node. At the end all members come online, and the recorder reads what each shows once none has work left.
+
+## Promises of the seventh check
+
+| Promise | Source | What the checker requires |
+| --- | --- | --- |
+| Exactly once | The brief, [guarantees](../docs/guarantees.md) | Each recipient shows a `delivered` message once, with its text and author, and one round and tag. Nobody shows a `failed` or `cancelled` one, and no fault causes `failed` |
+| Within three rounds | The same | A text's fragment is acknowledged, or its sender is told, within 2 s of the first receipt of the third later round |
+| All or nothing | The same | An attempt with a receipt in a committed round is stored by then. No other round yields a record. Decisions do not fork |
+| A crash loses no confirmed call | Package `client` | Every message and action whose call returned takes effect, also in the browser |
+| One order | [History](../docs/history.md#order) | Each author's texts are in the order sent, and all members of a group have the same order |
+| Catch-up | [Catching up](../docs/catching-up.md) | Once a client says that it has caught up, or `Sync` returns, it receives nothing that was delivered earlier |
+| Traffic classes | [Traffic classes](../docs/traffic-classes.md) | All of the above hold while read and upload rounds are refused or fail. A member on `low` makes no live read |
+| Files | [Attachments](../docs/attachments.md) | Every member ends with the sent SHA-256 of each file and preview. No file is ever `invalid` |
+| Edits | [Actions](../docs/actions.md) | Every member shows the author's last edit, and lists only real versions, in order |
+| Deletions | The same | The text, file and reactions are hidden for all, no later event undoes that, and a recipient keeps the evidence |
+| Reactions and votes | The same | Each member's last one counts, totals equal the listed responses, and all members agree. After `WaitResponses`, no stored vote is missing |
+| Pins and description | [Groups](../docs/groups.md#description-and-pins) | All members, the new one included, have the admins' last choice, with the post's current text and author |
+| Membership | [Groups](../docs/groups.md) | Rosters agree. A removed member reads none of the admin's later posts, and a new member none that was delivered before its request |
+| Reports | The brief, [reports](../docs/reports.md) | A report of a text, edit, reaction, poll or file is `verified`, has one case with the right sender and content, and a valid proof. One with a flipped bit is `rejected` |
+| A report reveals one message | The same | Neither it nor its case holds a name, a conversation, another member, another text or an action's target |
+| Reported files | [Reports](../docs/reports.md#reported-files) | The moderator saves exactly the sent bytes |
+| Claims | [Moderators](../docs/moderators.md#sharing-the-queue) | No two moderators hold one sender, a claim survives every fault, and another moderator's action is refused. A confirmed dismissal is in the audit log once, and reaches its reporter |
+| Timed suspensions | [Reports](../docs/reports.md#sanctions) | Without a fault, no receipt follows the confirmation by over 3 s. Once the member is told, none precedes the end. The suspension ends by itself, and affects nobody else |
+| No content in logs or on disks | [Architecture](../docs/architecture.md) | No log, metric or status holds a text, name, fingerprint, conversation, invite, credential, member's address, or any long encoded value. Only moderation's disks hold plaintext |
+
+After a loss of committed rounds, it permits second tags, forked decisions, different orders, notices and early ends of catch-ups. After a rollback of moderation, it permits lost claims and audit entries.
+It detected each of 67 errors that were planted in a record, at least one for each row above.
+
+## Runs of the seventh check
+
+The machine's load average was 36 to 350 on 32 cores. Faults are those of the nodes, and then those of the members.
+
+| Commit | Seed | Kind | Faults | Messages, reads | Files | Actions | Reports | Claims | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `713660c5` | 1 | Ordinary | 24, 41 | 326, 2,034 | 39 | 209 | 28 | 32 | **Bug 1** |
+| `0639ab8d` | 2 | Ordinary, 2 mailbox shards | 56, 88 | 781, 4,142 | 80 | 524 | 119 | 100 | No violation |
+| `640d4c62` | 6 | Ordinary, 2 and 2 shards, P = 3, across the end of a day | 54, 91 | 778, 4,207 | 77 | 568 | 116 | 113 | No violation. 3 downloads still progressed at the recorder's timeout |
+| `d9c67f6d` | 8 | Kills, pauses, partitions, drains and new topologies | 40, 67 | 518, 2,743 | 53 | 399 | 88 | 65 | No violation |
+| `528e9b9f` | 7 | Rollbacks and wipes of a whole hop, and a rollback of moderation | 13, 55 | 444, 2,437 | 55 | 309 | 71 | 60 | No violation |
+| `8074000f` | 3 | Rollbacks of a whole chunk store | 11, 43 | 377, 1,972 | 34 | 219 | 62 | 61 | No violation |
+| `898b2735` | 4 | Accepted losses of the mailbox tier | 8, 50 | 421, 2,087 | 50 | 231 | 40 | 48 | **Bug 2** |
+| `28e42c05` | 4 | The same | 8, 45 | 381, 1,811 | 40 | 206 | 33 | 40 | **Bug 4** |
+| `8a3003b0` | 5 | Restores of every server | 10, 46 | 392, 2,077 | 39 | 182 | 30 | 13 | **Bugs 2 and 3** |
+| `528e9b9f` | 5 | The same | 11, 58 | 457, 2,517 | 56 | 211 | 47 | 34 | **Bugs 2, 3, 5 and 6** |
+| `28e42c05` | 5 | The same | 10, 47 | 401, 2,338 | 44 | 190 | 36 | 27 | **Bugs 6 and 7** |
+| `9a505cdd` | 12 | Ordinary, 2 and 2 shards, P = 3 | 13, 53 | 479, 2,423 | 43 | 203 | 54 | 41 | No wrong answer. 13 late notices, 10 unfinished downloads |
+| `9a505cdd` | 5 | Restores of every server | 5, 51 | 400, 2,153 | 32 | 144 | 28 | 23 | No wrong answer. 5 late notices, 1 unfinished download |
+
+The last two runs shared 5 saturated cores: the joins took 5 minutes in place of 10 s. Their notices came up to 5.6 s after the deadline, and their downloads were still progressing at the timeout. Starvation is the probable cause of both, which was not isolated.
+The first of them had no vote, because its polls arrived too late. The second had half as many restores as the runs that showed bugs 5 and 6, so it is weak evidence for their fix. Seed 4 was not repeated on that commit.
+
+The times from send to read measure nothing here. The network was down for much of each run, and the phones wrote more than their slots carry.
+
+## Finds of the seventh check
+
+| Bug | What members saw | State |
+| --- | --- | --- |
+| 1 | An addition overtook a post of several fragments. Its author showed it at the first fragment's round, and its readers at the last one's, up to 58 rows later | Fixed in `ffb74ef7` |
+| 2 | A member whom a welcome resynchronized never read the remaining posts of its previous version. In a simulation, it showed 9 of 120 | Fixed in `a47b933b` |
+| 3 | After 4 further brief losses, a member no longer read the retransmission of a lost change. One who was away stayed on an old version, with no notice | Fixed in `b598175c` |
+| 4 | A removed member's last vote was lost. The 6 members who had read it counted it, and the other 9 counted its previous vote | Open |
+| 5 | A text was stored and read, and its author was suspended before the reply. A restore then lost the round and the suspension, and the text became `failed` | Fixed in `6445e226` |
+| 6 | A restore lost a few seconds that held an upload. The sender uploaded nothing again, because only 30 s without a commit caused that | Fixed in `6445e226`, except for a report's copy |
+| 7 | Ten restores in 150 s split a group of 6 with one admin. Two members got `group_diverged`, and the other four lack 9 of their `delivered` posts | Open. The cause was not isolated |
+
+The guarantees also said that a message has one round and one tag. A post that overlaps an addition has two, by design, and they now say so.
+
+Six of the checker's first requirements were wrong. An action has no state events of its own, so the check of three rounds covers only messages. A former member always has `lacks_responses`. A deletion unpins its post.
+A report's copy returns to `waiting` after a loss of its chunks. A new member orders an overtaken post by its own copy. The first test names also occurred in the web app's cached scripts.
+One more alarm was a case that a restore erased after its reporter had the resolution, and one a lost file that had been deleted for everyone.
+
+Of the 141 earlier reproductions, 133 passed at `713660c5`, and none showed its bug. The other 8 stop with the harness errors that [ported-checks](ported-checks.md) explains, each for the cause given there.
+
+Not checked: the 30-day window, wrong clocks, full disks, power loss, several machines, floods, disappearing messages, blocks, restores of profiles, appeals, and that slots are independent of conversations.
+No real phone ran. The recorder relies on the client's verification of signatures, sees no receipts in the browser, and does not compare the page's rendered text.
