@@ -435,7 +435,7 @@ The machine's load average was 36 to 350 on 32 cores. Faults are those of the no
 | `9a505cdd` | 5 | Restores of every server | 5, 51 | 400, 2,153 | 32 | 144 | 28 | 23 | No wrong answer. 5 late notices, 1 unfinished download |
 
 The last two runs shared 5 saturated cores: the joins took 5 minutes in place of 10 s. Their notices came up to 5.6 s after the deadline, and their downloads were still progressing at the timeout. Starvation is the probable cause of both, which was not isolated.
-The first of them had no vote, because its polls arrived too late. The second had half as many restores as the runs that showed bugs 5 and 6, so it is weak evidence for their fix. Seed 4 was not repeated on that commit.
+The first of them had no vote, because its polls arrived too late, so only 65 of the planted errors applied to it. The second had half as many restores as the runs that showed bugs 5 and 6, so it is weak evidence for their fix. Seed 4 was not repeated on that commit, and a third run was stopped before it had a result.
 
 The times from send to read measure nothing here. The network was down for much of each run, and the phones wrote more than their slots carry.
 
