@@ -43,16 +43,15 @@ was last ready. The group could then lose committed data.`,
 		if len(status.Replicas) == 0 {
 			return fmt.Errorf("node %s runs no replica", config.Name)
 		}
-		for _, group := range status.Replicas {
-			withdraw, trustErr := replica.TrustDisk(filepath.Join(config.DataDirectory, group.RaftGroup))
-			if trustErr != nil {
-				return trustErr
-			}
-			defer func() { err = errors.Join(err, withdraw()) }()
-		}
+		trusted := trustedDisks{}
+		defer func() { err = errors.Join(err, trusted.withdrawAll()) }()
 		lacksLeader := func(group daemon.ReplicaStatus) bool { return group.Leader == "" }
 		isRecovering := func(group daemon.ReplicaStatus) bool { return lacksLeader(group) && !group.HasRecovered }
 		for lastRecoveringTime := time.Now(); len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, lacksLeader); {
+			// A chunk store starts after the node's other replicas, so the first status can lack it.
+			if err := trusted.addReplicas(config.DataDirectory, status.Replicas); err != nil {
+				return err
+			}
 			hasExpired := time.Now().After(deadline) || notify.Sleep(ctx, 100*time.Millisecond) != nil
 			if len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, isRecovering) {
 				if hasExpired {
@@ -70,4 +69,27 @@ was last ready. The group could then lose committed data.`,
 		fmt.Fprintf(command.OutOrStdout(), "Node %s has resumed.\n", config.Name)
 		return nil
 	})
+}
+
+// trustedDisks has the result of replica.TrustDisk for each Raft group's name.
+type trustedDisks map[string]func() error
+
+func (t trustedDisks) addReplicas(dataDirectory string, replicas []daemon.ReplicaStatus) error {
+	for _, group := range replicas {
+		if t[group.RaftGroup] == nil {
+			withdraw, err := replica.TrustDisk(filepath.Join(dataDirectory, group.RaftGroup))
+			if err != nil {
+				return err
+			}
+			t[group.RaftGroup] = withdraw
+		}
+	}
+	return nil
+}
+
+func (t trustedDisks) withdrawAll() (err error) {
+	for _, withdraw := range t {
+		err = errors.Join(err, withdraw())
+	}
+	return err
 }
