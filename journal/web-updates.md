@@ -16,8 +16,9 @@
 
 - **That a cached start sends no request.** The test found one for `/`. Chromium races a navigation against the service worker's start. A static route to `fetch-event` ended it.
 - **That unregistering repairs a deleted cache.** The page registered again, and the next offline start failed. Now the same worker fills its cache again, or installs the site's newer release.
-- **That deleted storage makes writes fail.** In Chromium, `write` and `flush` on an open handle keep succeeding. So the worker looks its open files up by name.
+- **That deleted storage makes writes fail.** In Chromium, `write` and `flush` on an open handle keep succeeding. So the app must look for its files.
 - **That one look-up on `focus` is enough.** On a busy machine the test's single check missed a deletion. The worker now checks every 5 s. Writes that are confirmed in that time are lost with the rest of the profile.
+- **That the worker can make that check.** When the storage was cleared just after a backup, 7 of 56 pages showed nothing. Their workers logged no further check, and were presumably blocked in a write. Looking for the profile's directory from the page missed 23 of 40, because the write of the backup's time recreated it. The page now looks for an empty file of its own, and terminates the worker.
 - Clearing the site's data also fires `controllerchange`, on which the page reloaded before it could say what had happened.
 
 ## Resuming

@@ -198,11 +198,6 @@ function queuePathOperation(operation) {
   return result;
 }
 
-/** Reports whether the browser has deleted an open file, as it does when the member clears the site's data. Writes to it still succeed. */
-export function hasDeletedFile() {
-  return queuePathOperation(async () => (await Promise.all([...openFiles.keys()].map(findOptionalEntry))).includes(null));
-}
-
 /** @type {Record<string, unknown>} Each operation's last parameter is a callback, which takes an error and a result. */
 const fs = { constants, writeSync };
 for (const [name, operation] of Object.entries(pathOperations)) {

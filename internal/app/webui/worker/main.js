@@ -1,11 +1,10 @@
 // Runs the client's WebAssembly module while this worker holds the profile's Web Lock.
 
-import { hasDeletedFile } from './file_system.js'; // It precedes wasm_exec.js, which would otherwise install a file system that always fails.
+import './file_system.js'; // It precedes wasm_exec.js, which would otherwise install a file system that always fails.
 import './wasm_exec.js';
 
 /** After a reload, the previous page's worker holds the lock for a moment. */
 const lockTimeoutMs = 3000;
-const storageCheckIntervalMs = 5000;
 
 const scriptPolicy = Reflect.get(self, 'trustedTypes')?.createPolicy('hush-worker', { createScriptURL: String });
 
@@ -42,17 +41,11 @@ async function hasFileSystem() {
   return Boolean(root) && ['createSyncAccessHandle', 'move'].every((name) => name in FileSystemFileHandle.prototype);
 }
 
-/** No event reports a deletion. The file system can fail in other ways while one is in progress, which leaves it to the next check. */
-async function checkStorage() {
-  if (await hasDeletedFile().catch(() => false)) reportFailure('storage_deleted', "the browser has deleted the profile's files");
-}
-
 async function runModule() {
   const socketWorker = startWorker('sockets.js');
   socketWorker.onerror = (event) => reportFailure('stopped', event.message ?? 'the socket worker did not load');
   // The module handles the page's calls, which have no kind.
   addEventListener('message', ({ data }) => data.kind && socketWorker.postMessage(data));
-  setInterval(checkStorage, storageCheckIntervalMs);
   const go = new Go();
   // Compiling leaves a second copy of the module until a major garbage collection, which this worker rarely has.
   const module = await runJob('compile');

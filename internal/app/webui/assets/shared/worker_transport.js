@@ -4,6 +4,9 @@ import { registerServiceWorker, trustScriptURL } from './platform.js';
 import { CallError, isTransportCode } from './transport.js';
 /** @import { Transport } from './transport.js' */
 
+const markerFileName = 'storage-marker';
+const storageCheckIntervalMs = 5000;
+
 /**
  * A message from the worker. It accepts calls, as {id, method, body}, after "ready". A call gets any number of "event" messages, and
  * then a "result" or an "error". After a "failure", the worker answers nothing.
@@ -38,6 +41,18 @@ function forwardDeviceEvents(worker) {
 }
 
 /**
+ * Creates an empty file, and calls handleDeletion once it has disappeared. No event reports that the browser has deleted the site's
+ * data, and the worker cannot: its writes keep succeeding, recreate the profile's directory, or never return.
+ * @param {() => void} handleDeletion
+ */
+async function watchStorage(handleDeletion) {
+  const findMarker = async (create = false) => (await navigator.storage.getDirectory()).getFileHandle(markerFileName, { create });
+  await findMarker(true);
+  // A deletion in progress can cause other errors, which leaves it to the next check.
+  setInterval(() => findMarker().catch((error) => error.name === 'NotFoundError' && handleDeletion()), storageCheckIntervalMs);
+}
+
+/**
  * @param {string} workerURL
  * @returns {Transport}
  */
@@ -67,6 +82,10 @@ export function createWorkerTransport(workerURL) {
     for (const { method, reject } of pendingCalls.values()) reject(new CallError(method, failure.code, failure.message));
     pendingCalls.clear();
   }
+
+  const reportDeletion = () => stopWorker('storage_deleted', "the browser has deleted the profile's files");
+  // Only the tab whose worker holds the profile's lock creates the marker. On a full device that fails, as the worker's writes do.
+  posted.then(() => (failure ? undefined : watchStorage(reportDeletion))).catch(() => {});
 
   /** @param {MessageEvent<WorkerMessage>} event */
   worker.onmessage = ({ data }) => {
