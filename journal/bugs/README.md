@@ -223,6 +223,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A resolution from before the upgrade could not be repeated](resolution-before-upgrade.md)
 - [A restore undid settings that were changed before the profile log existed](restore-undoes-release-1-settings.md)
 - [The upgrade procedure stopped a group that had a dead replica](upgrade-with-dead-replica.md)
+- [`hush node resume` timed out if it preceded the chunk store's start](resume-misses-chunk-store.md)
 - [Live reads ended during an upgrade](shares-for-earlier-front.md)
 - [Upgraded clients accepted servers of an earlier release](earlier-server-ignores-fields.md)
 
