@@ -45,13 +45,27 @@ The first is a property of the workload, which we left unchanged. It was identif
 
 ## The whole workload
 
-The final runs have the whole phase of 200 s, and seeds 637 to 639. Their p99 between phones was 11.9, 54 and 9.7 s, and that of an open 9.0 to 12.8 s.
-Before these changes, three seeds that included 637 had 4.5 to 8.9 s and 3.5 to 9.1 s. **So the tail may have regressed, and the short runs above did not show it.** We did not run both commits on the whole workload.
+With the whole phase of 200 s, commit be795d8e had a p99 between phones of 11.9, 54 and 9.7 s on seeds 637 to 639. Before these changes, three seeds that included 637 had 4.5 to 8.9 s.
+We suspected `rankFullPagesFirst` (9f29a3a9), because a backlog always fills a page, and so takes seven pages of eight from single new texts.
 
-The suspect is 9f29a3a9. A backlog always fills a page, so it takes seven pages of eight from single new texts, and the write slot beside a full page cannot read. That leaves a phone with a backlog one new text in 2 s, less its own writes.
-This was not traced. The next step is to compare 3571d2f1 and its two successors on seeds 637 and 638.
+So we compared commit 838c6f5c with the same commit without that call in `Scheduler.FillRound`, using [the first command for phones](../docs/performance.md#phones). The three seeds ran at once, and the two versions alternated three times. None of the 18 runs had a violation.
 
-In the same runs, `low` with photos had a preview's p95 of 20 to 176 s, because texts precede downloads.
+| Seed | Ranking | Phone to phone p99 of each run, s | Send to read p99 of all deliveries, s | Open to current p99, s |
+| --- | --- | --- | --- | --- |
+| 637 | Without | 9.6, 6.5, 10.5 | 4.10 to 4.44 | 4.3 to 8.7 |
+| 637 | With | 9.5, 12.6, 9.5 | 4.10 to 4.36 | 5.9 to 8.6 |
+| 638 | Without | 52.5, 51.7, 17.8 | 3.34 to 3.41 | 8.2 to 10.8 |
+| 638 | With | 56.3, 52.8, 52.8 | 3.23 to 3.33 | 9.4 to 12.0 |
+| 639 | Without | 5.9, 5.1, 6.9 | 3.54 to 3.65 | 5.4 to 12.8 |
+| 639 | With | 9.8, 5.9, 7.8 | 3.34 to 3.45 | 7.9 to 9.0 |
+
+**The ranking is not the main cause of the tail.** Without it, every run still misses the target of 4 s, and seed 638 exceeds 50 s in two runs of three.
+It may add a little: the p99 between phones was higher with it in seven pairs of nine, and the seeds' medians differ by -0.1, 1.2 and 1.9 s. But that p99 depends on the slowest 12 of about 1,200 deliveries, and varies by more between runs of one version.
+The ranking lowers the p99 of all deliveries by 0.1 to 0.2 s on two seeds, so it stays. In both versions, the p50 between phones was 1.7 to 1.9 s, the p95 was 3.1 to 3.7 s, and every run had an open that never became current.
+
+The tail depends mostly on the seed. We did not trace its slowest deliveries in these runs, or run 3571d2f1 on these seeds, so a regression from another change is not excluded.
+
+In the runs of be795d8e, `low` with photos had a preview's p95 of 20 to 176 s, because texts precede downloads.
 
 ## Privacy
 
