@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -28,12 +29,23 @@ func TestEventReloadsOnlyWhatItNames(t *testing.T) {
 	evaluateScript[chromedp.Void](page, recordCallsScript)
 	testutil.RequireValue(steward.Send(conversationID, "In the open chat"))
 	page.waitForText(".message", "In the open chat")
-	evaluateScript[chromedp.Void](page, "import('/member/store.js').then(async (store) => { await store.refreshState({}); calls = []; })")
 
-	testutil.RequireValue(steward.Send(groupID, "In another chat"))
-	page.waitForText(".sidebar", "In another chat")
-	page.waitUntil(`calls.length > 0 && calls.every(({ url, result }) => url === '/api/getOverview' &&
-		result.conversations.every(({ id }) => id === %q) && !result.links && !result.reports && !result.notices)`, groupID)
+	// A late event of an earlier step can add its own calls to an attempt. A reload of too much would do so in every attempt.
+	const maxAttemptCount = 4
+	for attempt := 1; ; attempt++ {
+		evaluateScript[chromedp.Void](page, "import('/member/store.js').then(async (store) => { await store.refreshState({}); calls = []; })")
+		text := fmt.Sprint("In another chat ", attempt)
+		testutil.RequireValue(steward.Send(groupID, text))
+		page.waitForText(".sidebar", text)
+		page.waitUntil("calls.length > 0")
+		if evaluateScript[bool](page, fmt.Sprintf(`calls.every(({ url, result }) => url === '/api/getOverview' &&
+			result.conversations.every(({ id }) => id === %q) && !result.links && !result.reports && !result.notices)`, groupID)) {
+			break
+		}
+		if attempt == maxAttemptCount {
+			t.Fatalf("the calls are %s, expected only the group's overview", evaluateScript[string](page, "JSON.stringify(calls)"))
+		}
+	}
 
 	page.clickControls("My links")
 	testutil.RequireValue(steward.CreateLink(client.LinkOptions{Label: "Flyer"}))
