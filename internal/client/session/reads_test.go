@@ -128,18 +128,19 @@ func TestFramesAreMergedWhileWavesAreRefused(t *testing.T) {
 	session, _ := entry.startReader(NewShared(), 1<<40, true)
 	session.SetLowData(true)
 	entry.isIgnoringHello.Store(false)
-	for waveCount := 0; ; {
-		next := testutil.ReceiveValue(t, entry.reads)
-		submitted := next.message.GetSubmission()
-		if submitted == nil {
-			waveCount++
+	var waveRounds []uint64
+	for len(waveRounds) < 3 {
+		if next := testutil.ReceiveValue(t, entry.reads); next.message.GetSubmission() == nil {
+			waveRounds = append(waveRounds, next.message.Reads.Round)
 			refusal := &hushpb.LaneReplies{Round: next.message.Reads.Round, Outcome: hushpb.LaneReplies_OUTCOME_OVERLOADED}
 			next.link.sendFrame(&hushpb.ServerFrame{Pages: refusal})
-		} else if waveCount > 0 {
-			if submitted.AnswerDelayMs == 0 {
-				t.Errorf("AnswerDelayMs is 0 after %d refused waves, expected a delay", waveCount)
-			}
-			return
+		}
+	}
+	// In some phases the waves replace every regular read slot, so entry.reads has no frame with a submission.
+	for round := uint64(0); round < waveRounds[2]; {
+		submitted := testutil.ReceiveValue(t, entry.submissions).message
+		if round = submitted.Round; round >= waveRounds[0] && submitted.AnswerDelayMs == 0 {
+			t.Errorf("AnswerDelayMs is 0 in round %d, expected a delay from the first of the refused waves %v on", round, waveRounds)
 		}
 	}
 }
