@@ -8,7 +8,6 @@ import (
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/media"
 )
 
 // SendFile queues a file for an accepted contact or a group. caption and replyToID may be empty. The message and the file
@@ -19,45 +18,44 @@ func (c *Client) SendFile(conversationID string, file PreparedFile, caption, rep
 		return Message{}, err
 	}
 	return c.evaluateMessage(func() (*schema.Message, error) {
-		return c.sendAttachment(conversationID, attachment, plaintexts, caption, replyToID)
-	})
-}
-
-// ForwardFile sends the downloaded file of a message to another conversation, as this member's own. It uploads the file again,
-// under a new key. A photo keeps the preview that its sender chose, and this member becomes reportable for that too. So unless the
-// member has seen the preview, pass the result of [Client.ReadFile] through package photo and [Client.SendFile] instead.
-func (c *Client) ForwardFile(messageID, conversationID, caption string) (Message, error) {
-	return c.evaluateMessage(func() (*schema.Message, error) {
-		message, _, err := c.getAttachment(messageID)
-		if err != nil {
+		if err := c.transfers.Uploads.CheckQuota(plaintexts); err != nil {
 			return nil, err
 		}
-		if message.IsDeleted() {
-			return nil, fmt.Errorf("%w: the message is deleted for everyone", ErrNotAllowed)
-		}
-		plaintexts := c.files.LoadPlaintexts(message.FileID)
-		for index, described := range schema.ListRenditions(message.Content.Attachment) {
-			if described.Size != 0 && plaintexts[index] == nil {
-				return nil, fmt.Errorf("%w: the file is not downloaded", ErrNotAllowed)
-			}
-		}
-		attachment := message.Content.Attachment
-		if attachment.Name != "" { // This member is reportable for the name, and has seen only this form of it.
-			attachment.Name = media.SanitizeName(attachment.Name, attachment.File.Type)
-		}
-		return c.sendAttachment(conversationID, attachment, plaintexts, caption, "")
+		defer c.transfers.Uploads.StartDueUpload()
+		return c.sender.SendFile(conversationID, franking.Content{Kind: franking.KindText, Text: caption, Attachment: attachment},
+			plaintexts, replyToID)
 	})
 }
 
-func (c *Client) sendAttachment(
-	conversationID string, attachment franking.Attachment, plaintexts schema.Plaintexts, caption, replyToID string,
-) (*schema.Message, error) {
-	if err := c.transfers.Uploads.CheckQuota(plaintexts); err != nil {
-		return nil, err
+// ForwardFile sends the downloaded file of a message to another conversation, as this member's own. It uploads the same bytes
+// again, under a new key. This member becomes reportable for the message, so it keeps nothing else that the sender chose, except
+// the displayed name of an [AttachmentFile]. A photo gets a preview and a placeholder of its own pixels.
+//
+// With GOOS=js the client has no image decoder, and returns ErrNotAllowed for a photo. Derive those two with the browser's
+// decoder, and pass them to [Client.SendFile] with the result of [Client.ReadFile].
+func (c *Client) ForwardFile(messageID, conversationID, caption string) (Message, error) {
+	var attachment franking.Attachment
+	var data []byte
+	if err := c.env.DB.Run(func() error {
+		message, file, err := c.getAttachment(messageID)
+		switch {
+		case err != nil:
+			return err
+		case message.IsDeleted():
+			return fmt.Errorf("%w: the message is deleted for everyone", ErrNotAllowed)
+		case file.Renditions[schema.RenditionFile].State != schema.RenditionHeld:
+			return fmt.Errorf("%w: the file is not downloaded", ErrNotAllowed)
+		}
+		attachment, data = message.Content.Attachment, bytes.Clone(c.files.LoadRendition(file.ID, schema.RenditionFile))
+		return nil
+	}); err != nil {
+		return Message{}, err
 	}
-	defer c.transfers.Uploads.StartDueUpload()
-	return c.sender.SendFile(conversationID, franking.Content{Kind: franking.KindText, Text: caption, Attachment: attachment},
-		plaintexts, replyToID)
+	file, err := prepareForwardedFile(attachment, data) // Decoding a photo under the profile lock could delay a slot (I10).
+	if err != nil {
+		return Message{}, err
+	}
+	return c.SendFile(conversationID, file, caption, "")
 }
 
 // getAttachment returns a message that has a file.

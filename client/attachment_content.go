@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"time"
 
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
@@ -58,4 +59,18 @@ func describePhoto(file PreparedFile, attachment *franking.Attachment) (plaintex
 	attachment.Width, attachment.Height = uint16(photo.Width), uint16(photo.Height)
 	attachment.Placeholder = [PlaceholderSize]byte(file.Placeholder)
 	return schema.Plaintexts{schema.RenditionPreview: preview.Stripped, schema.RenditionFile: photo.Stripped}, nil
+}
+
+// prepareForwardedFile takes data, the checked file of attachment. The name of a photo or a voice note is not displayed.
+func prepareForwardedFile(attachment franking.Attachment, data []byte) (file PreparedFile, err error) {
+	file.Data = data
+	switch AttachmentKind(schema.GetAttachmentKind(attachment)) {
+	case AttachmentPhoto:
+		file.Preview, file.Placeholder, err = derivePreview(data)
+	case AttachmentVoice:
+		file.Duration = time.Duration(max(attachment.DurationMs, 1)) * time.Millisecond
+	default:
+		file.Name = media.SanitizeName(attachment.Name, attachment.File.Type)
+	}
+	return file, err
 }

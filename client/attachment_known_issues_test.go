@@ -1,22 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
-
-func TestForwardedPhotoHasNoPreviewThatItsSenderChose(t *testing.T) {
-	s, alice, bob, id := newFilePair(t)
-	photo := generatePhoto(1)
-	photo.Preview = generatePhoto(2).Preview
-	sent := alice.sendFile(id, photo, "")
-	s.expectFile(bob, sent, photo)
-	preview := testutil.RequireValue(bob.ReadPreview(testutil.RequireValue(bob.ForwardFile(sent.ID, id, "")).ID))
-	expectGroupIssue(t, "ForwardFile keeps the preview that the photo's sender chose", bytes.Equal(preview, photo.Preview), false)
-}
 
 func TestLostFileReturnsAfterItsSenderHasDeletedIt(t *testing.T) {
 	s, alice, bob, id := newFilePair(t)

@@ -409,6 +409,7 @@ func TestForwardedFileSharesNoChunkWithItsOriginal(t *testing.T) {
 
 	forwarded := testutil.RequireValue(bob.ForwardFile(sent.ID, otherID, "look"))
 	testutil.PanicOnError(bob.DeleteMessage(sent.ID))
+	photo.Preview = testutil.RequireValue(bob.ReadPreview(forwarded.ID))
 	s.expectFile(carol, forwarded, photo)
 	s.expectTexts(carol, otherID, "look")
 	if locators := carol.messages.FindMessage(schema.ParseID(forwarded.ID)).Locators; bytes.Contains(locators, original.Locators[:32]) {

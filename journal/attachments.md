@@ -62,6 +62,17 @@ The plan was to upload again after a day. But the store keeps a repeated chunk's
 | The store renews a repeated chunk | A second copy of the bytes, under a later round, and a reply that depends on the attempt |
 | **A new seed, and a new sealing of the message** | It reuses the outbox's rule for an outdated name, which needs proof that no recipient has the message |
 
+## Forwarding
+
+A sender chooses a photo's preview, placeholder and name freely. `ForwardFile` copied them, so a forwarder who had seen only the photo was reportable for a threat in its preview. The page avoided that by encoding the photo again, which lost detail.
+A voice note's name, which the page never displays, had the same fault.
+
+| Option | Result |
+| --- | --- |
+| Refuse photos, and add a function to package `photo` | The obvious call fails |
+| Link the JPEG decoder everywhere | The web app grows, for a decoder that the browser has |
+| **Keep the photo's bytes, and derive the rest from its pixels** | Go's decoder does that, outside the profile lock. The web app's build has none, and its page uses the browser's |
+
 ## What the model found
 
 `TestModel` has two mixes with files. 4 of the first 120 runs lost one: a restore of every server erased an upload, and its sender had no reply from those rounds, or only earlier ones. Such a restore announces nothing.

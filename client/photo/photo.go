@@ -7,29 +7,21 @@ import (
 	"errors"
 	"fmt"
 	"image"
-	"image/jpeg"
-	_ "image/png" // It registers its decoder.
-	"math"
+	_ "image/jpeg" // It registers its decoder.
+	_ "image/png"  // It registers its decoder.
 	"regexp"
-	"sort"
 
-	"golang.org/x/image/draw"
 	_ "golang.org/x/image/webp" // It registers its decoder.
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/client/internal/raster"
 )
 
 // MaxPixelCount is that of the largest image that Prepare decodes.
 const MaxPixelCount = 64 << 20
 
-// A rendition has the most pixels, up to its limit, at which minQuality fits its size. journal/attachments.md has the measurements.
-const (
-	maxPhotoPixelCount     = 1600 * 1200
-	maxPreviewPixelCount   = 400 * 300
-	minQuality, maxQuality = 25, 85
-	pixelCountStep         = 0.8
-	placeholderSide        = 4
-)
+// maxPhotoPixelCount is that of the largest photo that Prepare encodes. journal/attachments.md has the measurements.
+const maxPhotoPixelCount = 1600 * 1200
 
 var (
 	// ErrNotPhoto means that the file is no still image of a known format. It can be sent as it is.
@@ -73,14 +65,9 @@ func prepareWithin(encoded []byte, maxSize int) (client.PreparedFile, error) {
 	if format == "webp" {
 		expandVideoRange(decoded)
 	}
-	upright := applyOrientation(scaleImage(decoded, fitSize(decoded, maxPhotoPixelCount)), readOrientation(encoded, format))
-	small := scaleImage(upright, fitSize(upright, maxPreviewPixelCount))
-	file := client.PreparedFile{Data: encodeWithin(upright, maxSize), Preview: encodeWithin(small, client.TargetPreviewSize)}
-	for index, value := range scaleImage(small, image.Pt(placeholderSide, placeholderSide)).Pix {
-		if index%4 != 3 { // That is the alpha channel.
-			file.Placeholder = append(file.Placeholder, value)
-		}
-	}
+	upright := applyOrientation(raster.ScaleImage(decoded, raster.FitSize(decoded, maxPhotoPixelCount)), readOrientation(encoded, format))
+	file := client.PreparedFile{Data: raster.EncodeWithin(upright, maxSize)}
+	file.Preview, file.Placeholder = raster.DerivePreview(upright)
 	return file, nil
 }
 
@@ -100,42 +87,4 @@ func expandVideoRange(decoded image.Image) {
 	expandPlane(planes.Y, 16, 0, 219)
 	expandPlane(planes.Cb, 128, 128, 224)
 	expandPlane(planes.Cr, 128, 128, 224)
-}
-
-// fitSize returns the size of source, reduced to maxPixelCount and to client.MaxPhotoSide.
-func fitSize(source image.Image, maxPixelCount float64) image.Point {
-	width, height := float64(source.Bounds().Dx()), float64(source.Bounds().Dy())
-	scale := min(1, math.Sqrt(maxPixelCount/(width*height)), client.MaxPhotoSide/max(width, height))
-	return image.Pt(max(int(math.Round(width*scale)), 1), max(int(math.Round(height*scale)), 1))
-}
-
-// scaleImage puts a transparent source on white.
-func scaleImage(source image.Image, size image.Point) *image.RGBA {
-	scaled := image.NewRGBA(image.Rectangle{Max: size})
-	draw.Draw(scaled, scaled.Rect, image.White, image.Point{}, draw.Src)
-	draw.CatmullRom.Scale(scaled, scaled.Rect, source, source.Bounds(), draw.Over, nil)
-	return scaled
-}
-
-// encodeWithin returns a JPEG of at most maxSize bytes.
-func encodeWithin(source *image.RGBA, maxSize int) []byte {
-	scaled := source
-	encode := func(quality int) []byte {
-		var encoded bytes.Buffer
-		_ = jpeg.Encode(&encoded, scaled, &jpeg.Options{Quality: quality}) // The size is valid, and a bytes.Buffer never fails.
-		return encoded.Bytes()
-	}
-	best := encode(minQuality)
-	for pixelCount := float64(source.Rect.Dx() * source.Rect.Dy()); len(best) > maxSize; best = encode(minQuality) {
-		pixelCount *= min(pixelCountStep, float64(maxSize)/float64(len(best)))
-		scaled = scaleImage(source, fitSize(source, pixelCount))
-	}
-	sort.Search(maxQuality-minQuality, func(index int) bool {
-		encoded := encode(minQuality + index + 1)
-		if len(encoded) <= maxSize {
-			best = encoded
-		}
-		return len(encoded) > maxSize
-	})
-	return best
 }

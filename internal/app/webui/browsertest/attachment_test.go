@@ -131,6 +131,9 @@ func TestAttachments(t *testing.T) {
 	if bytes.Equal(preview, file.Preview) || forwarded.Attachment.Placeholder[len(placeholder)-3] > 100 {
 		t.Error("the forwarded photo has the preview or the placeholder that its first sender chose")
 	}
+	if forwarded.Attachment.Size != len(file.Data) {
+		t.Errorf("the forwarded photo has %d bytes, expected the %d of its original", forwarded.Attachment.Size, len(file.Data))
+	}
 	page.checkPhotoQualities(tenant, groupID)
 	page.checkOtherFiles(tenant, chatID)
 	page.checkVoiceNote(tenant, chatID)

@@ -9,7 +9,7 @@ import { canAttach, sendFile } from './file_sending.js';
 import { matchesQuery } from './fold.js';
 import { renderPreview } from './message_summary.js';
 import { getConversationName, renderContactId } from './names.js';
-import { photoLimits, preparePhotos } from './photo.js';
+import { derivePhotoPreview } from './photo.js';
 import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -33,7 +33,7 @@ export async function openForwardDialog(message) {
   const onSubmit = async (values) => {
     const conversation_id = values.getText('target');
     if (!conversation_id) throw new InputError(strings.chooseChat);
-    if (message.direction === 'in' && message.attachment?.kind === 'photo') await forwardPhoto(message, conversation_id);
+    if (message.attachment?.kind === 'photo') await forwardPhoto(message, conversation_id);
     else await applyChange('forwardMessage', { id: message.id, conversation_id });
     return findConversation(conversation_id);
   };
@@ -55,8 +55,9 @@ export async function openForwardDialog(message) {
  * @param {string} conversationId
  */
 async function forwardPhoto({ id, text }, conversationId) {
-  const file = await readRendition('readFile', id, 'image/jpeg');
-  const photos = await preparePhotos(file, file.size > photoLimits.maxSize);
-  if (photos.length === 0) throw new InputError(strings.attachmentFailures.invalid);
-  for (const [index, photo] of photos.entries()) await sendFile(conversationId, { name: '', ...photo }, index === 0 ? text : '');
+  const data = await readRendition('readFile', id, 'image/jpeg');
+  const derived = await derivePhotoPreview(data).catch(() => {
+    throw new InputError(strings.attachmentFailures.invalid);
+  });
+  await sendFile(conversationId, { name: '', data, ...derived }, text);
 }

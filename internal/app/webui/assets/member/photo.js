@@ -4,7 +4,7 @@
 /** @typedef {{data: Blob, preview: Blob, placeholder: string}} Photo The placeholder is RGB, in base64. */
 
 /** The size is client.TargetPhotoSize. The others keep small print legible: see journal/page-attachments.md. */
-export const photoLimits = { maxSize: 104_448, maxSidePixels: 1800, qualities: [0.25, 0.35, 0.5, 0.7, 0.85] };
+const photoLimits = { maxSize: 104_448, maxSidePixels: 1800, qualities: [0.25, 0.35, 0.5, 0.7, 0.85] };
 /** The size is client.DetailedPhotoSize. */
 const detailedLimits = { ...photoLimits, maxSize: 168_960 };
 /** The size is client.TargetPreviewSize. */
@@ -32,7 +32,7 @@ export async function preparePhotos(file, isDetailed = false) {
     const photos = [];
     for (const [top, sliceHeight] of listSlices(width, height)) {
       const canvas = drawScaled(image, [0, top, width, sliceHeight], ...fitSize(width, sliceHeight, photoLimits.maxSidePixels));
-      photos.push(await encodePhoto(canvas, isDetailed ? detailedLimits : photoLimits));
+      photos.push({ data: await encodeRendition(canvas, isDetailed ? detailedLimits : photoLimits), ...await encodePreview(canvas) });
     }
     return photos;
   } catch {
@@ -56,15 +56,22 @@ function listSlices(width, height) {
 }
 
 /**
- * @param {OffscreenCanvas} canvas
- * @param {RenditionLimits} limits
- * @returns {Promise<Photo>}
+ * Returns a preview and a placeholder of the pixels of a stored photo. It rejects if this browser cannot decode that.
+ * @param {Blob} photo The client has bounded its sides.
  */
-async function encodePhoto(canvas, limits) {
-  const data = await encodeRendition(canvas, limits), preview = await encodeRendition(canvas, previewLimits);
+export async function derivePhotoPreview(photo) {
+  const bitmap = await createImageBitmap(photo), { width, height } = bitmap;
+  const canvas = drawScaled(bitmap, [0, 0, width, height], width, height);
+  bitmap.close();
+  return encodePreview(canvas);
+}
+
+/** @param {OffscreenCanvas} canvas */
+async function encodePreview(canvas) {
+  const preview = await encodeRendition(canvas, previewLimits);
   const side = placeholderSidePixels;
   const pixels = getContext(scaleCanvas(canvas, side, side)).getImageData(0, 0, side, side).data;
-  return { data, preview, placeholder: btoa(String.fromCharCode(...pixels.filter((_, index) => index % 4 < 3))) };
+  return { preview, placeholder: btoa(String.fromCharCode(...pixels.filter((_, index) => index % 4 < 3))) };
 }
 
 /**
