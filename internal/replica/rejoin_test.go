@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -98,10 +99,17 @@ func TestAbsentReplicaCatchesUpAfterItsPeersRestart(t *testing.T) {
 	if count := cluster.Get(0).loadCount.Load() - 1; count != 0 {
 		t.Errorf("the replica restored %d snapshots, expected 0", count)
 	}
-	waitUntil(t, "the spill files are deleted", func() bool {
-		cluster.Get(1).storeValues(t, 0, 1) // A checkpoint deletes them.
-		return len(listSpillFiles(cluster.GetDirectory(1)))+len(listSpillFiles(cluster.GetDirectory(2))) == 0
-	})
+	// Each checkpoint also spills the few entries that a replica has not acknowledged, so the directories need not become empty.
+	listPeerFiles := func() []string {
+		return slices.Concat(listSpillFiles(cluster.GetDirectory(1)), listSpillFiles(cluster.GetDirectory(2)))
+	}
+	for range 2 {
+		earlierFiles := listPeerFiles()
+		waitUntil(t, "the spill files are deleted", func() bool {
+			cluster.Get(1).storeValues(t, 0, 1) // A checkpoint deletes them.
+			return !slices.ContainsFunc(listPeerFiles(), func(path string) bool { return slices.Contains(earlierFiles, path) })
+		})
+	}
 }
 
 // The disks have no room for spill files, and that of replica 0 none for a snapshot beside its state.
