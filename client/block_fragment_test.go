@@ -33,11 +33,13 @@ func TestPlaintextFragmentOfAnEarlierReleaseIsFound(t *testing.T) {
 	head, expected := fragments[0], fragments[1]
 	testutil.PanicOnError(m.env.DB.Run(func() error {
 		database.PutTransient(&m.env.DB, r.BuildFragmentKey(schema.TableFragments, head, head.Next), s.round, expected)
-		expectEqual(t, "digest", m.receive.Assembler.FindFragment(r, head, head.Next).ComputeDigest(), head.Next)
+		fragment, _ := m.receive.Assembler.FindFragment(r, head, head.Next)
+		expectEqual(t, "digest", fragment.ComputeDigest(), head.Next)
 		envelope := &schema.ReceivedEnvelope{ID: schema.GenerateID(), Head: schema.Head{Fragment: head}, Digests: []channel.Digest{head.Next}}
 		m.receive.Assembler.TrackPostFragments(r, envelope)
 		m.messages.ErasePostFragments(&schema.Message{ID: envelope.ID, ConversationID: r.OwnerID})
-		expectEqual(t, "fragment after the post's deletion", m.receive.Assembler.FindFragment(r, head, head.Next), nil)
+		fragment, _ = m.receive.Assembler.FindFragment(r, head, head.Next)
+		expectEqual(t, "fragment after the post's deletion", fragment, nil)
 		return nil
 	}))
 }

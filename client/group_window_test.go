@@ -93,7 +93,7 @@ func TestReturningMemberWaitsAtARivalOfARenewedChange(t *testing.T) {
 			dishonest.env.Clock.IndexRound, dishonest.env.Clock.BroadcastRound = s.round, s.round // Its client ignores the removal.
 			dishonest.enqueueRetransmission(id, parent, rival)
 			testutil.PanicOnError(dishonest.updateConversation(id, func(conversation *schema.Conversation) error {
-				dishonest.groupchanges.Changes.AddChange(conversation, parent, rival, group.Change{StoredRound: s.round, Round: s.round})
+				dishonest.groupchanges.Changes.AddChange(conversation, parent, rival, group.Change{StoredRound: s.round, Round: s.round}, false)
 				return nil
 			}))
 			s.runOnly(dishonest)

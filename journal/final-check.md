@@ -449,7 +449,7 @@ The times from send to read measure nothing here. The network was down for much 
 | 4 | A removed member's last vote was lost. The 6 members who had read it counted it, and the other 9 counted its previous vote | Open |
 | 5 | A text was stored and read, and its author was suspended before the reply. A restore then lost the round and the suspension, and the text became `failed` | Fixed in `6445e226` |
 | 6 | A restore lost a few seconds that held an upload. The sender uploaded nothing again, because only 30 s without a commit caused that | Fixed in `6445e226`, except for a report's copy |
-| 7 | Ten restores in 150 s split a group of 6 with one admin. Two members got `group_diverged`, and the other four lack 9 of their `delivered` posts | Open. The cause was not isolated |
+| 7 | Ten restores in 150 s split a group of 6 with one admin. Two members got `group_diverged`, and the other four lack 9 of their `delivered` posts | [Fixed](bugs/repeated-brief-losses.md). A simulation showed three causes |
 
 The guarantees also said that a message has one round and one tag. A post that overlaps an addition has two, by design, and they now say so.
 

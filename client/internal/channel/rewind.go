@@ -12,8 +12,9 @@ func (c *Cursor) Rewind(firstLostRound uint64) {
 	}
 	c.DropRecords()
 	// A reply since the loss may have cancelled the hint of a record below NextIndex, so one read is due.
+	// A RecordCount of 0 must not cover the unread records from rereadRound on, or OldestRound would pass them.
 	*c = Cursor{
-		Period: c.Period, CountRound: firstLostRound - 1, HintRounds: append([]uint64{c.CountRound}, c.HintRounds...),
+		Period: c.Period, CountRound: max(rereadRound, 1) - 1, HintRounds: append([]uint64{c.CountRound}, c.HintRounds...),
 		OldestRound: rereadRound, RereadRound: rereadRound, inFlight: c.inFlight, droppedIndexes: c.droppedIndexes,
 	}
 }

@@ -86,3 +86,20 @@ func TestCursorMissesNoRecordAfterALoss(t *testing.T) {
 		}
 	})
 }
+
+// A page can be as old as the last kept round. It must not make the rewound cursor pass the unread records of earlier rounds.
+func TestSecondRewindKeepsTheUnreadRecordsOfTheFirst(t *testing.T) {
+	var cursor Cursor
+	records := []onion.Record{{Index: 0, Round: 10}, {Index: 1, Round: 11}, {Index: 2, Round: 20}}
+	for _, record := range records {
+		cursor.AddHint(record.Round)
+	}
+	cursor.FinishRead(Read{StartIndex: 2}, 20, answerRead(records, 2))
+	cursor.Rewind(15)
+	cursor.FinishRead(Read{StartIndex: 1}, 14, answerRead(records[:2], 1))
+	cursor.FinishRead(Read{StartIndex: 1}, 30, answerRead(records[:2], 1))
+	cursor.Rewind(25)
+	if cursor.RereadRound > 10 || cursor.OldestRound > 10 {
+		t.Fatalf("the cursor %+v skips the unread record of round 10", cursor)
+	}
+}

@@ -35,7 +35,8 @@ func (s *State) CommitChange(envelope []byte) (seed franking.Seed, content []byt
 	return franking.Seed(mac[:]), content
 }
 
-// Retransmission is a change or a departure on a fork channel. All members write the same bytes, so a mailbox stores one copy.
+// Retransmission is a change or a departure on a fork channel. All members write the same bytes, but a mailbox stores
+// each member's copy if it takes several fragments.
 //
 //	plain     = 5 || Round (8) || Envelope
 //	certified = 7 || Round (8) || TrailerRound (8) || size of Trailer (2) || Trailer || Envelope

@@ -24,6 +24,8 @@ type ReceivedEnvelope struct {
 	AnnouncementRound uint64
 	// Digests holds those of the fragments after the head.
 	Digests []channel.Digest
+	// FragmentRounds holds the round of each fragment, unless IsOutOfOrder. A fragment can outlast its record, which the servers have lost.
+	FragmentRounds []uint64
 	// IsOutOfOrder marks an envelope that precedes its turn. Only a text may have an effect. See receive/ahead.go.
 	IsOutOfOrder bool
 	// IsResponse marks an envelope of a ChannelResponse.

@@ -75,11 +75,13 @@ type forkRecord struct {
 	// RetainedChannels and Reproposal are computed from the group's history.
 	RetainedChannels []group.RetainedChannel `cbor:",omitempty"`
 	Reproposal       group.Reproposal        `cbor:",omitzero"`
+	// FirstUnreadRound is a lower bound on the round of each unread record of the group. It advances once a day.
+	FirstUnreadRound uint64 `cbor:",omitzero"`
 	// AbandonedKeyIDs identifies the discarded versions whose members this member has told so.
 	AbandonedKeyIDs []ID `cbor:",omitempty"`
 	// Interruption is the newest range of rounds whose records may be lost.
 	Interruption RoundRange `cbor:",omitzero"`
-	// LostRounds is the newest range that the servers are known to have lost. This member may yet process a record of it.
+	// LostRounds is the newest range that the servers are known to have lost.
 	LostRounds RoundRange `cbor:",omitzero"`
 	// IsAdopted means that the member has replaced a version with a snapshot.
 	IsAdopted bool `cbor:",omitzero"`

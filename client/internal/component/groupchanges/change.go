@@ -176,7 +176,7 @@ func (c *Changes) applyDeparture(conversation *schema.Conversation, post receive
 		}
 		retransmission := outbox.NewRetransmission(c.Environment, conversation, post.forkKey,
 			group.Retransmission{Round: post.getOriginalRound(), Envelope: post.Data})
-		c.forks.RetainRetransmission(retransmission, post.CompletionRound, g.LostRounds.ContainsRound(post.CompletionRound))
+		c.forks.RetainRetransmission(retransmission, post.CompletionRound, c.forks.HasLostFragment(post.ReceivedEnvelope))
 		c.intents.ReconcileGroup(conversation)
 	}
 	return true

@@ -20,7 +20,8 @@ func (c *Changes) receiveChange(conversation *schema.Conversation, parent *group
 		original := group.Retransmission{
 			Round: envelope.CompletionRound, TrailerRound: envelope.Head.Round, Trailer: envelope.Head.Trailer, Envelope: envelope.Data,
 		}
-		c.AddChange(conversation, parent, original, group.Change{StoredRound: original.Round, Round: original.Round})
+		c.AddChange(conversation, parent, original, group.Change{StoredRound: original.Round, Round: original.Round},
+			c.forks.HasLostFragment(envelope))
 	}
 }
 
@@ -49,7 +50,7 @@ func (c *Changes) ReceiveForkRecord(conversation *schema.Conversation, key chann
 		if !grouphistory.LoadLosses(c.Environment).ContainsRound(claimedRound) && !copied.IsRenewal {
 			copied.Round = max(claimedRound, retained.FirstRound-1)
 		}
-		c.AddChange(conversation, parent.State, retransmission, copied)
+		c.AddChange(conversation, parent.State, retransmission, copied, c.forks.HasLostFragment(envelope))
 	} else if (payload.GetGroupLeave() || payload.GetHasLeft()) && g.State != nil && g.Removal == nil {
 		original := *envelope
 		original.ID, original.Data = schema.DeriveID(retransmission.Envelope), retransmission.Envelope
@@ -60,7 +61,10 @@ func (c *Changes) ReceiveForkRecord(conversation *schema.Conversation, key chann
 }
 
 // AddChange stores copied, a copy of the change of parent in record, if it is valid and can affect the chain.
-func (c *Changes) AddChange(conversation *schema.Conversation, parent *group.State, record group.Retransmission, copied group.Change) {
+// With hasLostFragment, this member retransmits it.
+func (c *Changes) AddChange(
+	conversation *schema.Conversation, parent *group.State, record group.Retransmission, copied group.Change, hasLostFragment bool,
+) {
 	g := conversation.Group
 	copied.ForkKey, copied.Envelope = group.DeriveForkKey(parent.Key), record.Envelope
 	copied.IsSuccession = c.verifySuccession(conversation, parent, record.Envelope)
@@ -90,7 +94,7 @@ func (c *Changes) AddChange(conversation *schema.Conversation, parent *group.Sta
 	}
 	grouphistory.StoreChange(c.Environment, conversation, copied)
 	retransmission := outbox.NewRetransmission(c.Environment, conversation, copied.ForkKey, record)
-	c.forks.RetainRetransmission(retransmission, copied.StoredRound, g.LostRounds.ContainsRound(copied.StoredRound))
+	c.forks.RetainRetransmission(retransmission, copied.StoredRound, hasLostFragment)
 	if isFirstChange && len(g.RetainedChannels) == 0 { // No loss affects the version, so the earlier history cannot matter.
 		c.applyVersion(conversation, child, false)
 		return
@@ -283,7 +287,7 @@ func (c *Changes) SweepHistories() {
 			c.conversations.SaveConversation(conversation)
 			c.readers.UpdateReaders(conversation)
 		default:
-			c.forks.UpdateRetainedChannels(conversation, c.forks.MapReaders(conversation))
+			c.forks.ReleaseReadLosses(conversation)
 			grouphistory.PruneHistory(c.Environment, conversation)
 			c.forks.SweepEarlierSuccessions(conversation)
 			c.followResolution(conversation)

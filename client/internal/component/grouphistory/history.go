@@ -85,6 +85,7 @@ func EraseHistory(e *environment.Environment, conversation *schema.Conversation)
 	e.DB.DeletePrefix(schema.TableGroupSuccessions.BuildKey(conversation.ID[:]))
 	if g := conversation.Group; g != nil {
 		g.Resolution, g.RetainedChannels, g.Reproposal, g.AbandonedKeyIDs = nil, nil, group.Reproposal{}, nil
+		g.FirstUnreadRound = 0
 	}
 }
 

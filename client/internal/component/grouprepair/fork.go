@@ -20,12 +20,8 @@ import (
 // If the servers lose a change, those who applied it and those who did not are on different channels. So for 30 days after
 // a loss, members read the channels of every version that it may have affected, and of each branch that they find there.
 
-const (
-	// maxLossCount bounds the stored losses. Beyond it, the shortest is dropped.
-	maxLossCount = 256
-	// briefLossCount is the number of newest losses that retain channels even if they are shorter than schema.MinInterruption.
-	briefLossCount = 4
-)
+// maxLossCount bounds the stored losses. Beyond it, the shortest is dropped.
+const maxLossCount = 256
 
 // Forks records the losses, and reads the channels that they affect.
 type Forks struct {
@@ -60,17 +56,33 @@ func (f *Forks) RecordAbort(aborted schema.RoundRange) {
 	}
 }
 
-// listRecentLosses returns those that retain channels. Rounds abort far more often than servers lose records, so a brief loss
-// counts only if it is among the newest, or if mayHoldChange, which may be nil, selects it.
-func (f *Forks) listRecentLosses(mayHoldChange func(group.RoundRange) bool) (recent group.Losses) {
-	losses := grouphistory.LoadLosses(f.Environment)
-	for index, lost := range losses {
-		if !f.Clock.IsExpired(lost.LastRound) &&
-			(f.isLongLoss(lost) || index >= len(losses)-briefLossCount || mayHoldChange != nil && mayHoldChange(lost)) {
-			recent = append(recent, lost)
+// listOpenLosses returns those that retain channels for the records of round and later. Rounds abort far more often than servers
+// lose records, so a brief loss counts only within its grouphistory.RetransmissionWindow, or if mayHoldChange selects it.
+// mayHoldChange may be nil.
+func (f *Forks) listOpenLosses(round uint64, mayHoldChange func(group.RoundRange) bool) group.Losses {
+	windowRoundCount := f.Network.CountRounds(grouphistory.RetransmissionWindow)
+	return slices.DeleteFunc(grouphistory.LoadLosses(f.Environment), func(lost group.RoundRange) bool {
+		isOpen := f.isLongLoss(lost) || round <= lost.LastRound+windowRoundCount || mayHoldChange != nil && mayHoldChange(lost)
+		return !isOpen || f.Clock.IsExpired(lost.LastRound)
+	})
+}
+
+// isRetainedByAll reports whether every member reads a post of round on the superseded channel with key, however late.
+func (f *Forks) isRetainedByAll(resolution *group.Resolution, key channel.Key, round uint64) bool {
+	channels := resolution.ListRetainedChannels(f.listOpenLosses(round, nil), f.Network.CountRoundsCeil(schema.MaxGroupLag))
+	return slices.ContainsFunc(channels, func(retained group.RetainedChannel) bool { return retained.Key == key })
+}
+
+// ReleaseReadLosses stops retaining channels for the brief losses whose windows this member has read.
+func (f *Forks) ReleaseReadLosses(conversation *schema.Conversation) {
+	readers, unreadRound := f.MapReaders(conversation), f.Clock.BroadcastRound+1
+	for _, r := range readers {
+		for _, cursor := range r.Cursors {
+			unreadRound = min(unreadRound, cursor.FindOldestRound())
 		}
 	}
-	return recent
+	conversation.Group.FirstUnreadRound = unreadRound
+	f.UpdateRetainedChannels(conversation, readers)
 }
 
 func (f *Forks) isLongLoss(lost group.RoundRange) bool {
@@ -94,7 +106,7 @@ func (f *Forks) UpdateRetainedChannels(conversation *schema.Conversation, previo
 	if resolution == nil || g.IsReadingBacklog() {
 		return
 	}
-	g.RetainedChannels = resolution.ListRetainedChannels(f.listRecentLosses(resolution.MayHoldChange),
+	g.RetainedChannels = resolution.ListRetainedChannels(f.listOpenLosses(g.FirstUnreadRound, resolution.MayHoldChange),
 		f.Network.CountRoundsCeil(schema.MaxGroupLag))
 	if g.State == nil { // A former member reads only the changes that discard its removal, or that forbid its last posts.
 		g.RetainedChannels = slices.DeleteFunc(g.RetainedChannels, func(retained group.RetainedChannel) bool {
@@ -161,12 +173,10 @@ func (f *Forks) ConfirmVersion(conversation *schema.Conversation) {
 }
 
 // MayHaveRefusedPost reports whether this member has posted since a loss whose changes may yet be retransmitted.
-// A brief loss is almost always an abort, so it counts only within its grouphistory.RetransmissionWindow.
 func (f *Forks) MayHaveRefusedPost(conversation *schema.Conversation) bool {
 	envelopes := f.outbox.ListSentEnvelopes(conversation)
-	return slices.ContainsFunc(f.listRecentLosses(nil), func(lost group.RoundRange) bool {
-		isOpen := f.isLongLoss(lost) || f.Clock.GetCurrentRound() <= lost.LastRound+f.Network.CountRounds(grouphistory.RetransmissionWindow)
-		return isOpen && slices.ContainsFunc(envelopes, func(sent *database.Transient[schema.SentEnvelope]) bool {
+	return slices.ContainsFunc(f.listOpenLosses(f.Clock.GetCurrentRound(), nil), func(lost group.RoundRange) bool {
+		return slices.ContainsFunc(envelopes, func(sent *database.Transient[schema.SentEnvelope]) bool {
 			return sent.Value.Route.Kind == schema.RoutePost && sent.Round > lost.LastRound && f.messages.HasText(&sent.Value)
 		})
 	})

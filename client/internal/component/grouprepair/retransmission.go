@@ -92,19 +92,19 @@ func (re *Retransmitter) FindPostChannel(conversation *schema.Conversation, entr
 		// It is new, or sealed.
 		return g.State.Key, true
 	}
-	chain := grouphistory.ResolveGroup(re.Environment, conversation).Chain
+	resolution := grouphistory.ResolveGroup(re.Environment, conversation)
+	chain := resolution.Chain
 	writtenIndex := slices.IndexFunc(chain, func(version *group.Version) bool {
 		return schema.DeriveKeyID(version.Key) == entry.OriginalKeyID
 	})
 	if writtenIndex < 0 { // The chain's version of that round may have a member whom the author had removed.
 		return channel.Key{}, false
 	}
-	versions := chain[max(writtenIndex,
-		len(chain)-len(grouphistory.ResolveGroup(re.Environment, conversation).ListVersionsSince(entry.OriginalRound))):]
+	versions := chain[max(writtenIndex, len(chain)-len(resolution.ListVersionsSince(entry.OriginalRound))):]
 	self, _ := g.State.FindMember(re.Profile.MemberKey)
 	wasRestricted := slices.ContainsFunc(versions, func(version *group.Version) bool { return version.FindRole(self) < group.RolePoster })
 	key := versions[0].Key
-	return key, key == g.State.Key || g.FindRetainedChannel(key) != nil && !g.IsChannelClosed(key, round) && !wasRestricted
+	return key, key == g.State.Key || re.forks.isRetainedByAll(resolution, key, round) && !g.IsChannelClosed(key, round) && !wasRestricted
 }
 
 // HoldPost stops claiming that sent is delivered. A retry writes its envelope for the members of that time.

@@ -1,6 +1,8 @@
 package readers
 
 import (
+	"math"
+
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
@@ -67,6 +69,7 @@ func (l *Live) removeLiveChannels(r *Reader) {
 func (l *Live) RecordCommittedRounds(index session.Index, indexRound uint64) {
 	lastRound := max(indexRound, index.LastRound)
 	l.committedRounds <<= lastRound - indexRound
+	l.committedRounds &= math.MaxUint64 << (lastRound + 1 - (index.FirstRound - index.IdleRoundCount)) // A restore revokes earlier commits.
 	for _, hints := range index.Rounds[max(len(index.Rounds)-liverows.MaxRowAge, 0):] {
 		l.committedRounds |= 1 << (lastRound - hints.Round)
 	}

@@ -58,9 +58,11 @@ func (a *EnvelopeAssembler) assembleWaitingHeads(r *readers.Reader, waitingPrefi
 
 func (a *EnvelopeAssembler) assembleEnvelope(r *readers.Reader, head schema.Head, round uint64) {
 	var digests []channel.Digest
+	fragmentRounds := []uint64{head.Round}
 	data, missing := channel.Assemble(head.Fragment, func(digest channel.Digest) *channel.Fragment {
-		digests = append(digests, digest)
-		return a.FindFragment(r, head.Fragment, digest)
+		fragment, storedRound := a.FindFragment(r, head.Fragment, digest)
+		digests, fragmentRounds = append(digests, digest), append(fragmentRounds, storedRound)
+		return fragment
 	})
 	if missing != nil {
 		database.PutTransient(&a.DB, append(r.BuildFragmentKey(schema.TableHeads, head.Fragment, *missing), head.WriteID[:]...), head.Round, head)
@@ -68,7 +70,7 @@ func (a *EnvelopeAssembler) assembleEnvelope(r *readers.Reader, head schema.Head
 	}
 	envelope := &schema.ReceivedEnvelope{
 		ID: schema.DeriveID(data), Data: data, Head: head, CompletionRound: round, AnnouncementRound: round,
-		Digests: digests, IsOutOfOrder: false,
+		Digests: digests, FragmentRounds: fragmentRounds,
 	}
 	conversation := a.conversations.ByID[r.OwnerID]
 	if r.Kind == schema.ChannelContact {

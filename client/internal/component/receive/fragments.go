@@ -21,17 +21,19 @@ func (a *EnvelopeAssembler) putFragment(r *readers.Reader, fragment channel.Frag
 	database.PutTransient(&a.DB, r.BuildSealedFragmentKey(fragment, digest), round, sealed)
 }
 
-// FindFragment returns the fragment with digest in the envelope of head, or nil.
-func (a *EnvelopeAssembler) FindFragment(r *readers.Reader, head channel.Fragment, digest channel.Digest) *channel.Fragment {
-	sealed := database.FindTransient[[]byte](&a.DB, r.BuildSealedFragmentKey(head, digest))
-	if sealed == nil { // The first two releases stored plaintext under digest.
-		return database.FindTransient[channel.Fragment](&a.DB, r.BuildFragmentKey(schema.TableFragments, head, digest))
+// FindFragment returns the fragment with digest in the envelope of head, or nil, and the round of its last-read record.
+func (a *EnvelopeAssembler) FindFragment(r *readers.Reader, head channel.Fragment, digest channel.Digest) (*channel.Fragment, uint64) {
+	var sealed database.Transient[[]byte]
+	if !a.DB.LoadValue(r.BuildSealedFragmentKey(head, digest), &sealed) { // The first two releases stored plaintext under digest.
+		var plaintext database.Transient[*channel.Fragment]
+		a.DB.LoadValue(r.BuildFragmentKey(schema.TableFragments, head, digest), &plaintext)
+		return plaintext.Value, plaintext.Round
 	}
-	encoded, ok := symmetric.Open(symmetric.ComputeMAC(digest[:], []byte(labelFragmentKey)), nil, *sealed)
+	encoded, ok := symmetric.Open(symmetric.ComputeMAC(digest[:], []byte(labelFragmentKey)), nil, sealed.Value)
 	if fragment := new(channel.Fragment); ok && store.Decode(encoded, fragment) == nil {
-		return fragment
+		return fragment, sealed.Round
 	}
-	return nil
+	return nil, 0
 }
 
 // TrackPostFragments takes a valid or duplicate envelope of r. If its post has been deleted, it erases the fragments.

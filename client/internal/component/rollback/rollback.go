@@ -58,7 +58,7 @@ func (d *Detector) RecordReplyRound(round uint64) {
 
 // DetectRollback takes an index of the member's bucket before its hints are applied.
 func (d *Detector) DetectRollback(index session.Index) {
-	var firstLostRound, lastLostRound uint64
+	var losses []schema.RoundRange // One index can show several, and the rounds between them have kept their records.
 	for i, round := range d.ReplyLog.Rounds {
 		if round+index.IdleRoundCount < index.FirstRound || round > index.LastRound {
 			continue
@@ -73,13 +73,16 @@ func (d *Detector) DetectRollback(index session.Index) {
 		if position > 0 {
 			firstIdleRound = index.Rounds[position-1].Round + 1
 		}
-		firstLostRound, lastLostRound = cmp.Or(firstLostRound, max(firstIdleRound, 1)), round
-		d.ReplyLog.Rounds[i] = firstLostRound - 1 // It reveals a later restore from an older backup.
+		lost := schema.RoundRange{FirstRound: max(firstIdleRound, 1), LastRound: round}
+		losses = append(slices.DeleteFunc(losses, func(other schema.RoundRange) bool { return other.FirstRound == lost.FirstRound }), lost)
+		d.ReplyLog.Rounds[i] = lost.FirstRound - 1 // It reveals a later restore from an older backup.
 	}
-	if lastLostRound != 0 {
+	if len(losses) > 0 {
 		slices.Sort(d.ReplyLog.Rounds)
 		d.DB.SaveRecord(&d.ReplyLog)
-		d.recoverFromRollback(firstLostRound, lastLostRound)
+	}
+	for _, lost := range losses {
+		d.recoverFromRollback(lost.FirstRound, lost.LastRound)
 	}
 }
 
