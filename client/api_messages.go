@@ -99,8 +99,8 @@ func (c *Client) MarkRead(conversationID, lastMessageID string) error {
 	return c.pages.markRead(conversationID, "", lastMessageID)
 }
 
-// MarkVisibleRead is MarkRead, except that the disappearing messages before firstMessageID stay unread.
-// A late one can be inserted above those that the member sees, and its timer must not start unseen.
+// MarkVisibleRead is MarkRead, except that the messages before firstMessageID stay unread if they disappear or have an unread edit.
+// A late message or an edit can be above those that the member sees, and a timer must not start unseen.
 func (c *Client) MarkVisibleRead(conversationID, firstMessageID, lastMessageID string) error {
 	return c.pages.markRead(conversationID, firstMessageID, lastMessageID)
 }

@@ -44,12 +44,3 @@ func TestNewMemberCanVoteInAPinnedPoll(t *testing.T) {
 	copied := testutil.RequireValue(newcomer.GetGroupPins(id)).Posts[0].Message
 	expectGroupIssue(t, "a pinned poll reaches a later member as a text", getError(newcomer.Vote(copied.ID, 1)) == nil, true)
 }
-
-func TestEditMakesItsPostUnread(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	sent := s.sendDelivered(bob, id, "at six")
-	testutil.PanicOnError(alice.MarkRead(id, ""))
-	bob.editText(sent, "at seven")
-	s.runUntilIdle()
-	expectGroupIssue(t, "an edit makes nothing unread", alice.findConversation(id).UnreadCount, 1)
-}

@@ -150,7 +150,7 @@ func (h *historyReader) findFirstUnread(conversationID string) (Message, error) 
 // markRead is Client.MarkVisibleRead. Either message ID may be empty. It takes the profile lock itself.
 func (h *historyReader) markRead(conversationID, firstMessageID, lastMessageID string) error {
 	var span store.Span
-	var firstTimedKey []byte
+	var firstVisibleKey []byte
 	err := h.DB.Run(func() error {
 		conversation, err := h.conversations.GetConversation(conversationID)
 		if err != nil {
@@ -161,7 +161,7 @@ func (h *historyReader) markRead(conversationID, firstMessageID, lastMessageID s
 			if err != nil {
 				return err
 			}
-			firstTimedKey = first.BuildKey()
+			firstVisibleKey = first.BuildKey()
 		}
 		span = messages.SelectUnread(conversation.ID)
 		if lastMessageID == "" {
@@ -177,7 +177,7 @@ func (h *historyReader) markRead(conversationID, firstMessageID, lastMessageID s
 	const batchSize = 500
 	for markedCount := batchSize; err == nil && markedCount == batchSize; {
 		err = h.DB.Run(func() error {
-			markedCount = h.messages.MarkSpanRead(&span, firstTimedKey, batchSize)
+			markedCount = h.messages.MarkSpanRead(&span, firstVisibleKey, batchSize)
 			return nil
 		})
 	}

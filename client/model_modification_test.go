@@ -150,7 +150,7 @@ func (o *modelOracle) checkModifications() {
 			var unreadCount, mentionCount int
 			for _, shown := range testutil.RequireValue(viewer.ListMessages(conversation.ID, Page{})) {
 				if shown.IsUnread {
-					if unreadCount++; shown.MentionsMe {
+					if unreadCount++; shown.MentionsMe && !shown.HasUnreadEdit {
 						mentionCount++
 					}
 				}

@@ -22,7 +22,7 @@ func (p *presenter) applyActions(message *Message, stored *schema.Message) {
 		}
 	case shown != stored:
 		message.Text, message.EditID, message.EditedAt = shown.Content.Text, shown.ID.String(), time.UnixMilli(shown.TimeMs)
-		if message.Direction == Incoming {
+		if message.HasUnreadEdit = stored.HasUnreadEdit; message.Direction == Incoming {
 			message.ReportableUntil, message.IsLate = p.messages.FindReportDeadline(shown), shown.IsLate
 		}
 	}

@@ -85,7 +85,7 @@ type Conversation struct {
 	CanSend       bool      `json:"can_send"`
 	// IsMuted asks a program to announce no message of the conversation, except one that mentions this member.
 	IsMuted bool `json:"is_muted,omitempty"`
-	// UnreadMentionCount is the number of unread posts with [Message.MentionsMe].
+	// UnreadMentionCount is the number of unread posts with [Message.MentionsMe], and without [Message.HasUnreadEdit].
 	UnreadMentionCount int `json:"unread_mention_count,omitempty"`
 	// FailedCount is the number of failed messages that have been neither retried nor deleted.
 	FailedCount int `json:"failed_count,omitempty"`
@@ -209,6 +209,8 @@ type Message struct {
 	// ReportableUntil and IsLate are those of the edit. See [Client.ListMessageVersions].
 	EditID   string    `json:"edit_id,omitempty"`
 	EditedAt time.Time `json:"edited_at,omitzero"`
+	// HasUnreadEdit means that the member had read an earlier version, and that an edit has set IsUnread again.
+	HasUnreadEdit bool `json:"has_unread_edit,omitempty"`
 	// IsDeleted marks a message that is deleted for everyone, whose Text is empty. RemovedBy is set if an admin did that to another's post.
 	IsDeleted bool        `json:"is_deleted,omitempty"`
 	RemovedBy Participant `json:"removed_by,omitzero"`

@@ -124,6 +124,8 @@ const (
 	EventMessageState EventKind = "message_state"
 	// EventMessageChanged replaces Event.Message in its history, after an edit, a deletion, a reaction or a vote.
 	EventMessageChanged EventKind = "message_changed"
+	// EventUnreadEdit follows the EventMessageChanged that has set [Message.HasUnreadEdit]. Notify the member, unless it has muted the chat.
+	EventUnreadEdit EventKind = "unread_edit"
 	// EventConversation means that a conversation was added or deleted, or that its properties,
 	// members, requests or existing messages changed.
 	EventConversation EventKind = "conversation"

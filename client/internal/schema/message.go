@@ -54,6 +54,8 @@ type Message struct {
 	IsUnsentInBackup bool `cbor:",omitzero"`
 	// IsCollapsed is set on a text that is projection.Collapsed, until the member expands it.
 	IsCollapsed bool `cbor:",omitzero"`
+	// HasUnreadEdit is that of client.Message. It implies IsUnread, and the timer of such a text already runs.
+	HasUnreadEdit bool `cbor:",omitzero"`
 	// IsMention is client.Message.MentionsMe.
 	IsMention bool `cbor:",omitzero"`
 	// Target and Option are those of an action's update. The Target of a pin's copy is that pin.

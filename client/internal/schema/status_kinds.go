@@ -30,6 +30,7 @@ const (
 	EventMessageReceived EventKind = "message_received"
 	EventMessageState    EventKind = "message_state"
 	EventMessageChanged  EventKind = "message_changed"
+	EventUnreadEdit      EventKind = "unread_edit"
 	EventConversation    EventKind = "conversation"
 	EventAttachment      EventKind = "attachment"
 	EventLinks           EventKind = "links"

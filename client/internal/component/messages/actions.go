@@ -75,6 +75,7 @@ func (t *Table) changeTarget(action *schema.Message, change func(update.Update, 
 		return
 	}
 	previousEditID := target.GetEditID()
+	isCorrection := t.isCorrection(action, target)
 	change(action.BuildActionUpdate(), &target.Annotations, t.Profile.MemberKey)
 	if action.Author == t.Profile.MemberKey {
 		target.UnsentActionID = t.findUnsentAction(target)
@@ -87,6 +88,10 @@ func (t *Table) changeTarget(action *schema.Message, change func(update.Update, 
 	case target.GetEditID() != previousEditID:
 		t.ExtendTimer(target)
 	}
+	if isCorrection = isCorrection && previousEditID != action.ID && target.GetEditID() == action.ID; isCorrection {
+		target.HasUnreadEdit = true
+		t.markUnread(target)
+	}
 	if !action.IsResponse() {
 		t.updateMention(t.conversations.ByID[target.ConversationID], target)
 	}
@@ -94,6 +99,18 @@ func (t *Table) changeTarget(action *schema.Message, change func(update.Update, 
 	if target.IsInHistory() {
 		t.EmitMessage(schema.EventMessageChanged, target)
 	}
+	if isCorrection {
+		t.EmitMessage(schema.EventUnreadEdit, target)
+	}
+}
+
+// isCorrection reports whether action is an edit whose text differs from the version of target that this member has read.
+func (t *Table) isCorrection(action, target *schema.Message) bool {
+	if action.Content.Kind != franking.KindEdit || target.Author == t.Profile.MemberKey || target.IsUnread || !target.IsInHistory() {
+		return false
+	}
+	shown := t.FindShownVersion(target)
+	return shown != nil && shown.Content.Text != action.Content.Text && t.conversations.ByID[target.ConversationID].IsListed()
 }
 
 // findUnsentAction returns the ID of this member's newest action on target that is the last of its kind and is not delivered, or zero.

@@ -33,6 +33,7 @@ func (t *Table) MarkDeclinedTextsUnread(conversation *schema.Conversation) {
 		if message.Author != t.Profile.MemberKey && message.ExpiryMs > t.Clock.GetNetworkTime().UnixMilli()+1000*int64(message.TimerSeconds) {
 			t.DB.Delete(buildExpiryKey(message))
 			message.ExpiryMs = 0
+			t.clearUnread(message) // It may have an unread edit.
 			t.markUnread(message)
 		}
 	}

@@ -24,6 +24,9 @@ func (t *Table) startTimerAtLeast(message *schema.Message, minDuration time.Dura
 	if message.TimerSeconds == 0 {
 		return
 	}
+	if message.ExpiryMs != 0 {
+		t.DB.Delete(buildExpiryKey(message))
+	}
 	t.setExpiry(message, t.Clock.GetNetworkTime().Add(max(time.Duration(message.TimerSeconds)*time.Second, minDuration)).UnixMilli())
 }
 

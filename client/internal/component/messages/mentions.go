@@ -14,7 +14,7 @@ func (t *Table) updateMention(conversation *schema.Conversation, text *schema.Me
 	wasMention, shown := text.IsMention, t.FindShownVersion(text)
 	text.IsMention = conversation.Group != nil && text.Author != t.Profile.MemberKey && shown != nil &&
 		projection.IsMentioned(shown.Content.Text, t.Profile.Name)
-	if text.IsMention && text.IsUnread {
+	if text.IsMention && text.IsUnread && !text.HasUnreadEdit { // A mention passes a mute, so edits could repeat one indefinitely.
 		t.DB.Put(buildMentionKey(text), []byte{1})
 	} else if wasMention {
 		t.DB.Delete(buildMentionKey(text))

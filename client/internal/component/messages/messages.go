@@ -165,7 +165,7 @@ func (t *Table) ListReferencedMessages(span store.Span, limit int) (messages []*
 func (t *Table) clearUnread(message *schema.Message) {
 	conversation := t.conversations.ByID[message.ConversationID]
 	if t.refreshPosition(message) && message.IsUnread {
-		message.IsUnread = false
+		message.IsUnread, message.HasUnreadEdit = false, false
 		conversation.UnreadCount--
 		if message.IsMention {
 			t.DB.Delete(buildMentionKey(message))
@@ -222,26 +222,40 @@ func SelectUnread(conversationID schema.ID) store.Span {
 	return store.SelectPrefix(schema.TableUnread.BuildKey(schema.TableHistory.BuildKey(conversationID[:])))
 }
 
-// MarkSpanRead marks the first limit texts of span, a part of SelectUnread, as read, except the disappearing ones
-// whose keys precede firstTimedKey. It removes those limit texts from span, and returns their number.
-func (t *Table) MarkSpanRead(span *store.Span, firstTimedKey []byte, limit int) int {
+// MarkSpanRead marks the first limit texts of span, a part of SelectUnread, as read, except the disappearing ones and those with an
+// unread edit whose keys precede firstVisibleKey. It removes those limit texts from span, and returns their number.
+func (t *Table) MarkSpanRead(span *store.Span, firstVisibleKey []byte, limit int) int {
 	messages := t.ListReferencedMessages(*span, limit)
 	for _, message := range messages {
 		key := message.BuildKey()
 		span.Start = schema.TableUnread.BuildKey(key, []byte{0})
-		if message.TimerSeconds != 0 && bytes.Compare(key, firstTimedKey) < 0 {
+		if (message.TimerSeconds != 0 || message.HasUnreadEdit) && bytes.Compare(key, firstVisibleKey) < 0 {
 			continue
 		}
-		earlier := store.Span{Start: SelectUnread(message.ConversationID).Start, End: schema.TableUnread.BuildKey(key)}
 		// A mark covers the earlier texts too, and a restore would drop one that has stayed unread.
-		if firstTimedKey == nil || len(t.ListReferencedMessages(earlier, 1)) == 0 {
+		if firstVisibleKey == nil || message.TimerSeconds != 0 && !t.followsUnseenText(message) {
 			t.recordReadMark(message)
 		}
+		if message.HasUnreadEdit && message.ExpiryMs != 0 {
+			t.ExtendTimer(message)
+		} else {
+			t.StartTimer(message)
+		}
 		t.clearUnread(message)
-		t.StartTimer(message)
 		t.PutMessage(message)
 	}
 	return len(messages)
+}
+
+// followsUnseenText reports whether the member has read no version of a text before message.
+func (t *Table) followsUnseenText(message *schema.Message) bool {
+	earlier := store.Span{Start: SelectUnread(message.ConversationID).Start, End: schema.TableUnread.BuildKey(message.BuildKey())}
+	for _, id := range t.DB.Scan(earlier) {
+		if text := t.FindMessage(schema.ID(id)); text != nil && !text.HasUnreadEdit {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *Table) AddFailure(message *schema.Message) {

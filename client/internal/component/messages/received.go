@@ -78,7 +78,7 @@ func (t *Table) IsDuplicate(ownerID schema.ID, envelope *schema.ReceivedEnvelope
 		u, moved := t.LoadUpdate(message), *message
 		moved.ID, moved.Evidence = schema.GenerateID(), t.LoadEvidence(message)
 		t.DeleteMessage(message)
-		if !moved.IsUnread {
+		if !moved.IsUnread || moved.HasUnreadEdit {
 			t.StartTimer(&moved)
 		}
 		t.reinsertText(&moved, u)

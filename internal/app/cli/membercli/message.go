@@ -183,6 +183,12 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 	}
 	var eventPage client.Page
 	if limit > 0 && len(messages) == limit {
+		isPrinted := func(id string) bool {
+			return slices.ContainsFunc(messages, func(message client.Message) bool { return message.ID == id })
+		}
+		if first, _ := i.FindFirstUnread(conversation.ID); first.HasUnreadEdit && !isPrinted(first.ID) {
+			i.command.PrintErrln("An earlier message was edited since you read it. Omit --last to see it.")
+		}
 		eventPage.AfterID = messages[0].ID
 	}
 	events, err := i.ListHistoryEvents(conversation.ID, eventPage)

@@ -89,7 +89,9 @@ func (i *invocation) formatMessageBody(message client.Message) string {
 	if message.MentionsMe {
 		addNote("mentions you")
 	}
-	if message.EditID != "" {
+	if message.HasUnreadEdit {
+		addNote("edited %s, since you read it", i.caller.Zone.FormatTime(message.EditedAt))
+	} else if message.EditID != "" {
 		addNote("edited %s", i.caller.Zone.FormatTime(message.EditedAt))
 	}
 	if !message.ExpiresAt.IsZero() {

@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -68,6 +69,7 @@ func TestOrganizerTools(t *testing.T) {
 	g.checkPoll()
 	g.checkDeletedThreat()
 	g.checkSeveralReports()
+	g.checkUnreadEdit()
 	g.checkMentionsAndMute()
 	g.checkGroupTimer()
 	g.checkLinkWithoutApproval()
@@ -130,6 +132,28 @@ func (g *openGroup) checkEditAndPin() {
 	g.clickControls("Show 2", "Unpin for everyone")
 	g.waitUntil("hasText('.pin-bar', 'Elm Street') && !hasText('dialog', 'Thursday')")
 	g.submitDialog("Close")
+}
+
+// checkUnreadEdit corrects a notice that a long post has moved above the screen.
+func (g *openGroup) checkUnreadEdit() {
+	notice := g.receivePost("The inspection is at 9.")
+	agenda := testutil.RequireValue(g.tenant.Send(g.id, strings.Repeat("Item\n", 80)+"End of the agenda"))
+	g.waitForText(".message.in", "End of the agenda")
+	g.clickControls("Back")
+	g.openChat("Building 4")
+	g.sendPost("Noted")
+	g.waitUntil("!document.querySelector('[data-is-unread]')")
+	testutil.RequireValue(g.tenant.EditMessage(notice.ID, "The inspection is at 11."))
+	g.waitForText(".unread-edit", "Show the edited message")
+	g.receivePost("Any questions?")
+	g.waitUntil("document.querySelectorAll('[data-is-unread]').length === 1 && hasText('[data-is-unread]', 'at 11')")
+	g.checkPhoneScreen("unread-edit")
+	g.clickControls("Show the edited message")
+	g.waitUntil("!document.querySelector('[data-is-unread], .unread-edit')")
+	testutil.RequireValue(g.tenant.WaitMessage(g.t.Context(), agenda.ID))
+	testutil.RequireValue(g.tenant.DeleteForEveryone(agenda.ID))
+	g.waitUntil("!hasText('.history', 'End of the agenda')")
+	g.sendPost("No questions")
 }
 
 func (g *openGroup) checkDeletedThreat() {

@@ -71,18 +71,21 @@ func (a *API) getUnlockedMember() (*client.Client, error) {
 	}
 }
 
-// redactEvents keeps what a locked page needs: the status, and the fact that a message has arrived.
+// redactEvents keeps what a locked page needs: the status, and the fact that a message or an edit has arrived.
 func redactEvents(member *client.Client, events []client.Event) (redacted []client.Event) {
 	for _, event := range events {
-		if event.Kind == client.EventStatus || event.Kind == client.EventMessageReceived && !isMuted(member, event) {
+		if event.Kind == client.EventStatus || isNotified(member, event) {
 			redacted = append(redacted, client.Event{Kind: event.Kind, Status: event.Status})
 		}
 	}
 	return redacted
 }
 
-// isMuted is for a locked page, which cannot tell because its events name no conversation.
-func isMuted(member *client.Client, received client.Event) bool {
-	conversation, err := member.FindConversation(received.ConversationID)
-	return err == nil && conversation.IsMuted && !received.Message.MentionsMe
+// isNotified is for a locked page, which cannot apply a mute because its events name no conversation.
+func isNotified(member *client.Client, event client.Event) bool {
+	if event.Kind != client.EventMessageReceived && event.Kind != client.EventUnreadEdit {
+		return false
+	}
+	conversation, err := member.FindConversation(event.ConversationID)
+	return err != nil || !conversation.IsMuted || event.Kind == client.EventMessageReceived && event.Message.MentionsMe
 }

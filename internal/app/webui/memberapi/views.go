@@ -21,6 +21,8 @@ type conversationView struct {
 	RouteKey      string          `json:"route_key"`
 	LastMessage   *client.Message `json:"last_message,omitempty"`
 	FirstUnreadID string          `json:"first_unread_id,omitempty"`
+	// HasUnreadEdit is that of the first unread message.
+	HasUnreadEdit bool `json:"has_unread_edit,omitempty"`
 }
 
 // overview is all that the page shows outside a conversation. A partial one omits the lists and conversations that its call does not name.
@@ -94,7 +96,7 @@ func (c call) buildConversationView(conversation client.Conversation) conversati
 	}
 	if conversation.UnreadCount > 0 {
 		unread, _ := c.FindFirstUnread(conversation.ID)
-		view.FirstUnreadID = unread.ID
+		view.FirstUnreadID, view.HasUnreadEdit = unread.ID, unread.HasUnreadEdit
 	}
 	return view
 }

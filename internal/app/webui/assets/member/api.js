@@ -25,7 +25,7 @@ import { postJSON } from '../shared/rpc.js';
  *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean, is_late?: boolean, reportable_until?: string,
  *   round?: number, attachment?: Attachment, edit_id?: string, is_deleted?: boolean, removed_by?: Participant, mentions_me?: boolean,
  *   reactions?: {emoji: string, count: number, is_own?: boolean}[], poll?: Poll, lacks_responses?: boolean,
- *   unsent_action?: UnsentAction,
+ *   unsent_action?: UnsentAction, has_unread_edit?: boolean,
  * }} Message
  */
 /** @typedef {{id: string, kind: MessageKind, state: Message['state']}} UnsentAction */
@@ -53,7 +53,7 @@ import { postJSON } from '../shared/rpc.js';
  *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number, held_count?: number,
  *   is_behind?: boolean, member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean, is_name_unshared?: boolean,
- *   backlog_end_round?: number, is_muted?: boolean, unread_mention_count?: number, timer_seconds?: number,
+ *   backlog_end_round?: number, is_muted?: boolean, unread_mention_count?: number, timer_seconds?: number, has_unread_edit?: boolean,
  * }} Conversation
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean}} Request */

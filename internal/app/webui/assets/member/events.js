@@ -100,6 +100,7 @@ function handleBatch({ events = [], has_draft_change, has_profile_change, is_loc
   // The stream reports a lost connection or a lock, so a failed load needs no message.
   if (is_locked !== (state.session?.phase === 'screen_locked') || has_profile_change) void loadSession().catch(ignoreCallError);
   if (is_locked && events.some(({ kind }) => kind === 'message_received')) showNotification(strings.newMessage);
+  else if (is_locked && events.some(({ kind }) => kind === 'unread_edit')) showNotification(strings.messageEdited);
   if (is_locked || state.session?.phase !== 'open') return;
   if (isFirst) void (state.isLoaded ? refreshState() : refreshState().then(restoreRoute)).catch(ignoreCallError);
   if (isFirst) void saveDrafts();
@@ -144,6 +145,9 @@ async function handleEvents(events) {
     const summary = isolateText(summarizeMessage(message));
     announceText(message.conversation_id === state.chat?.id ? `${sender}: ${summary}` : strings.messageFrom(sender));
     showNotification(strings.newMessage);
+  } else if (events.some(({ kind, conversation_id }) => kind === 'unread_edit' && !findConversation(conversation_id)?.is_muted)) {
+    announceText(strings.messageEdited);
+    showNotification(strings.messageEdited);
   }
   if (state.overview.request_count > previousRequestCount) {
     showToast(strings.newRequest); // A dialog, or a phone's open view, covers the count in the chat list.

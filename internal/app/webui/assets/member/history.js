@@ -1,6 +1,6 @@
 // A window of a conversation's messages, which moves as the member scrolls.
 
-import { renderIconButton } from '../shared/controls.js';
+import { renderButton, renderIconButton } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime, getLanguage, isSameDay } from '../shared/locale.js';
 import { h } from '../shared/vendor/preact.js';
@@ -9,7 +9,7 @@ import { MessageRow } from './message.js';
 import { showsSenderId } from './names.js';
 import { groupGaps, renderGap } from './recovery.js';
 import { isReported } from './report_dialog.js';
-import { isScrolledToNewest } from './scroll.js';
+import { isScrolledToNewest, listVisibleMessageIds } from './scroll.js';
 import { state } from './state.js';
 import { markVisibleRead, openConversation, refreshState } from './store.js';
 import { strings } from './strings/index.js';
@@ -68,7 +68,14 @@ export function renderHistory(chat, conversation) {
     h('div', { class: 'history', 'data-has-later': has_later || undefined, 'data-is-behind': conversation.is_behind || undefined, onScroll },
       rows.length ? h('ol', { 'aria-label': strings.messageList, onKeyDown: moveFocus }, rows)
         : h('div', { class: 'empty' }, renderIcon('shield'), emptyText)),
-    renderIconButton('down', strings.jumpToNewest, () => openConversation(chat.id, ''), { class: 'icon-button jump' }));
+    renderIconButton('down', strings.jumpToNewest, () => openConversation(chat.id, ''), { class: 'icon-button jump' }),
+    renderEditButton(conversation));
+}
+
+/** @param {Conversation} conversation */
+function renderEditButton({ id, has_unread_edit, first_unread_id = '' }) {
+  return has_unread_edit && !listVisibleMessageIds().includes(first_unread_id) &&
+    renderButton(strings.showEditedMessage, () => openConversation(id, first_unread_id), { class: 'button primary unread-edit' });
 }
 
 /** @param {KeyboardEvent} event */

@@ -197,12 +197,14 @@ export const markVisibleRead = coalesceCalls(async () => {
   // The timer of one above the loaded window is unknown.
   const hasUnloadedLateText = lastReadIndex >= 0 && messages.every(({ id }) => id !== conversation.first_unread_id);
   const hasLateText = hasUnloadedLateText || (firstTimedIndex >= 0 && firstTimedIndex < Math.min(lastReadIndex, firstVisibleIndex));
-  const firstUnreadIndex = messages.findIndex(({ is_unread, timer_seconds }, index) =>
-    is_unread && !(hasLateText && timer_seconds && index < firstVisibleIndex));
+  // An edit above the screen waits for the member, unless the chat is muted.
+  const skipsUnseen = hasLateText || (conversation.has_unread_edit && !conversation.is_muted);
+  const firstUnreadIndex = messages.findIndex(({ is_unread, timer_seconds, has_unread_edit }, index) =>
+    is_unread && !(skipsUnseen && (timer_seconds || has_unread_edit) && index < firstVisibleIndex));
   if (lastVisibleId && firstUnreadIndex >= 0 && firstUnreadIndex <= messages.findIndex(({ id }) => id === lastVisibleId)) {
     // It fails if that message has just disappeared. The next refresh then repeats it.
     await callMethod('markRead',
-      { conversation_id: chat.id, id: lastVisibleId, first_id: hasLateText ? visibleIds[0] : '' }).catch(() => {});
+      { conversation_id: chat.id, id: lastVisibleId, first_id: skipsUnseen ? visibleIds[0] : '' }).catch(() => {});
   }
 }, 250);
 

@@ -407,6 +407,8 @@ export const english = {
   // Edits, reactions, polls and mentions
   editMessage: 'Edit',
   edited: 'Edited',
+  messageEdited: 'A message that you have read was edited.',
+  showEditedMessage: 'Show the edited message',
   editHint: 'The others can still see and report the earlier versions.',
   versions: 'Versions',
   versionsToReport: 'This message was edited. Which versions do you want to report?',

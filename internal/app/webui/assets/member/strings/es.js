@@ -402,6 +402,8 @@ export const spanish = {
   // Edits, reactions, polls and mentions
   editMessage: 'Editar',
   edited: 'Editado',
+  messageEdited: 'Se editó un mensaje que ya leíste.',
+  showEditedMessage: 'Mostrar el mensaje editado',
   editHint: 'Los demás aún pueden ver y denunciar las versiones anteriores.',
   versions: 'Versiones',
   versionsToReport: 'Este mensaje se editó. ¿Qué versiones quieres denunciar?',
