@@ -71,7 +71,7 @@ func (c *Client) getAttachment(messageID string) (*schema.Message, *schema.File,
 }
 
 // RequestFile starts the download of a message's file, ahead of the automatic ones. Previews, and photos and voice notes of up to
-// 512 KiB, need no request. It returns ErrNotAllowed if the sender is blocked, or is not an accepted contact.
+// 512 KiB, need no request without ProblemDownloadBudget. It returns ErrNotAllowed if the sender is blocked or not an accepted contact.
 func (c *Client) RequestFile(messageID string) error {
 	return c.env.DB.Run(func() error {
 		message, _, err := c.getAttachment(messageID)

@@ -16,6 +16,9 @@ func (m *member) countFileKeys() (count int) {
 	for _, table := range []schema.Table{schema.TableActiveFiles, schema.TableIdleFiles, schema.TableRenditions, schema.TableFilePages} {
 		count += len(m.env.DB.ListKeys(table.BuildKey()))
 	}
+	if count == 0 { // Files share the sums of their charges, which must go with the last one.
+		return len(m.env.DB.ListKeys(schema.TableFileCharges.BuildKey()))
+	}
 	return count
 }
 

@@ -75,6 +75,9 @@ func (w *modelWorld) checkFiles() {
 				}
 			}
 		}
+		if storedSum, fileSum := m.sumFileCharges(); storedSum != fileSum {
+			reportModelViolation("wrong_count", "%s counts %d bytes of automatic downloads, and has %d", getModelName(m), storedSum, fileSum)
+		}
 	}
 }
 

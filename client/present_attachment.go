@@ -40,6 +40,8 @@ func (p *presenter) presentAttachment(message *schema.Message) *Attachment {
 		attachment.TransferredSize = state.Size
 	case state.State == schema.RenditionRequested && p.Connection.IsBackground:
 		attachment.Problem = ProblemBackground
+	case state.State == schema.RenditionAbsent && p.files.ExceedsBudget(file, message):
+		attachment.Problem = ProblemDownloadBudget
 	default:
 		attachment.SecondsLeft = int(math.Ceil(p.downloads.EstimateTimeLeft(file).Seconds()))
 	}

@@ -86,6 +86,9 @@ const (
 	ProblemStorageFull TransferProblem = "storage_full"
 	// ProblemBackground delays a download: the background schedule has read slots only in its first minutes online.
 	ProblemBackground TransferProblem = "background"
+	// ProblemDownloadBudget makes a photo or a voice note await [Client.RequestFile]. The profile holds 512 MiB of files that it has
+	// downloaded without a request, or 32 MiB from this sender in the last 30 days.
+	ProblemDownloadBudget TransferProblem = "download_budget"
 )
 
 // Attachment describes the file of a [Message], whose Text is the caption.

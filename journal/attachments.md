@@ -73,6 +73,21 @@ A voice note's name, which the page never displays, had the same fault.
 | Link the JPEG decoder everywhere | The web app grows, for a decoder that the browser has |
 | **Keep the photo's bytes, and derive the rest from its pixels** | Go's decoder does that, outside the profile lock. The web app's build has none, and its page uses the browser's |
 
+## What others can make a profile store
+
+The upload budget does not bound a recipient's storage: a message can name chunks that already exist, so one record made each member store a further 512 KiB.
+
+| Option | Result |
+| --- | --- |
+| Skip a download whose digest the profile holds | A sender and the exit could test who has a given photo. A flooder can also cycle through a group's earlier photos |
+| Download it, and store it once | It needs reference counts, and bounds nothing |
+| Evict the oldest files whose reporting window has ended | A flood would erase the only copy of last year's eviction notice |
+| One budget for the profile | One member could end the automatic downloads of everyone's photos |
+| A budget for each author, without expiry | A steward's photos would stop for good after 290 |
+| **512 MiB for the profile, and 32 MiB in 30 days for each author** | Nothing is erased. Spending the first takes 16 authors, or one for 16 months |
+
+The charge is made at the first read, not at the request. Otherwise the files of a backlog's first messages would take the budget before the later messages' previews.
+
 ## What the model found
 
 `TestModel` has two mixes with files. 4 of the first 120 runs lost one: a restore of every server erased an upload, and its sender had no reply from those rounds, or only earlier ones. Such a restore announces nothing.

@@ -18,6 +18,7 @@ const (
 	TableRenditions  Table = 102 // file, rendition index -> plaintext
 	TableFilePages   Table = 103 // file, rendition index, block index -> ciphertext of an unfinished download
 	TableUploadState Table = 104 // -> transfers.uploadState
+	TableFileCharges Table = 105 // -> the sum of all Charges; author, day -> the sum of those with that Author and Day
 )
 
 // The refusals of a file.
@@ -92,8 +93,19 @@ type File struct {
 	IsExplicit bool `cbor:",omitzero"`
 	// IsReportCopy marks the copy for the report of MessageID, which outlasts that message.
 	IsReportCopy bool `cbor:",omitzero"`
+	// Charge is set once an automatic download has started.
+	Charge *Charge `cbor:",omitempty"`
 	// Upload is set on a file that this profile has sent, and on a report's copy.
 	Upload *Upload `cbor:",omitempty"`
+}
+
+// Charge is what a File takes of the budgets for automatic downloads, until it is erased.
+type Charge struct {
+	Author [32]byte
+	// Day counts from round 0 to the start of the first download.
+	Day uint64
+	// Sizes has 0 for a rendition without an automatic download.
+	Sizes [RenditionCount]int
 }
 
 // IsDownloading reports whether a rendition is pending.

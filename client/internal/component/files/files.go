@@ -84,6 +84,9 @@ func (t *Table) EraseReleasedFiles() {
 }
 
 func (t *Table) EraseFile(id schema.ID) {
+	if file := t.FindFile(id); file != nil {
+		t.applyCharge(file.Charge, -1)
+	}
 	delete(t.Active, id)
 	for _, table := range []schema.Table{schema.TableActiveFiles, schema.TableIdleFiles, schema.TableRenditions, schema.TableFilePages} {
 		t.DB.DeletePrefix(table.BuildKey(id[:]))
@@ -92,6 +95,10 @@ func (t *Table) EraseFile(id schema.ID) {
 
 // RestoreFile undoes EraseFile, except for the pages of an unfinished download.
 func (t *Table) RestoreFile(file *schema.File, plaintexts schema.Plaintexts) {
+	if stored := t.FindFile(file.ID); stored != nil { // This transaction has only released it.
+		t.applyCharge(stored.Charge, -1)
+	}
+	t.applyCharge(file.Charge, 1)
 	for index, plaintext := range plaintexts {
 		if file.Renditions[index].ReceivedSize = 0; file.Renditions[index].State == schema.RenditionHeld {
 			t.HoldRendition(file, index, plaintext)

@@ -6,15 +6,10 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/franking"
 )
 
-const (
-	// maxDownloadCount bounds the files that are downloading.
-	maxDownloadCount = 512
-	// maxAutomaticSize is that of the largest photo or voice note that is downloaded without a request.
-	maxAutomaticSize = 512 << 10
-)
+// maxDownloadCount bounds the files that are downloading.
+const maxDownloadCount = 512
 
 // CheckCanDownload is the one predicate for every read of a chunk.
 func (t *Table) CheckCanDownload(conversation *schema.Conversation, message *schema.Message) error {
@@ -36,8 +31,8 @@ func (t *Table) RequestAutomatically(conversation *schema.Conversation, message 
 		return false
 	}
 	for index, described := range schema.ListRenditions(message.Content.Attachment) {
-		isMedia := described.Type == franking.MediaJPEG || described.Type.IsAudio()
-		if isMedia && described.Size <= maxAutomaticSize && file.Renditions[index].State == schema.RenditionAbsent && t.reserveDownload(file) {
+		if isAutomatic(described) && file.Renditions[index].State == schema.RenditionAbsent && t.fitsBudgets(file, message.Author, index) &&
+			t.reserveDownload(file) {
 			file.Renditions[index].State, isRequested = schema.RenditionRequested, true
 			t.SaveFile(file)
 		}

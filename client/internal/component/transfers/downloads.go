@@ -94,6 +94,10 @@ func (d *Downloads) startRead(id renditionID, plan *schedule.Plan) *schedule.Tas
 			d.failRendition(file, id, schema.RenditionInvalid)
 			return nil
 		}
+		if !d.files.ChargeDownload(file, message.Author, id.index) {
+			d.progress.emitChange(file)
+			return nil
+		}
 		current = &fetch{locator: locator}
 		current.queue = d.loadAssembly(message, id, locator).ListMissingPages(plan.Keys.GetLayout(onion.ClassRead).CountPageBlocks())
 		if len(current.queue) == 0 {

@@ -85,6 +85,9 @@ func (i *invocation) formatMessageBody(message client.Message) string {
 	}
 	if file := message.Attachment; file != nil {
 		addNote("%s of %d bytes, %s: %s", file.Kind, file.Size, file.State, safetext.Escape(file.Name))
+		if file.Problem == client.ProblemDownloadBudget {
+			addNote("over the limit of automatic downloads; 'hush message save' downloads it")
+		}
 	}
 	if message.MentionsMe {
 		addNote("mentions you")

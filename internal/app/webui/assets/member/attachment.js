@@ -126,8 +126,11 @@ export function renderTransfer({ id, attachment }, tabIndex = 0) {
   if (state === 'complete') return null;
   if (state === 'unavailable' || state === 'invalid') return h('small', { class: 'failure' }, strings.attachmentFailures[state]);
   if (state === 'available') {
-    return renderButton([renderIcon('download'), strings.downloadFile(formatSize(size))], () => applyChange('requestFile', { id }),
-      { class: 'button small', tabIndex });
+    return [
+      renderButton([renderIcon('download'), strings.downloadFile(formatSize(size))], () => applyChange('requestFile', { id }),
+        { class: 'button small', tabIndex }),
+      problem && h('small', {}, strings.transferProblems[problem]),
+    ];
   }
   const label = strings.transfers[state];
   const detail = problem ? [strings.transferProblems[problem], retry_at && strings.retryAt(formatTime(retry_at))]

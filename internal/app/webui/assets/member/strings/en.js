@@ -396,6 +396,7 @@ export const english = {
     quota: 'You have used today’s uploads',
     storage_full: 'The network’s storage for files is full',
     background: 'Paused by Data saver',
+    download_budget: 'Over the limit of automatic downloads. Deleting photos makes room.',
   },
   retryAt: (/** @type {string} */ time) => `next try: ${time}`,
   attachmentFailures: { unavailable: 'The network no longer has this file.', invalid: 'This file failed its checks, so it is hidden.' },

@@ -391,6 +391,7 @@ export const spanish = {
     quota: 'Ya usaste las subidas de hoy',
     storage_full: 'El espacio de la red para archivos está lleno',
     background: 'En pausa por el ahorro de datos',
+    download_budget: 'Supera el límite de descargas automáticas. Eliminar fotos libera espacio.',
   },
   retryAt: (time) => `próximo intento: ${time}`,
   attachmentFailures: { unavailable: 'La red ya no tiene este archivo.', invalid: 'Este archivo no superó la revisión y se ocultó.' },
