@@ -94,3 +94,6 @@ The charge is made at the first read, not at the request. Otherwise the files of
 An upload inside a gap of 30 s between committed rounds now counts as lost. Any gap would do, but the entry can abort single rounds, and only a real upload would be repeated. 480 runs then passed.
 
 Reading the code again found a download that waited for a result which had been dropped, and a crash if every page was saved before the last result. Decoding a library's test images beside Pillow showed that lossy WebP lost contrast.
+
+The metadata library, also in its version 1.2.1, rejects a WebP's Exif chunk that starts with JPEG's header, as libvips writes it. `Prepare` now extracts that chunk with `x/image/riff`, and the library reads it as a TIFF.
+A screenshot of 540 by 7,000 pixels became 158 wide, because a side is limited to 2,048. `Prepare` now returns parts, by the page's rule. A separate function for that would have left the obvious call illegible.

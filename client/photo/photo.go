@@ -20,6 +20,9 @@ import (
 // MaxPixelCount is that of the largest image that Prepare decodes.
 const MaxPixelCount = 64 << 20
 
+// MaxPartCount is the most photos into which Prepare divides a tall image.
+const MaxPartCount = 20
+
 // maxPhotoPixelCount is that of the largest photo that Prepare encodes. journal/attachments.md has the measurements.
 const maxPhotoPixelCount = 1600 * 1200
 
@@ -36,39 +39,70 @@ var unsupportedPattern = regexp.MustCompile(fmt.Sprintf("^(.{8}%x(%x|%x|%x|%x|%x
 
 // Prepare decodes a JPEG, PNG or WebP image, applies its orientation, and encodes it within [client.TargetPhotoSize], with
 // a preview and a placeholder. The result has only the pixels: no metadata, and no Name. The type is judged by content.
-func Prepare(encoded []byte) (client.PreparedFile, error) {
+//
+// It returns one photo, or up to MaxPartCount overlapping parts of a scrolling screenshot, from the top. Send each as a message.
+func Prepare(encoded []byte) ([]client.PreparedFile, error) {
 	return prepareWithin(encoded, client.TargetPhotoSize)
 }
 
 // PrepareDetailed is [Prepare] within [client.DetailedPhotoSize].
-func PrepareDetailed(encoded []byte) (client.PreparedFile, error) {
+func PrepareDetailed(encoded []byte) ([]client.PreparedFile, error) {
 	return prepareWithin(encoded, client.DetailedPhotoSize)
 }
 
-func prepareWithin(encoded []byte, maxSize int) (client.PreparedFile, error) {
+func prepareWithin(encoded []byte, maxSize int) ([]client.PreparedFile, error) {
 	config, format, err := image.DecodeConfig(bytes.NewReader(encoded))
 	switch _, isKnown := metadataFormats[format]; {
 	case !isKnown && unsupportedPattern.MatchString(fmt.Sprintf("%.12x", encoded)):
-		return client.PreparedFile{}, ErrUnsupportedFormat
+		return nil, ErrUnsupportedFormat
 	case !isKnown: // The program may have registered other decoders.
-		return client.PreparedFile{}, ErrNotPhoto
+		return nil, ErrNotPhoto
 	case err != nil:
-		return client.PreparedFile{}, fmt.Errorf("%w: decode the %s image: %w", client.ErrInvalidArgument, format, err)
+		return nil, fmt.Errorf("%w: decode the %s image: %w", client.ErrInvalidArgument, format, err)
 	case min(config.Width, config.Height) < 1 || config.Width > MaxPixelCount/config.Height:
-		return client.PreparedFile{}, fmt.Errorf("%w: the image has %d by %d pixels, expected 1 to %d in total",
+		return nil, fmt.Errorf("%w: the image has %d by %d pixels, expected 1 to %d in total",
 			client.ErrFileTooLarge, config.Width, config.Height, MaxPixelCount)
 	}
 	decoded, _, err := image.Decode(bytes.NewReader(encoded))
 	if err != nil {
-		return client.PreparedFile{}, fmt.Errorf("%w: decode the %s image: %w", client.ErrInvalidArgument, format, err)
+		return nil, fmt.Errorf("%w: decode the %s image: %w", client.ErrInvalidArgument, format, err)
 	}
 	if format == "webp" {
 		expandVideoRange(decoded)
 	}
-	upright := applyOrientation(raster.ScaleImage(decoded, raster.FitSize(decoded, maxPhotoPixelCount)), readOrientation(encoded, format))
-	file := client.PreparedFile{Data: raster.EncodeWithin(upright, maxSize)}
-	file.Preview, file.Placeholder = raster.DerivePreview(upright)
-	return file, nil
+	transform := transforms[readOrientation(encoded, format)]
+	parts, err := listParts(transform.mapSize(decoded.Bounds().Size()))
+	if err != nil {
+		return nil, err
+	}
+	files := make([]client.PreparedFile, len(parts))
+	for index, part := range parts {
+		stored := decoded.(subImager).SubImage(transform.findStoredRectangle(part, decoded.Bounds()))
+		upright := transform.apply(raster.ScaleImage(stored, raster.FitSize(stored, maxPhotoPixelCount)))
+		files[index].Data = raster.EncodeWithin(upright, maxSize)
+		files[index].Preview, files[index].Placeholder = raster.DerivePreview(upright)
+	}
+	return files, nil
+}
+
+// subImager is implemented by the results of the three decoders.
+type subImager interface {
+	SubImage(image.Rectangle) image.Image
+}
+
+// listParts divides an upright image of size, as the page does. The parts overlap, so that each line of text is whole in one of them.
+func listParts(size image.Point) (parts []image.Rectangle, _ error) {
+	const minPartHeight, maxAspectRatio = 1800, 2.5 // A phone's screen is up to that much taller than wide.
+	maxHeight, overlap := max(int(maxAspectRatio*float64(size.X)), minPartHeight), (size.X+9)/10
+	count := (size.Y + maxHeight - 1) / maxHeight
+	if count > MaxPartCount {
+		return nil, fmt.Errorf("%w: the image has %d by %d pixels, and the limit at that width is %d in height",
+			client.ErrFileTooLarge, size.X, size.Y, MaxPartCount*maxHeight)
+	}
+	for index := range count {
+		parts = append(parts, image.Rect(0, index*(size.Y-overlap)/count, size.X, (index+1)*(size.Y-overlap)/count+overlap))
+	}
+	return parts, nil
 }
 
 // expandVideoRange converts a lossy WebP in place. Its samples have the range of ITU-R BT.601, and package image assumes that of JPEG.

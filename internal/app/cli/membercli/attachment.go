@@ -48,8 +48,8 @@ func validateSendArguments(command *cobra.Command, arguments []string) error {
 	return nil
 }
 
-// readAttachedFile returns nil without --file.
-func readAttachedFile(command *cobra.Command) (*client.PreparedFile, error) {
+// readAttachedFiles returns nil without --file, and several parts of a scrolling screenshot.
+func readAttachedFiles(command *cobra.Command) ([]client.PreparedFile, error) {
 	path, _ := command.Flags().GetString("file")
 	isOriginal, _ := command.Flags().GetBool("original")
 	isDetailed, _ := command.Flags().GetBool("detailed")
@@ -76,7 +76,9 @@ func readAttachedFile(command *cobra.Command) (*client.PreparedFile, error) {
 	if !isOriginal && len(data) <= maxInputSize {
 		switch prepared, err := preparePhoto(data); {
 		case err == nil:
-			return &prepared, nil
+			return prepared, nil
+		case errors.Is(err, client.ErrFileTooLarge):
+			return nil, fmt.Errorf("%w\ncrop it, or add --original to send it with its metadata, which may include a location", err)
 		case !errors.Is(err, photo.ErrNotPhoto):
 			return nil, fmt.Errorf("%w\nsave it as a JPEG, or add --original to send it with its metadata, which may include a location", err)
 		}
@@ -84,24 +86,41 @@ func readAttachedFile(command *cobra.Command) (*client.PreparedFile, error) {
 	if len(data) > client.MaxFileSize {
 		return nil, fmt.Errorf("%w: the limit is %d bytes, or %d for a photo", client.ErrFileTooLarge, client.MaxFileSize, maxInputSize)
 	}
-	return &client.PreparedFile{Name: filepath.Base(path), Data: data}, nil
+	return []client.PreparedFile{{Name: filepath.Base(path), Data: data}}, nil
 }
 
-// sendInput queues the text and the file of "hush send".
-func (i *invocation) sendInput(conversation client.Conversation) (client.Message, error) {
-	if i.caller.File == nil {
-		return i.SendReply(conversation.ID, i.caller.Input, i.getString("reply-to"))
+// sendInput sends the text and the files of "hush send". It queues all parts before it waits for any.
+func (i *invocation) sendInput(conversation client.Conversation) error {
+	text, replyToID, files := i.caller.Input, i.getString("reply-to"), i.caller.Files
+	if len(files) == 0 {
+		return i.deliverMessage(i.SendReply(conversation.ID, text, replyToID))
 	}
 	if conversation.State == client.ConversationPending { // The acceptance may be waiting.
 		if err := i.Sync(i.connectClient()); err != nil {
-			return client.Message{}, err
+			return err
 		}
 	}
-	message, err := i.SendFile(conversation.ID, *i.caller.File, i.caller.Input, i.getString("reply-to"))
-	if err == nil && message.Attachment.Kind == client.AttachmentFile {
-		i.command.PrintErrln("The file is sent unchanged. Its name and its metadata may show who made it, and where.")
+	var messages []client.Message
+	for _, file := range files {
+		message, err := i.SendFile(conversation.ID, file, text, replyToID)
+		if err != nil && len(messages) > 0 {
+			return fmt.Errorf("%w\nonly the first %d of the image's %d parts are queued; 'hush run' sends them", err, len(messages), len(files))
+		} else if err != nil {
+			return err
+		}
+		messages, text, replyToID = append(messages, message), "", ""
 	}
-	return message, err
+	if messages[0].Attachment.Kind == client.AttachmentFile {
+		i.command.PrintErrln("The file is sent unchanged. Its name and its metadata may show who made it, and where.")
+	} else if len(messages) > 1 {
+		i.command.PrintErrf("The image is tall, and is queued as %d photos, so that it stays legible.\n", len(messages))
+	}
+	for _, message := range messages {
+		if err := i.deliverMessage(message, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // explainProblem returns "" unless the transfer of attachment, which may be nil, waits.

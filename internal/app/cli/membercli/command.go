@@ -49,9 +49,9 @@ type action struct {
 	// readInput gets what the command needs from the terminal or standard input. Unlike run, it is
 	// always called in the user's own process.
 	readInput func(*cobra.Command, []string) (string, error)
-	// readFile is readInput for a file to send.
-	readFile func(*cobra.Command) (*client.PreparedFile, error)
-	run      func(*invocation) error
+	// readFiles is readInput for a file to send.
+	readFiles func(*cobra.Command) ([]client.PreparedFile, error)
+	run       func(*invocation) error
 }
 
 func (a action) buildCommand() *cobra.Command {
@@ -108,8 +108,8 @@ func (a action) executeCommand(command *cobra.Command, arguments []string) (err 
 			return err
 		}
 	}
-	if a.readFile != nil {
-		if call.caller.File, err = a.readFile(command); err != nil {
+	if a.readFiles != nil {
+		if call.caller.Files, err = a.readFiles(command); err != nil {
 			return err
 		}
 	}

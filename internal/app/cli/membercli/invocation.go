@@ -44,7 +44,7 @@ type invocation struct {
 // caller is what an action needs from the user's own process.
 type caller struct {
 	Input            string
-	File             *client.PreparedFile
+	Files            []client.PreparedFile
 	WorkingDirectory string
 	// Zone is nil unless the command is forwarded.
 	Zone cli.Zone

@@ -33,7 +33,7 @@ func newSendCommand() *cobra.Command {
 			flags.String("reply-to", "", "`ID` of the message that this one answers")
 		},
 		readInput: readCaptionOrText,
-		readFile:  readAttachedFile,
+		readFiles: readAttachedFiles,
 		run: withConversation(func(i *invocation, conversation client.Conversation) error {
 			if conversation.IsGroup && !conversation.CanSend { // An acceptance or a new role may be waiting.
 				if err := i.Sync(i.connectClient()); err != nil {
@@ -42,7 +42,7 @@ func newSendCommand() *cobra.Command {
 			} else if err := i.checkReinstatement(); err != nil {
 				return err
 			}
-			return i.deliverMessage(i.sendInput(conversation))
+			return i.sendInput(conversation)
 		}),
 	}.buildCommand()
 	command.Args = cobra.MatchAll(command.Args, validateSendArguments)

@@ -288,7 +288,7 @@ func TestNewcomerOpensAPinnedPhoto(t *testing.T) {
 	steward, newcomer := joinMember(t, console, "Steward"), joinMember(t, console, "Newcomer")
 	groupID := testutil.RequireValue(steward.CreateGroup("Building 4")).ID
 	runMember(t, func() *client.Client { return steward })
-	post := testutil.RequireValue(steward.SendFile(groupID, testutil.RequireValue(photo.Prepare(encodeCameraPhoto(80, 60))), "The notice", ""))
+	post := testutil.RequireValue(steward.SendFile(groupID, testutil.RequireValue(photo.Prepare(encodeCameraPhoto(80, 60)))[0], "The notice", ""))
 	testutil.RequireValue(steward.WaitMessage(t.Context(), post.ID))
 	testutil.PanicOnError(steward.PinMessage(post.ID))
 	page := openMemberTab(t, t.TempDir(), newcomer)
