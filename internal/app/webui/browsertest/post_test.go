@@ -139,8 +139,6 @@ func (g *openGroup) checkUnreadEdit() {
 	notice := g.receivePost("The inspection is at 9.")
 	agenda := testutil.RequireValue(g.tenant.Send(g.id, strings.Repeat("Item\n", 80)+"End of the agenda"))
 	g.waitForText(".message.in", "End of the agenda")
-	g.clickControls("Back")
-	g.openChat("Building 4")
 	g.sendPost("Noted")
 	g.waitUntil("!document.querySelector('[data-is-unread]')")
 	testutil.RequireValue(g.tenant.EditMessage(notice.ID, "The inspection is at 11."))
