@@ -37,3 +37,18 @@ A copy first held only a caption, and showed its own time, so last week's "tomor
 | **The copy names the original chunks** | No further upload. A member who joins over 32 days after the post sees the placeholder and the name, and the file is `unavailable` |
 
 A member who has the post or an earlier copy shares that file, and downloads nothing again.
+
+## Polls
+
+A later member gets a pinned poll as a text. A vote would need totals that equal everyone else's, and the earlier votes are on channels whose keys that member must not derive. All options were rejected on paper.
+
+| Option | Why its totals are not truthful |
+| --- | --- |
+| Count the votes since the addition | A poll that stands at 20 to 3 shows 0 to 1, and its members see different results for good |
+| The poll's author or an admin sends the totals with the copy | No proof covers them, so the author of a strike ballot could show newcomers any result. An earlier voter's change of vote would also count twice, unless the copy lists each voter |
+| The author relays the votes | A vote's proof convinces only the roster of its time |
+| Each voter repeats its vote after an addition | The totals lack each voter who is offline, and for good each one who has left, whose vote the others still count. In a group of 1,000, each addition also costs up to 1,000 records, which a phone reads in 8 minutes |
+| Give a new member the earlier keys of the responses | It would read every earlier reaction and vote, and the mailboxes keep only 30 days of them |
+| Let it vote, and show it no totals | It could not check that its vote counts, and the others' totals would depend on the copy having the poll's options in the poll's order |
+
+So a poll belongs to the members of its time. An organizer who wants the newcomers' votes posts a new poll.
