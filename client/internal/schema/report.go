@@ -42,6 +42,8 @@ type Report struct {
 	VerdictDeadlineRound uint64 `cbor:",omitzero"`
 	// IsDirectoryRequested holds once moderation has answered "unavailable".
 	IsDirectoryRequested bool `cbor:",omitzero"`
+	// IsFollowUp holds if moderation has counted, or will count, an earlier report of the message by this member.
+	IsFollowUp bool `cbor:",omitzero"`
 	// FileKeysID names the keys of an exported report, for which this profile may have no directory.
 	FileKeysID uint64 `cbor:",omitzero"`
 	// TokenScope is that of the report's newest priority token, if any.

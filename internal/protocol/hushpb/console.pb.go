@@ -720,7 +720,8 @@ type Case struct {
 	Category uint32 `protobuf:"varint,4,opt,name=category,proto3" json:"category,omitempty"`
 	// A reportwire.Resolution.
 	Resolution uint32 `protobuf:"varint,5,opt,name=resolution,proto3" json:"resolution,omitempty"`
-	// Distinct reports, including those that a closed case answered. One reporter can send many.
+	// Distinct reports, including those that a closed case answered. A dishonest reporter can send many.
+	// The console returns this less follow_up_count, and at least 1.
 	ReportCount    uint64   `protobuf:"varint,6,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
 	ReportedUnixMs uint64   `protobuf:"varint,7,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
 	DueUnixMs      uint64   `protobuf:"varint,8,opt,name=due_unix_ms,json=dueUnixMs,proto3" json:"due_unix_ms,omitempty"`
@@ -743,8 +744,10 @@ type Case struct {
 	ReviewedUnixMs uint64 `protobuf:"varint,27,opt,name=reviewed_unix_ms,json=reviewedUnixMs,proto3" json:"reviewed_unix_ms,omitempty"`
 	// When the newest of its reports was written. The console does not return this or reviewed_unix_ms.
 	LastWrittenUnixMs uint64 `protobuf:"varint,28,opt,name=last_written_unix_ms,json=lastWrittenUnixMs,proto3" json:"last_written_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of report_count that have ReportAttachments.is_follow_up. The console does not return this.
+	FollowUpCount uint64 `protobuf:"varint,29,opt,name=follow_up_count,json=followUpCount,proto3" json:"follow_up_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -906,6 +909,13 @@ func (x *Case) GetReviewedUnixMs() uint64 {
 func (x *Case) GetLastWrittenUnixMs() uint64 {
 	if x != nil {
 		return x.LastWrittenUnixMs
+	}
+	return 0
+}
+
+func (x *Case) GetFollowUpCount() uint64 {
+	if x != nil {
+		return x.FollowUpCount
 	}
 	return 0
 }
@@ -3463,7 +3473,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12(\n" +
 	"\x10wrong_copy_count\x18\x03 \x01(\rR\x0ewrongCopyCount\x120\n" +
-	"\x14is_shard_unavailable\x18\x04 \x01(\bR\x12isShardUnavailable\"\xd1\x05\n" +
+	"\x14is_shard_unavailable\x18\x04 \x01(\bR\x12isShardUnavailable\"\xf9\x05\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.hush.v1.ReportedMessageR\amessage\x12(\n" +
@@ -3486,7 +3496,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\frepeat_count\x18\x19 \x01(\rR\vrepeatCount\x12!\n" +
 	"\fpriority_day\x18\x1a \x01(\rR\vpriorityDay\x12(\n" +
 	"\x10reviewed_unix_ms\x18\x1b \x01(\x04R\x0ereviewedUnixMs\x12/\n" +
-	"\x14last_written_unix_ms\x18\x1c \x01(\x04R\x11lastWrittenUnixMs\"d\n" +
+	"\x14last_written_unix_ms\x18\x1c \x01(\x04R\x11lastWrittenUnixMs\x12&\n" +
+	"\x0ffollow_up_count\x18\x1d \x01(\x04R\rfollowUpCount\"d\n" +
 	"\rHopCommitment\x12!\n" +
 	"\ffranking_key\x18\x01 \x01(\fR\vfrankingKey\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +

@@ -30,7 +30,9 @@ type ReportAttachments struct {
 	Directory *Signed        `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	Token     *PriorityToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	// In a resend: the reporter's signed ReportAnswer, if it is from one of the first two releases, which stored no answers.
-	Verdict       *Signed `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Verdict *Signed `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The reporter has filed another report of this message, so it is no further reporter.
+	IsFollowUp    bool `protobuf:"varint,5,opt,name=is_follow_up,json=isFollowUp,proto3" json:"is_follow_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *ReportAttachments) GetVerdict() *Signed {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *ReportAttachments) GetIsFollowUp() bool {
+	if x != nil {
+		return x.IsFollowUp
+	}
+	return false
 }
 
 // PriorityToken spends part of an anonymous member's budget for the report's category.
@@ -252,12 +261,14 @@ var File_hush_v1_report_proto protoreflect.FileDescriptor
 
 const file_hush_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/report.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xb4\x01\n" +
+	"\x14hush/v1/report.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xd6\x01\n" +
 	"\x11ReportAttachments\x12\x17\n" +
 	"\akeys_id\x18\x01 \x01(\x06R\x06keysId\x12-\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\tdirectory\x12,\n" +
 	"\x05token\x18\x03 \x01(\v2\x16.hush.v1.PriorityTokenR\x05token\x12)\n" +
-	"\averdict\x18\x04 \x01(\v2\x0f.hush.v1.SignedR\averdict\"K\n" +
+	"\averdict\x18\x04 \x01(\v2\x0f.hush.v1.SignedR\averdict\x12 \n" +
+	"\fis_follow_up\x18\x05 \x01(\bR\n" +
+	"isFollowUp\"K\n" +
 	"\rPriorityToken\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x14\n" +

@@ -23,7 +23,9 @@ func EncodeAttachments(attachments *hushpb.ReportAttachments) []byte {
 	if encoded := hushpb.Marshal(attachments); len(encoded) <= MaxAttachmentsSize {
 		return encoded
 	}
-	return hushpb.Marshal(&hushpb.ReportAttachments{KeysId: attachments.KeysId, Token: attachments.Token, Verdict: attachments.Verdict})
+	return hushpb.Marshal(&hushpb.ReportAttachments{
+		KeysId: attachments.KeysId, Token: attachments.Token, Verdict: attachments.Verdict, IsFollowUp: attachments.IsFollowUp,
+	})
 }
 
 // EncodeFile returns an exported report. It has version 1 if attachments names no keys.

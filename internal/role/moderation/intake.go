@@ -275,6 +275,9 @@ func (r *decidedReport) buildFiledReport(network *directory.Network, withEvidenc
 		TokenExpiresUnixMs: r.token.expiresUnixMs,
 		OriginShard:        r.originShard,
 	}
+	if r.opened.Attachments.GetIsFollowUp() {
+		filed.Case.FollowUpCount = 1
+	}
 	if withEvidence {
 		filed.Case.Message, filed.SenderKey = r.describeMessage(network), r.Sender[:]
 		filed.Evidence = &hushpb.CaseDetail{Commitments: r.listCommitments(), Report: r.opened.Report}

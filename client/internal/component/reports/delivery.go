@@ -284,6 +284,7 @@ func (s *Sender) buildAttachments(report *schema.Report, plan *schedule.Plan) []
 	} else {
 		attachments.Token = s.tokens.createToken(report, plan)
 	}
+	attachments.IsFollowUp = report.IsFollowUp
 	if !report.Answer.HasFilingHash() {
 		attachments.Verdict = report.Answer.Signed
 	}

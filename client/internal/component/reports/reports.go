@@ -70,7 +70,10 @@ func (t *Table) repeatReport(existing *schema.Report, category schema.Category) 
 	} else if wireCategory <= existing.Filing.Category && existing.Answer.Verdict != franking.VerdictRejected {
 		return existing, nil
 	}
-	repeated, err := t.addReport(&schema.Report{ID: existing.ID, MessageID: existing.MessageID, Preview: preview}, evidence, category)
+	isCounted := existing.Answer.Verdict != franking.VerdictRejected && existing.Answer.Verdict != franking.VerdictExpired
+	repeated, err := t.addReport(&schema.Report{
+		ID: existing.ID, MessageID: existing.MessageID, Preview: preview, IsFollowUp: isCounted || existing.IsFollowUp,
+	}, evidence, category)
 	if err == nil {
 		t.replaceReportID(existing)
 	}

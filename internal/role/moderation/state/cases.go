@@ -131,7 +131,7 @@ func (t *transaction) joinCase(previous *hushpb.Case, report *hushpb.FiledReport
 	updated, filed, isReopened := proto.CloneOf(previous), report.Case, previous.ReopenCount > 0
 	// A report of an earlier review is filed again after a change of leader, and was counted then.
 	if t.addReporter(formatReviewID(updated), report.Reporter) && (!isReopened || report.WrittenUnixMs > getReviewedTime(previous)) {
-		updated.ReportCount++
+		countReport(updated, report)
 	}
 	raiseUrgency(updated, filed)
 	t.recordWrittenTime(updated, report)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -19,6 +20,40 @@ func TestReportAfterAWarningIsCountedOnce(t *testing.T) {
 	m.expectCode(codes.OK, second)
 	if c := m.getCase(1); c.ReportCount != 2 || c.State != stateClosed {
 		t.Errorf("the case is %v, expected a closed case with 2 reports", c)
+	}
+}
+
+func TestFollowUpIsNoFurtherReporter(t *testing.T) {
+	for name, prepareCase := range map[string]func(*testMachine){
+		"overtaken": func(*testMachine) {},
+		"open":      func(m *testMachine) { m.fileNewReport(1, 1, reportwire.CategorySpam, 0) },
+		"dismissed": func(m *testMachine) {
+			m.fileNewReport(1, 1, reportwire.CategorySpam, 0)
+			m.expectCode(codes.OK, buildCaseAction(senior, dismiss, 1))
+		},
+		"warned": func(m *testMachine) {
+			m.fileNewReport(1, 1, threat, 0)
+			m.expectCode(codes.OK, buildCaseAction(senior, warn, 1))
+		},
+	} {
+		m := newTestMachine(t)
+		prepareCase(m)
+		m.nowUnixMs++
+		for range 2 { // A new leader files it again.
+			followUp := m.buildReport(1, 1, 2, threat, "text")
+			followUp.Case.FollowUpCount, followUp.WrittenUnixMs = 1, m.nowUnixMs
+			m.expectCode(codes.OK, buildFileCommand(followUp))
+		}
+		if count := presentCase(m.getCase(1)).ReportCount; count != 1 {
+			t.Errorf("%s: report_count is %d after the follow-up, expected 1", name, count)
+		}
+		if name == "overtaken" {
+			m.fileNewReport(1, 1, reportwire.CategorySpam, 0)
+		}
+		m.fileNewReport(1, 3, threat, 0)
+		if count := presentCase(m.getCase(1)).ReportCount; count != 2 {
+			t.Errorf("%s: report_count is %d after another member's report, expected 2", name, count)
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequ
 		}
 	}
 	for _, listed := range response.Cases {
-		removeAuditSequences(listed)
+		presentCase(listed)
 	}
 	return response
 }
@@ -106,7 +106,7 @@ func (v *View) GetCase(viewer *hushpb.Moderator, id string) (*hushpb.CaseDetail,
 		entry.Sequence = hidden.convertToVisible(entry.Sequence)
 	}
 	detail.Context = v.listContext(found)
-	detail.Case, detail.SeniorRuling = removeAuditSequences(found), v.hasSeniorRuling(detail.Standing, rulings)
+	detail.Case, detail.SeniorRuling = presentCase(found), v.hasSeniorRuling(detail.Standing, rulings)
 	return detail, nil
 }
 

@@ -77,7 +77,7 @@ func (v *View) scanQueue(viewer *hushpb.Moderator, filter caseFilter, token []by
 			if first == nil || isSelf(viewer, sender) {
 				continue
 			}
-			group := &hushpb.SenderGroup{FirstCase: removeAuditSequences(first)}
+			group := &hushpb.SenderGroup{FirstCase: presentCase(first)}
 			if v.summarizeUnresolvedCases(sender, group); filter.matchCase(selectRowCase(viewer, group)) && !yield(key[1:], group) {
 				return
 			}
@@ -118,7 +118,7 @@ func (v *View) summarizeUnresolvedCases(sender string, group *hushpb.SenderGroup
 			unresolved := get[hushpb.Case](v, caseKey)
 			group.HighestCategory = max(group.HighestCategory, unresolved.Category)
 			if state == stateOpen && group.FirstOpenCase == nil {
-				group.FirstOpenCase = removeAuditSequences(unresolved)
+				group.FirstOpenCase = presentCase(unresolved)
 			}
 			if unresolved.Priority == 0 {
 				break

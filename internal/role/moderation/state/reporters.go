@@ -20,6 +20,12 @@ func (t *transaction) addReporter(reviewID string, reporter *hushpb.CaseReporter
 	return true
 }
 
+// countReport adds a new report to c.
+func countReport(c *hushpb.Case, report *hushpb.FiledReport) {
+	c.ReportCount++
+	c.FollowUpCount += report.Case.FollowUpCount
+}
+
 // isReporterResolved reports whether a closed review of c has answered reporter, or is about to. stored is
 // from findStoredAnswer. The resend of such a reporter is not a later report.
 func (v *View) isReporterResolved(c *hushpb.Case, reporter *hushpb.CaseReporter, stored *hushpb.ReportAnswer) bool {
@@ -35,7 +41,7 @@ func (t *transaction) addLateReporter(closed *hushpb.Case, report *hushpb.FiledR
 	// A report with a stored answer is filed again after a change of leader, and was counted before.
 	if t.command.Version >= 3 && t.findStoredAnswer(report.Reporter) == nil {
 		updated := proto.CloneOf(closed)
-		updated.ReportCount++
+		countReport(updated, report)
 		t.replaceCase(closed, updated)
 	}
 	if t.addReporter(formatReviewID(closed), report.Reporter) {

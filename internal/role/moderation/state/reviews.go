@@ -41,7 +41,7 @@ func (t *transaction) fileLateReport(closed *hushpb.Case, report *hushpb.FiledRe
 	case filed.Category > closed.Category, isDismissed && filed.Priority > 0:
 		reopened := t.reopenCase(closed, filed.DueUnixMs)
 		if t.addReporter(formatReviewID(reopened), report.Reporter) {
-			reopened.ReportCount++
+			countReport(reopened, report)
 		}
 		raiseUrgency(reopened, filed)
 		t.recordWrittenTime(reopened, report)
@@ -60,7 +60,7 @@ func (t *transaction) scheduleRepeatReview(closed *hushpb.Case, report *hushpb.F
 		return
 	}
 	updated := proto.CloneOf(closed)
-	updated.ReportCount++
+	countReport(updated, report)
 	t.recordWrittenTime(updated, report)
 	t.replaceCase(closed, updated)
 	if key := buildRepeatKey(updated); t.getBytes(key) == nil {

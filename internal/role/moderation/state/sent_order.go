@@ -41,14 +41,14 @@ func (v *View) listContext(c *hushpb.Case) (context []*hushpb.Case) {
 	}
 	prefix, key := buildSentOrderPrefix(c.Message.Sender), buildSentOrderKey(c)
 	for _, loadID := range v.reader.ScanBackward(prefix, key) {
-		if context = append(context, removeAuditSequences(v.findCase(string(loadID())))); len(context) == contextCaseCount {
+		if context = append(context, presentCase(v.findCase(string(loadID())))); len(context) == contextCaseCount {
 			break
 		}
 	}
 	slices.Reverse(context)
 	fullCount := len(context) + 1 + contextCaseCount
 	for _, id := range v.scanRange(key, computePrefixEnd(prefix)) {
-		if context = append(context, removeAuditSequences(v.findCase(string(id)))); len(context) == fullCount {
+		if context = append(context, presentCase(v.findCase(string(id)))); len(context) == fullCount {
 			break
 		}
 	}

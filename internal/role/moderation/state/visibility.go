@@ -16,10 +16,11 @@ func isSelf(moderator *hushpb.Moderator, fingerprint string) bool {
 	return fingerprint != "" && fingerprint == moderator.GetMember()
 }
 
-// removeAuditSequences prepares a case for a response, and returns it. c is nil after a storage failure.
-func removeAuditSequences(c *hushpb.Case) *hushpb.Case {
+// presentCase prepares a case for a response, and returns it. c is nil after a storage failure.
+func presentCase(c *hushpb.Case) *hushpb.Case {
 	if c != nil {
 		c.AuditSequences, c.ReviewedUnixMs, c.LastWrittenUnixMs = nil, 0, 0
+		c.ReportCount, c.FollowUpCount = max(c.ReportCount-c.FollowUpCount, 1), 0 // A follow-up can overtake its reporter's first report.
 	}
 	return c
 }
