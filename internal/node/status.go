@@ -21,9 +21,10 @@ type Status struct {
 	Ready  bool
 	Round  uint64
 	Groups []replica.Status
-	// OwnGroups holds the replicas of each role.ReplicaOwner.
-	OwnGroups []replica.Status
-	Tasks     []dataflow.Progress
+	// OwnGroups and StartingGroups hold the replicas of each role.ReplicaOwner.
+	OwnGroups      []replica.Status
+	StartingGroups []string
+	Tasks          []dataflow.Progress
 	// Failure is the recent error since which the node has not become ready.
 	Failure                     string
 	HasAgreedTime, HasDirectory bool
@@ -57,7 +58,8 @@ func (n *Node) GetStatus() (status Status) {
 				status.RoleWait = waiter.DescribeWait()
 			}
 			if owner, isOwner := hosted.(role.ReplicaOwner); isOwner {
-				status.OwnGroups = append(status.OwnGroups, owner.ListOwnReplicas()...)
+				running, startingNames := owner.ListOwnReplicas()
+				status.OwnGroups, status.StartingGroups = append(status.OwnGroups, running...), append(status.StartingGroups, startingNames...)
 			}
 			if reporter, isReporter := hosted.(role.ProblemReporter); isReporter && status.RoleProblem == "" {
 				status.RoleProblem = reporter.DescribeProblem()

@@ -47,8 +47,9 @@ type ProblemReporter interface {
 
 // ReplicaOwner is a Role with a replica outside Environment.Replicas. That replica does not affect its node's readiness.
 type ReplicaOwner interface {
-	// ListOwnReplicas returns the status of each such replica that runs.
-	ListOwnReplicas() []replica.Status
+	// ListOwnReplicas returns the status of each such replica that runs, and the group name of each that is starting.
+	// Neither has a replica that waits for its peers to create the group.
+	ListOwnReplicas() (running []replica.Status, startingNames []string)
 	// CheckRemoval returns nil if those replicas are intact, and no longer count the named node as a member.
 	CheckRemoval(ctx context.Context, nodeName string) error
 }

@@ -58,7 +58,9 @@ type Status struct {
 	OccupiedShards   []uint32          `json:"occupied_shards,omitempty"`
 	TopologyVersions map[string]uint64 `json:"topology_versions"`
 	Replicas         []ReplicaStatus   `json:"replicas,omitempty"`
-	Tasks            []TaskStatus      `json:"tasks,omitempty"`
+	// StartingGroups names the Raft groups whose replicas are not yet in Replicas. A chunk store starts after the others.
+	StartingGroups []string     `json:"starting_groups,omitempty"`
+	Tasks          []TaskStatus `json:"tasks,omitempty"`
 }
 
 // ReplicaStatus describes the node's replica of one Raft group.
@@ -98,7 +100,7 @@ func (d *daemon) getStatus() *Status {
 		Name: d.config.Name, NetworkID: hex.EncodeToString(d.store.Network.ID[:]), Failure: current.Failure, RoleWait: current.RoleWait, RoleProblem: current.RoleProblem,
 		Round: current.Round, DecidedRound: d.rounds.decidedRound.Load(), CommittedRound: d.rounds.committedRound.Load(),
 		Version: version.Get(), HasAgreedTime: current.HasAgreedTime, HasDirectory: current.HasDirectory, Unreachable: current.Unreachable,
-		TopologyVersions: map[string]uint64{},
+		TopologyVersions: map[string]uint64{}, StartingGroups: current.StartingGroups,
 	}
 	if usage, err := vfs.Default.GetDiskUsage(d.config.DataDirectory); err == nil {
 		status.setDisk(usage)

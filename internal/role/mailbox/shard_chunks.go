@@ -89,7 +89,7 @@ func (s *Shard) startChunkReads(
 }
 
 // ListOwnReplicas implements role.ReplicaOwner.
-func (s *Shard) ListOwnReplicas() []replica.Status { return s.chunks.ListReplicas() }
+func (s *Shard) ListOwnReplicas() ([]replica.Status, []string) { return s.chunks.ListReplicas() }
 
 // CheckRemoval implements role.ReplicaOwner.
 func (s *Shard) CheckRemoval(ctx context.Context, nodeName string) error {

@@ -1,6 +1,7 @@
 package operatorcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -31,44 +32,75 @@ was last ready. The group could then lose committed data.`,
 	}
 	isDiskCurrent := command.Flags().Bool("disk-is-current", false, "confirm that the data directory has not been restored or rolled back")
 	timeout := command.Flags().Duration("wait", time.Minute, "wait up to this `duration` for a majority of each Raft group to answer")
-	return bindNodeConfig(command, func(config *provision.NodeConfig) (err error) {
+	return bindNodeConfig(command, func(config *provision.NodeConfig) error {
 		if !*isDiskCurrent {
 			return errors.New("--disk-is-current is required\nadd it only if the data directory has not been restored or rolled back since the node was last ready")
 		}
-		ctx, deadline := command.Context(), time.Now().Add(*timeout)
-		status, err := daemon.FetchStatus(ctx, config.AdminAddress)
-		if err := checkNodeStatus(config, status, err); err != nil {
+		hasLeaders, err := resumeNode(command.Context(), config, *timeout, daemon.FetchStatus)
+		if err != nil {
 			return err
 		}
-		if len(status.Replicas) == 0 {
-			return fmt.Errorf("node %s runs no replica", config.Name)
+		if hasLeaders {
+			fmt.Fprintf(command.OutOrStdout(), "Node %s has resumed.\n", config.Name)
+		} else {
+			fmt.Fprintf(command.OutOrStdout(), "Node %s has resumed, and waits for a leader. Run this command on the other running replicas too.\n", config.Name)
 		}
-		trusted := trustedDisks{}
-		defer func() { err = errors.Join(err, trusted.withdrawAll()) }()
-		lacksLeader := func(group daemon.ReplicaStatus) bool { return group.Leader == "" }
-		isRecovering := func(group daemon.ReplicaStatus) bool { return lacksLeader(group) && !group.HasRecovered }
-		for lastRecoveringTime := time.Now(); len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, lacksLeader); {
-			// A chunk store starts after the node's other replicas, so the first status can lack it.
-			if err := trusted.addReplicas(config.DataDirectory, status.Replicas); err != nil {
-				return err
-			}
-			hasExpired := time.Now().After(deadline) || notify.Sleep(ctx, 100*time.Millisecond) != nil
-			if len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, isRecovering) {
-				if hasExpired {
-					return fmt.Errorf("node %s has not resumed: %s\na majority of each group must run, and all of a newly bootstrapped one; run this command on each of them that crashed", config.Name, status.ExplainRecovery())
-				}
-				lastRecoveringTime = time.Now()
-			} else if hasExpired || time.Since(lastRecoveringTime) > resumeLeaderTimeout {
-				fmt.Fprintf(command.OutOrStdout(), "Node %s has resumed, and waits for a leader. Run this command on the other running replicas too.\n", config.Name)
-				return nil
-			}
-			if status, err = daemon.FetchStatus(ctx, config.AdminAddress); err != nil {
-				return err
-			}
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Node %s has resumed.\n", config.Name)
 		return nil
 	})
+}
+
+// resumeNode trusts the disk of each replica of the node, and returns once all of them have started and recovered.
+func resumeNode(
+	ctx context.Context, config *provision.NodeConfig, timeout time.Duration, fetchStatus func(context.Context, string) (*daemon.Status, error),
+) (hasLeaders bool, err error) {
+	deadline := time.Now().Add(timeout)
+	status, err := fetchStatus(ctx, config.AdminAddress)
+	if err := checkNodeStatus(config, status, err); err != nil {
+		return false, err
+	}
+	if len(status.Replicas) == 0 {
+		return false, fmt.Errorf("node %s runs no replica", config.Name)
+	}
+	trusted := trustedDisks{}
+	defer func() { err = errors.Join(err, trusted.withdrawAll()) }()
+	for lastRecoveringTime := time.Now(); ; {
+		cause := explainIncompleteResume(*status)
+		if cause == "" && !slices.ContainsFunc(status.Replicas, func(group daemon.ReplicaStatus) bool { return group.Leader == "" }) {
+			return true, nil
+		}
+		if err := trusted.addReplicas(config.DataDirectory, status.Replicas); err != nil {
+			return false, err
+		}
+		hasExpired := time.Now().After(deadline) || notify.Sleep(ctx, 100*time.Millisecond) != nil
+		if cause != "" {
+			if hasExpired {
+				return false, fmt.Errorf("node %s has not resumed: %s\na majority of each group must run, and all of a newly bootstrapped one; run this command on each of them that crashed", config.Name, cause)
+			}
+			lastRecoveringTime = time.Now()
+		} else if hasExpired || time.Since(lastRecoveringTime) > resumeLeaderTimeout {
+			return false, nil
+		}
+		if status, err = fetchStatus(ctx, config.AdminAddress); err != nil {
+			return false, err
+		}
+	}
+}
+
+// explainIncompleteResume names a replica that has not started or not recovered, and returns "" if there is none.
+func explainIncompleteResume(status daemon.Status) string {
+	isRestarting := len(status.Replicas) == 0
+	status.Replicas = slices.DeleteFunc(slices.Clone(status.Replicas), func(group daemon.ReplicaStatus) bool {
+		return group.Leader != "" || group.HasRecovered
+	})
+	switch {
+	case isRestarting || len(status.Replicas) > 0:
+		return status.ExplainRecovery()
+	case len(status.StartingGroups) == 0:
+		return ""
+	case status.RoleProblem != "":
+		return status.StartingGroups[0] + " has not started; the node " + status.RoleProblem
+	}
+	return status.StartingGroups[0] + " has not started"
 }
 
 // trustedDisks has the result of replica.TrustDisk for each Raft group's name.

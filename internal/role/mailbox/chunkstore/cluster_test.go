@@ -209,6 +209,9 @@ func TestFullOrBrokenChunkStoreStopsNoText(t *testing.T) {
 		return cluster.GetMetric("mailbox-1", "hush_chunk_store_lookups_total", "unavailable") > 0
 	})
 	member.sendMessage()
+	if names := cluster.GetNode("mailbox-1").GetStatus().StartingGroups; !slices.Equal(names, []string{role.ChunkGroup(1).Name}) {
+		t.Errorf("the starting groups are %v, expected only the chunk store", names)
+	}
 	cluster.StopNode("mailbox-1")
 	testutil.RequireNoError(t, errors.Join(os.Remove(path), os.Rename(path+".moved", path)))
 	cluster.StartNode("mailbox-1")

@@ -60,11 +60,14 @@ func (s *Store) DescribeProblem() string {
 }
 
 // ListReplicas is role.ReplicaOwner.ListOwnReplicas.
-func (s *Store) ListReplicas() []replica.Status {
+func (s *Store) ListReplicas() (_ []replica.Status, startingNames []string) {
 	if running := s.current.Load(); running != nil {
-		return []replica.Status{running.Status()}
+		return []replica.Status{running.Status()}, nil
 	}
-	return nil
+	if s.isCreating.Load() {
+		return nil, nil
+	}
+	return nil, []string{s.group.Name}
 }
 
 // CheckRemoval is as in role.ReplicaOwner.

@@ -60,6 +60,8 @@ func (s *Store) bootstrapIfNew(ctx context.Context) error {
 	if incarnationID, err := replica.ReadIncarnationID(s.directory); err != nil || incarnationID != 0 {
 		return err
 	}
+	s.isCreating.Store(true)
+	defer s.isCreating.Store(false)
 	topology, isNew := s.Env.Topology(), false
 	s.Env.RetryStep(ctx, "ask whether the chunk store exists", func(ctx context.Context) (err error) {
 		topology = s.Env.Topology()

@@ -75,6 +75,8 @@ type Store struct {
 	silentShards sync.Map
 	// current is nil while the replica does not run.
 	current atomic.Pointer[instance]
+	// isCreating is set while an empty replica asks its peers whether the group exists.
+	isCreating atomic.Bool
 }
 
 // instance is one start of the replica.
