@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -42,6 +43,8 @@ type decisionFeed struct {
 	// relayed is the newest decision that came with a plan, at relayedTime. It has no index and no round key.
 	relayed     *hushpb.Decision
 	relayedTime time.Time
+	// firstRelayedRound is the round of the first relayed decision, which may be of any age.
+	firstRelayedRound uint64
 }
 
 func newDecisionFeed(env *role.Environment) *decisionFeed {
@@ -95,18 +98,22 @@ func (f *decisionFeed) observeRelayedDecision(signed *hushpb.Signed) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if relayed.GetRound() > f.relayed.GetRound() {
-		f.relayed, f.relayedTime = relayed, time.Now()
+		f.relayed, f.relayedTime, f.firstRelayedRound = relayed, time.Now(), cmp.Or(f.firstRelayedRound, relayed.Round)
 	}
 }
 
-// isPartitioned reports whether this node reaches no mailbox control replica, while the control group still receives
-// decisions. When the mailbox tier itself fails, any node can miss its last decision.
+// isPartitioned reports whether this node reaches no mailbox control replica, while the control group still receives decisions.
 func (f *decisionFeed) isPartitioned() bool {
+	return f.isMissingDecisions() && f.env.Pool.IsIsolatedFrom(f.env.Store.Topology(directory.Mailbox).GetControl())
+}
+
+// isMissingDecisions reports whether the control group has two recent decisions that this node lacks. When the mailbox tier
+// itself fails, any node can miss its last decision, and a node that starts during the outage misses all of them.
+func (f *decisionFeed) isMissingDecisions() bool {
 	f.mutex.Lock()
-	previousRound, age := f.relayed.GetPreviousRound(), time.Since(f.relayedTime)
+	previousRound, firstRound, age := f.relayed.GetPreviousRound(), f.firstRelayedRound, time.Since(f.relayedTime)
 	f.mutex.Unlock()
-	return age < f.env.Network.RoundInterval+evictionTimeout && !f.isSettled(previousRound) &&
-		f.env.Pool.IsIsolatedFrom(f.env.Store.Topology(directory.Mailbox).GetControl())
+	return age < f.env.Network.RoundInterval+evictionTimeout && previousRound > firstRound && !f.isSettled(previousRound)
 }
 
 // waitForDecision returns the decision that settles round. It fails only when ctx ends.
