@@ -228,7 +228,8 @@ func checkOverlaidReply(t *testing.T, cluster *nodetest.Cluster) {
 		link.updateClockOffset()
 		round := link.getCurrentRound() + 1
 		write, reads := link.buildSubmission(round, 1), link.buildReads(round, onion.Operation{Kind: onion.OperationRead})
-		write.AnswerDelayMs, write.OverlaysReply = 1000, true
+		// The hold starts up to two rounds before the close, and the race detector lengthens the rounds.
+		write.AnswerDelayMs, write.OverlaysReply = uint32(4*cluster.Network.RoundInterval.Milliseconds()), true
 		link.sendBoth(write, reads)
 		frame := link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Pages.GetRound() == round })
 		if !frame.Replies.GetIsOverlaid() {
