@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -230,17 +231,25 @@ func (l *testLink) verifyCommitted(frame *hushpb.ServerFrame, round uint64) bool
 	return decision.Round == round && decision.Committed
 }
 
-func (l *testLink) expectAcknowledgement(saved *testSubmission) {
+// expectAcknowledgement requires the round of saved to commit. Its reply pass may time out only under the race detector,
+// and only if the link's own clock confirms the stall: the shortest timeout of a reply pass is dataflow.ReleaseDelay.
+func (l *testLink) expectAcknowledgement(saved *testSubmission) (isAcknowledged bool) {
 	l.t.Helper()
-	if isCommitted, isAcknowledged := l.takeOutcome(saved); !isCommitted || !isAcknowledged {
-		l.t.Fatalf("round %d: committed is %v and acknowledged is %v", saved.Round, isCommitted, isAcknowledged)
+	isCommitted, isAcknowledged := l.takeOutcome(saved)
+	delay := time.Since(l.cluster.Network.CloseTime(saved.Round)) + l.clockOffset
+	if isTimeoutAllowed := testutil.IsRaceEnabled() && delay > dataflow.ReleaseDelay; !isCommitted || !isAcknowledged && !isTimeoutAllowed {
+		l.t.Fatalf("round %d: committed is %v and acknowledged is %v, %v after its close", saved.Round, isCommitted, isAcknowledged, delay)
 	}
+	return isAcknowledged
 }
 
-func (l *testLink) deliverWrite() *testSubmission {
+// deliverWrite returns an acknowledged write.
+func (l *testLink) deliverWrite() (saved *testSubmission) {
 	l.t.Helper()
-	saved := l.saveWrites(1)
-	l.expectAcknowledgement(saved)
+	nodetest.WaitUntil(l.t, "a write is acknowledged", func() bool {
+		saved = l.saveWrites(1)
+		return l.expectAcknowledgement(saved)
+	})
 	return saved
 }
 
