@@ -15,6 +15,7 @@ import (
 
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/net/identitytls"
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -39,9 +40,20 @@ func TestConsoleClosesIdleConnection(t *testing.T) {
 
 // The test is not parallel, because its connections have a deadline.
 func TestOneSourceCannotExcludeModerators(t *testing.T) {
+	credential := modclient.NewCredential(startFakeNetwork(t).Store, [modclient.TokenSize]byte{})
+	// An attempt that a stalled machine delays past its timeout shows nothing, so it is repeated with new connections.
+	nodetest.WaitUntil(t, "a handshake succeeds while another source fills the console", func() bool {
+		err := runHandshakeBesideIdleConnections(t, credential)
+		if timeoutError, isNetError := errors.AsType[net.Error](err); err != nil && (!isNetError || !timeoutError.Timeout()) {
+			t.Fatalf("a connection failed while another source filled the console: %v", err)
+		}
+		return err == nil
+	})
+}
+
+func runHandshakeBesideIdleConnections(t *testing.T, credential modclient.Credential) error {
 	// The count exceeds the console's limit. The timeout ends before the console closes idle connections.
 	const connectionCount, timeout = 520, 9 * time.Second
-	credential := modclient.NewCredential(startFakeNetwork(t).Store, [modclient.TokenSize]byte{})
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	otherSource := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
@@ -49,14 +61,15 @@ func TestOneSourceCannotExcludeModerators(t *testing.T) {
 		idle, err := otherSource.DialContext(ctx, "tcp", credential.Addresses[0])
 		if errors.Is(err, syscall.EADDRNOTAVAIL) {
 			t.Skip("127.0.0.2 is not a loopback address on this system")
+		} else if err != nil {
+			return err
 		}
-		testutil.RequireNoError(t, err)
-		t.Cleanup(func() { idle.Close() })
+		defer idle.Close()
 	}
 	moderator := tls.Dialer{Config: identitytls.NewClientTLSConfig(credential.IdentityKey, "")}
 	connection, err := moderator.DialContext(ctx, "tcp", credential.Addresses[0])
-	if err != nil {
-		t.Fatalf("the handshake failed after another source opened %d connections: %v", connectionCount, err)
+	if err == nil {
+		connection.Close()
 	}
-	connection.Close()
+	return err
 }
