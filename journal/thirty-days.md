@@ -58,8 +58,16 @@ These runs have 64 rounds, and `-read-latency 100us`, which emulates a disk with
 `chunkstate.BenchmarkRetention` has 1 million whole chunks, and 40 million index entries that stand for a shard's 172 million. [The manual](../docs/attachments.md#measurements) has its figures.
 Reading the code for it found that [each expiry wrote hundreds of files](bugs/chunk-expiry-file-count.md).
 
-An expiry command still looks up its 1,024 index entries one at a time, at 280 µs each on this disk. It runs 15 times in a row each minute, and uploads wait behind it.
-The records' two changes, parallel lookups and one command in each round, should apply, and have not been made.
+An expiry command looked up its 1,024 index entries one at a time, at 280 µs each on this disk. It ran 15 times in a row each minute, and uploads waited behind it. It now has the records' two changes.
+These are three alternating runs of `-benchtime 190x -chunks 100000 -index-entries 20000000`, with `GOMAXPROCS=4`, a load average of 42 to 180 and a shared disk. Times are in ms.
+
+| Variant | An expiry command, p50 | Storing a round, p99 | The slowest round |
+| --- | --- | --- | --- |
+| Before | 161, 288, 479 | 860, 356, 2,136 | 1,184, 577, 2,418 |
+| Parallel lookups | 83, 76, 59 | 45, 92, 23 | 152, 269, 115 |
+| and one command in each round (chosen) | 92, 83, 68 | 35, 50, 73 | 48, 62, 80 |
+
+One command in each round erases up to 2,048 chunks a second, or eight times the alert's uploads. In the benchmark, both kinds of command have a fixed phase. In a network a store can arrive just after an expiry has begun, and then waits for all of it: at most 165 ms in these runs.
 
 ## The soak
 

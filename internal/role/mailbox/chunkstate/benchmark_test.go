@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/kv"
@@ -108,6 +109,7 @@ func (r retentionRun) eraseExpired(round uint64) (durations []time.Duration) {
 		startTime := time.Now()
 		r.applyCommand(&Command{Command: &hushpb.ChunkCommand_EraseBeforeRound{EraseBeforeRound: round}})
 		durations = append(durations, time.Since(startTime))
+		time.Sleep(notify.ComputeTickDelay(directory.DefaultRoundInterval))
 	}
 }
 

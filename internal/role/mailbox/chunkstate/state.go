@@ -126,7 +126,9 @@ func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []b
 			t.importChunks(command.Import.Chunks)
 		case *hushpb.ChunkCommand_Remove:
 			for _, chunk := range command.Remove.Chunks {
-				t.removeEntry(chunk)
+				if isIndexed(t.Reader, chunk) {
+					t.removeEntry(chunk)
+				}
 				t.Delete(kv.BuildKey(chunkTable, chunk.Round, chunk.Address))
 			}
 		case *hushpb.ChunkCommand_DiskState_:
@@ -184,11 +186,15 @@ func (t transaction) addChunk(chunk *Chunk, entry indexEntry) (isAdded bool) {
 	return true
 }
 
+// isIndexed is false for a chunk that a later one has replaced at its address.
+func isIndexed(reader *kv.Reader, chunk *Chunk) bool {
+	entry, found := loadEntry(reader, chunk.Address)
+	return found && entry.round == chunk.Round
+}
+
 func (t transaction) removeEntry(chunk *Chunk) {
-	if entry, found := loadEntry(t.Reader, chunk.Address); found && entry.round == chunk.Round {
-		t.Delete(buildIndexKey(chunk.Address))
-		t.head.ChunkCount--
-	}
+	t.Delete(buildIndexKey(chunk.Address))
+	t.head.ChunkCount--
 }
 
 func (t transaction) eraseBefore(round uint64) {
@@ -201,8 +207,19 @@ func (t transaction) eraseBefore(round uint64) {
 		}
 		expired = append(expired, parseChunkKey(key))
 	}
-	for _, chunk := range expired {
-		t.removeEntry(chunk)
+	// The entries are spread over the whole index, so each lookup may wait for the disk.
+	indexed := slices.Clone(expired)
+	kv.RunParallel(t.Reader, indexed, func(reader *kv.Reader, chunks []*Chunk) {
+		for index, chunk := range chunks {
+			if !isIndexed(reader, chunk) {
+				chunks[index] = nil
+			}
+		}
+	})
+	for _, chunk := range indexed {
+		if chunk != nil {
+			t.removeEntry(chunk)
+		}
 	}
 	if len(expired) > 0 {
 		t.describeChunkLog().DeleteValues(t.Writer, expired[0].Round, end)

@@ -255,6 +255,7 @@ func (s *Store) StoreRound(ctx context.Context, round uint64, chunks []*chunksta
 	return storedRounds, nil
 }
 
+// eraseExpired proposes one command in each round. Its lookups go to the disk, and later commands wait for it.
 func (s *Store) eraseExpired(ctx context.Context) error {
 	// A read round names one of the last committed rounds, so its answer outlasts it.
 	retainedRounds := s.rules.LifetimeRounds + s.Env.Network.CountRounds(4*s.Env.Network.RoundTimeout)
@@ -268,6 +269,9 @@ func (s *Store) eraseExpired(ctx context.Context) error {
 		erase := &hushpb.ChunkCommand_EraseBeforeRound{EraseBeforeRound: round}
 		if _, err := running.proposeCommand(ctx, &chunkstate.Command{Command: erase}); err != nil {
 			return fmt.Errorf("erase the chunks before round %d: %w", round, err)
+		}
+		if err := notify.WaitForTick(ctx, s.Env.Network.RoundInterval); err != nil {
+			return err
 		}
 	}
 }
