@@ -82,8 +82,11 @@ func (c *Cursor) StartNewestRead(recordsPerReply int, claimRecord ClaimFunc) (_ 
 	}
 	pageSize, endIndex := uint64(recordsPerReply), c.NextIndex+c.CountPending()
 	isClaimed := func(index uint64) bool { return claimRecord == nil || claimRecord(index, c.findHintRound(index)) }
-	if c.IsSizeUnknown() && c.findUnrequestedPage() == 0 && isClaimed(endIndex-1) {
-		return c.startPageRead(0, pageSize), true
+	if c.IsSizeUnknown() { // A hint shows that a record exists, but not its index.
+		if pageIndex := c.findUnrequestedPage(); pageIndex*pageSize < uint64(len(c.HintRounds)) && isClaimed(endIndex-1-pageIndex*pageSize) {
+			return c.startPageRead(pageIndex, pageSize), true
+		}
+		endIndex -= uint64(len(c.HintRounds))
 	}
 	minCounts := []uint64{pageSize, 1}
 	if !c.followsPartialRead {
@@ -96,6 +99,38 @@ func (c *Cursor) StartNewestRead(recordsPerReply int, claimRecord ClaimFunc) (_ 
 				return c.startIndexRead(index-min(index, pageSize), min(index, pageSize)), true
 			}
 		}
+	}
+	return Read{}, false
+}
+
+// NewRecords describes the missing records that follow every fetched one.
+type NewRecords struct {
+	// FirstRound is a lower bound on the round of record FirstIndex.
+	FirstIndex, FirstRound, Count uint64
+}
+
+// FindNewRecords reports false while the cursor has a backlog, and lacks its end.
+func (c *Cursor) FindNewRecords() (_ NewRecords, ok bool) {
+	if c.IsSizeUnknown() || !c.canReadBackward() || len(c.buffered) == 0 && c.HasBacklog() {
+		return NewRecords{}, false
+	}
+	startIndex, round, endIndex := c.NextIndex, c.OldestRound, c.NextIndex+c.CountPending()
+	if len(c.buffered) > 0 {
+		newest := c.buffered[len(c.buffered)-1]
+		startIndex, round = newest.Index+1, newest.Round
+	}
+	count := c.countMissingBefore(endIndex, endIndex-startIndex)
+	if count > 0 {
+		round = max(round, c.findHintRound(endIndex-count))
+	}
+	return NewRecords{FirstIndex: endIndex - count, FirstRound: round, Count: count}, true
+}
+
+// StartNewRead returns a read from the first result of FindNewRecords on, if there is one. Unlike a page that ends with that
+// record, it fetches none again. FinishRead must follow.
+func (c *Cursor) StartNewRead(recordsPerReply int) (_ Read, ok bool) {
+	if records, _ := c.FindNewRecords(); records.Count > 0 {
+		return c.startIndexRead(records.FirstIndex, uint64(recordsPerReply)), true
 	}
 	return Read{}, false
 }

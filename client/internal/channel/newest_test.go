@@ -267,3 +267,23 @@ func TestBufferIsBoundedAndALongerBacklogIsStillRead(t *testing.T) {
 		t.Fatalf("the reader showed %d of %d envelopes with %d reads", len(m.shownNumbers), envelopeCount, readCount)
 	}
 }
+
+// An index that is guessed from the hints would name the cursor, and fetch records that a page from the end fetches too.
+func TestHintsAfterAProbeAreReadFromTheEnd(t *testing.T) {
+	const backlogCount, hintCount = 20, 7
+	m := newBacklogModel(backlogCount)
+	for m.round++; len(m.records) < backlogCount+hintCount; m.round++ {
+		m.writeEnvelope(1)
+		m.cursor.AddHint(m.round)
+	}
+	reads := m.startReads((backlogCount + hintCount) / testPageSize)
+	for position, read := range reads {
+		if !read.IsFromEnd || read.PageIndex != uint64(position) {
+			t.Errorf("read %d is %+v, expected page %d from the end", position, read, position)
+		}
+		m.cursor.FinishRead(read, m.round, m.answerRead(read))
+	}
+	if missingCount := m.cursor.CountMissing(); missingCount != 0 {
+		t.Errorf("%d records are missing after %d pages, expected 0", missingCount, len(reads))
+	}
+}

@@ -54,6 +54,8 @@ type Flow struct {
 	Operations Operations
 	// Urgent flows, which are not bulk, have the first half of a round's slots to themselves.
 	IsBulk, IsUrgent bool
+	// IsBacklog marks a bulk flow that follows the others in the slots of a member on low data.
+	IsBacklog bool
 	// IsSpare marks a deferred flow that follows all the others, because its tasks may be useless.
 	IsSpare bool
 	// IsIdle marks a deferred flow that follows even the spare ones, because it carries no text.

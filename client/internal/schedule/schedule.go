@@ -24,7 +24,7 @@ type Scheduler struct {
 	// plans holds the rounds that have tasks and no outcome yet.
 	plans              []*Plan
 	starvedRoundCounts [onion.ClassCount]int
-	// overtakenPageCount counts the consecutive pages that rankFullPagesFirst has not given to the longest waiting flow.
+	// overtakenPageCount counts the consecutive pages for which rankFlowsForPage has reordered the flows.
 	overtakenPageCount int
 	// newestAsOf is the greatest Result.AsOf that a task has got.
 	newestAsOf uint64
@@ -49,7 +49,8 @@ func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slot
 		if plan.IsIdleWriteSlot = class == onion.ClassWrite && offer.PrefersWrites; plan.IsIdleWriteSlot {
 			planFlows, planDeferred = rankReadsAfterWrites(planFlows, planDeferred)
 		} else if offer.PrefersWrites && slotCount == 1 {
-			planFlows = s.rankFullPagesFirst(planFlows, plan.CountPageRecords())
+			hasWrite := slices.ContainsFunc(flows, isInteractiveWrite)
+			planFlows, planDeferred = s.rankFlowsForPage(planFlows, planDeferred, plan.CountPageRecords(), hasWrite)
 		}
 		s.fillPlan(plan, slotCount, planFlows, planDeferred)
 		if class == onion.ClassWrite && plan.AcceptsReads { // The last slots may be a boost's, which the entry refuses first.

@@ -17,8 +17,9 @@ type Reader struct {
 	// from the first only, so every reader of a channel sees them in the same order, but see receive/ahead.go.
 	Cursors []*channel.Cursor
 	// CountRound is the newest round in which a read told the size of that round's mailbox.
-	CountRound  uint64
-	ServedRound uint64
+	CountRound uint64
+	// ServedRound is the last turn of the reader, and NewServedRound that of the records which follow its backlog.
+	ServedRound, NewServedRound uint64
 	// IsBehind is the last result of readpolicy.Policy.IsBehind.
 	IsBehind bool
 	// prefetches is the result of ListPrefetches for the digests up to prefetchRound.

@@ -56,10 +56,10 @@ func (s *readScheduler) isRetransmissionAwaited(r *readers.Reader) bool {
 
 // prioritizeReads adjusts the flow of r's reads during a catch-up, and in the background. It puts new messages, and
 // the reads that the member's own wait for, ahead of the backlog.
-func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *readers.Reader, isCatchingUp bool) {
+func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *readers.Reader, isCatchingUp, hasLowDataFrames bool) {
 	switch {
 	case (isCatchingUp || s.Connection.IsBackground) && s.hasWaitingPost(r):
-		reads.IsBulk, reads.IsUrgent = false, true
+		reads.IsBulk, reads.IsBacklog, reads.IsUrgent = false, false, true
 	case r.Kind == schema.ChannelFork && s.isRetransmissionAwaited(r), s.delaysFetchedPost(r),
 		r.Kind == schema.ChannelChange &&
 			s.groupOrder.AwaitsRetransmission(s.conversations.ByID[r.OwnerID], s.Connection.Status.SyncRound, readpolicy.MaxCatchUpBacklogCount):
@@ -70,14 +70,15 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *readers.Reader,
 		reads.IsBulk, reads.IsUrgent = false, true
 	case r.Kind == schema.ChannelContact && isCatchingUp && r.CountMissing() > readpolicy.MaxInOrderCount:
 		reads.IsBulk = true
-	case r.Kind == schema.ChannelContact && isCatchingUp: // Busy groups always lack their newest post, which is urgent.
+	case r.Kind == schema.ChannelContact && isCatchingUp && !hasLowDataFrames:
+		// Busy groups always lack their newest post, which appendNewestFlow makes urgent.
 		reads.IsUrgent = true
 	}
 }
 
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
 // among the reads of a catch-up. It returns the deferred flows separately.
-func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []schedule.Flow) {
+func (s *readScheduler) appendReadFlows(flows []schedule.Flow, hasLowDataFrames bool) (_, deferred []schedule.Flow) {
 	unpinned, isCatchingUp := make([]schedule.Flow, 0, 4), len(s.readers.Pending) > 0 && s.readPolicy.IsCatchingUp()
 	for _, r := range s.readers.Pending {
 		if s.readPolicy.IsPaused(r) || s.Connection.IsLogOnly && r.Kind != schema.ChannelLog {
@@ -86,7 +87,7 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 		reads := schedule.Flow{
 			Operations: schedule.OperationsRead, IsBulk: r.Kind != schema.ChannelContact, ReadyRound: r.Cursors[0].OldestRound,
 			ServedRound: &r.ServedRound,
-			StartTask:   func(plan *schedule.Plan) *schedule.Task { return s.startRead(r, plan) },
+			StartTask:   func(plan *schedule.Plan) *schedule.Task { return s.startRead(r, plan, nil) },
 		}
 		if r.IsResponses() {
 			reads.IsIdle = true
@@ -109,21 +110,16 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 		}
 		isCongested := s.readPolicy.IsCongested(r, isCatchingUp)
 		if s.readPolicy.ReadsNewestFirst(r) {
-			spare, newest := reads, reads
-			spare.IsBulk, spare.IsSpare, spare.StartTask = true, true, func(plan *schedule.Plan) *schedule.Task { return s.startSpareRead(r, plan) }
-			newest.IsBulk, newest.IsUrgent, newest.StartTask = false, true, func(plan *schedule.Plan) *schedule.Task {
-				return s.startNewestRead(r, plan)
-			}
-			deferred = append(deferred, spare)
+			deferred = s.appendSpareFlows(deferred, reads, r)
 			if isCatchingUp && r.HasTexts() && (!isCongested || r.Cursors[len(r.Cursors)-1].IsSizeUnknown()) {
-				unpinned = append(unpinned, newest)
+				unpinned = s.appendNewestFlow(unpinned, &reads, r, hasLowDataFrames)
 			}
 		}
 		if isCongested {
 			deferred = append(deferred, reads)
 			continue
 		}
-		s.prioritizeReads(&reads, r, isCatchingUp)
+		s.prioritizeReads(&reads, r, isCatchingUp, hasLowDataFrames)
 		if conversation := s.conversations.ByID[r.OwnerID]; conversation != nil && conversation.IsPinned {
 			flows = append(flows, reads)
 		} else {
@@ -145,8 +141,8 @@ func countReadableRecords(r *readers.Reader) (count int) {
 	return count
 }
 
-// startRead returns the next read that r needs, or nil.
-func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
+// startRead returns the next read that r needs, or nil. claimLast, unless it is nil, selects the records of r's last mailbox.
+func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan, claimLast channel.ClaimFunc) *schedule.Task {
 	cursors, startRead, furtherCount := slices.Clone(r.Cursors), (*channel.Cursor).StartRead, plan.CountPageRecords()-1
 	if (plan.AcceptsPages() || plan.IsIdleWriteSlot) && s.readPolicy.ReadsNewestFirst(r) {
 		if plan.IsIdleWriteSlot { // It cannot count from the end of a mailbox.
@@ -161,10 +157,12 @@ func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan) *sched
 		if s.readers.IsPrefetching(r, cursor) {
 			continue
 		}
-		if read, ok := startRead(cursor, plan.CountPageRecords(), s.live.BuildReadFilter(r, cursor, furtherCount)); ok {
-			task := s.newCursorTask(r, cursor, read)
-			task.IsPartialPage = s.isPartialPage(cursor, read, plan)
-			return task
+		claimRecord := s.live.BuildReadFilter(r, cursor, furtherCount)
+		if claimLast != nil && cursor == r.Cursors[len(r.Cursors)-1] {
+			claimRecord = claimLast
+		}
+		if read, ok := startRead(cursor, plan.CountPageRecords(), claimRecord); ok {
+			return s.newCursorTask(r, cursor, read, plan)
 		}
 	}
 	return s.startPrefetch(r, plan)
@@ -179,39 +177,8 @@ func (s *readScheduler) isPartialPage(cursor *channel.Cursor, read channel.Read,
 	return !read.IsFromEnd && !cursor.IsSizeUnknown() && endIndex < read.StartIndex+uint64(plan.CountPageRecords())
 }
 
-// startNewestRead is startRead for the newest record of r, a reader that ReadsNewestFirst. Each chat shows that before any backlog.
-func (s *readScheduler) startNewestRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
-	if !plan.AcceptsPages() || !r.Cursors[len(r.Cursors)-1].LacksNewestRecord() {
-		return nil
-	}
-	return s.startRead(r, plan)
-}
-
-// A mailbox of unknown size gets at most this many pages at once. A ten-minute one seldom has more than maxShortSparePages.
-const (
-	maxDailySparePages = 40
-	maxShortSparePages = 8
-)
-
-// startSpareRead returns a further page of r's newest mailbox whose size is unknown, or nil.
-func (s *readScheduler) startSpareRead(r *readers.Reader, plan *schedule.Plan) *schedule.Task {
-	if !plan.AcceptsPages() {
-		return nil
-	}
-	for _, cursor := range slices.Backward(r.Cursors) {
-		maxPageCount := uint64(maxShortSparePages)
-		if cursor.Period == channel.FindPeriod(s.Network, cursor.Period.FirstRound, true) {
-			maxPageCount = maxDailySparePages
-		}
-		if read, ok := cursor.StartSpareRead(plan.CountPageRecords(), maxPageCount); ok {
-			return s.newCursorTask(r, cursor, read)
-		}
-	}
-	return nil
-}
-
-func (s *readScheduler) newCursorTask(r *readers.Reader, cursor *channel.Cursor, read channel.Read) *schedule.Task {
-	return schedule.NewCursorTask(r.BuildMailbox(cursor.Period).DeriveAddress(), read, func(result *onion.Result) {
+func (s *readScheduler) newCursorTask(r *readers.Reader, cursor *channel.Cursor, read channel.Read, plan *schedule.Plan) *schedule.Task {
+	task := schedule.NewCursorTask(r.BuildMailbox(cursor.Period).DeriveAddress(), read, func(result *onion.Result) {
 		if !slices.Contains(r.Cursors, cursor) {
 			return
 		}
@@ -219,4 +186,6 @@ func (s *readScheduler) newCursorTask(r *readers.Reader, cursor *channel.Cursor,
 		s.consumer.ConsumeChannel(r)
 		s.live.Tracker.DismissRows(s.live.DescribeProgress(r, cursor))
 	})
+	task.IsPartialPage = s.isPartialPage(cursor, read, plan)
+	return task
 }

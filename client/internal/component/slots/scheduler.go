@@ -42,7 +42,7 @@ func (s *Scheduler) FillSlots(offer session.Offer) session.Slots {
 	if s.Connection.IsBackground {
 		s.reads.probeAwaitedChannels(round)
 	}
-	flows, deferred := s.reads.appendReadFlows(make([]schedule.Flow, 0, 4))
+	flows, deferred := s.reads.appendReadFlows(make([]schedule.Flow, 0, 4), offer.PrefersWrites)
 	if !s.Connection.IsLogOnly {
 		s.admissions.AdmitRequests()
 		flows = s.statuses.appendStatusFlows(flows, round)
