@@ -59,7 +59,8 @@ func (c *Changes) applyVersion(conversation *schema.Conversation, next *group.Ve
 	}
 	isOwn, isOwnAuthor := schema.DeriveID(next.Envelope) == g.ProposalID, next.Author.MemberKey == c.Profile.MemberKey
 	// The answer to a version check would now be discarded, and the members who repeated a change may lack later ones.
-	g.IsCheckDue = g.IsCheckDue || isRepeated || isOwn && g.Joining != nil && g.GapRound > g.VersionRound
+	g.IsCheckDue = g.IsCheckDue || isRepeated || isOwn && g.Joining != nil && g.GapRound > g.VersionRound ||
+		g.IsAdopted && round <= g.WelcomeRound+c.Network.CountRounds(grouphistory.RetransmissionWindow) // The snapshot may be discarded.
 	c.versions.RetireVersion(conversation, next)
 	c.versions.MoveToVersion(conversation, next.State, round)
 	if next.HasWrongKey() {

@@ -173,6 +173,12 @@ func (j *Joins) applyRefusal(conversation *schema.Conversation, joining *schema.
 		isReplaced := func(earlier *schema.Joining) bool { return joining.HasSameLink(earlier) && !earlier.HasWelcome() }
 		g.SetJoinings(slices.Concat(slices.DeleteFunc(slices.Clone(joinings[:index]), isReplaced), joinings[index:]))
 	}
+	j.returnRequest(conversation, joining, refusal, round)
+}
+
+// returnRequest ends joining, and no earlier request.
+func (j *Joins) returnRequest(conversation *schema.Conversation, joining *schema.Joining, refusal hushpb.GroupRefusal, round uint64) {
+	g := conversation.Group
 	j.deleteJoining(conversation, joining)
 	if g.State != nil {
 		j.ApplyCheckRefusal(conversation, joining, refusal, round)
@@ -209,7 +215,10 @@ func (j *Joins) ReceiveSnapshot(conversation *schema.Conversation, key channel.K
 	replaced := replacedVersion{state: previous, round: g.VersionRound, heardRound: g.HeardRound}
 	if previous != nil {
 		resolution := grouphistory.ResolveGroup(j.Environment, conversation)
-		if known := resolution.FindVersion(state.Key); known != nil && !known.IsDiscarded { // This member has since read its way past it.
+		// This member has since read its way past a version of its chain. The owner of a link may have answered before reading the
+		// change that discards its version, so a member without a warning asks again. An admin reads such changes before a check.
+		if known := resolution.FindVersion(state.Key); known != nil && (!known.IsDiscarded || !joining.IsCheck() && !g.MayBeStale) {
+			g.IsCheckDue = g.IsCheckDue || known.IsDiscarded
 			j.deleteJoining(conversation, joining)
 			return true
 		}

@@ -28,8 +28,11 @@ func (j *Joins) ApplyLinkStatus(entry *schema.OutboxEntry) {
 	})
 	switch {
 	case index < 0:
-	case !isOpen:
-		j.applyRefusal(conversation, joinings[index], hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE, j.Clock.GetCurrentRound())
+	case !isOpen: // Admins can still accept a request that they have.
+		if entry.IsAttempted() {
+			j.outbox.SendWithdrawals(conversation, joinings[index:index+1])
+		}
+		j.returnRequest(conversation, joinings[index], hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE, j.Clock.GetCurrentRound())
 	default:
 		if !entry.IsAttempted() {
 			j.deleteJoining(conversation, joinings[index])
