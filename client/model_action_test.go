@@ -82,7 +82,7 @@ func (w *modelWorld) recordCall(err error, format string, arguments ...any) bool
 // modelNetworkActions have no actor, and so wake no device.
 var modelNetworkActions = []string{
 	"run", "settle", "settleAll", "skip", "absence", "outage", "toggleLoss", "copyServers", "rollBackServers", "acceptLoss",
-	"loseChunks",
+	"loseChunks", "rollBackBriefly", "abortBriefly",
 }
 
 func (w *modelWorld) applyAction(action modelAction) {
@@ -238,11 +238,16 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "copyServers":
 		w.recordCall(nil, "the servers are copied")
 		w.serverCopyRound = w.round
-	case "rollBackServers":
-		w.recordCall(nil, "the servers return to round %d", w.serverCopyRound)
+	case "rollBackServers", "rollBackBriefly":
+		outage := map[bool]time.Duration{false: time.Minute, true: 4 * time.Second}[action.kind == "rollBackBriefly"]
+		w.recordCall(nil, "the servers return to round %d within %v", w.serverCopyRound, outage)
 		w.rollBackServers(w.serverCopyRound)
 		o.recordRollback(w.serverCopyRound)
-		w.skipTime(time.Minute)
+		w.skipTime(outage)
+	case "abortBriefly":
+		w.recordCall(nil, "no round commits for 2s")
+		w.skipTime(2 * time.Second)
+		w.advanceRounds(1)
 	case "acceptLoss":
 		shardMask := []byte{0x80, 1}[action.parameter%2]
 		w.recordCall(nil, "the shards of mask %d lose the records after round %d", shardMask, w.serverCopyRound)

@@ -156,6 +156,7 @@ func (o *modelOracle) checkModifications() {
 				}
 				o.checkModifiedMessage(viewer, shown)
 				o.checkPostTimer(viewer, shown)
+				o.checkTotalsAgree(viewer, shown)
 			}
 			if unreadCount != conversation.UnreadCount || mentionCount != conversation.UnreadMentionCount {
 				reportModelViolation("wrong_count", "%s has %d unread messages and %d mentions, and counts %d and %d", getModelName(viewer),
@@ -210,6 +211,20 @@ func (o *modelOracle) checkModifiedMessage(viewer *member, shown Message) {
 	}
 	if shown.LacksResponses && findModelConversation(viewer, shown.ConversationID).State == ConversationActive {
 		reportModelViolation("incomplete_total", "%s has read everything, and its total of %s is incomplete", getModelName(viewer), label)
+	}
+}
+
+// checkTotalsAgree requires that the members who have never left or joined count the same votes, whatever the servers have lost.
+func (o *modelOracle) checkTotalsAgree(viewer *member, shown Message) {
+	if shown.Poll == nil || shown.ConversationID != o.groupID || o.hasChanged[viewer] {
+		return
+	}
+	for _, other := range o.network.members {
+		if poll, _ := other.GetMessage(shown.ID); poll.Poll != nil && !o.hasChanged[other] && !o.hasRestored[other] &&
+			!o.hasRestored[viewer] && !slices.Equal(poll.Poll.Options, shown.Poll.Options) {
+			reportModelViolation("split_total", "%s counts %v for %s, and %s counts %v", getModelName(viewer), shown.Poll.Options, shown.Text,
+				getModelName(other), poll.Poll.Options)
+		}
 	}
 }
 

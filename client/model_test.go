@@ -77,6 +77,7 @@ var modelMixes = func() map[string]map[string]int {
 		"groupFloods":          mergeWeights(post, groups, faults, map[string]int{"flood": 10}),
 		"groupRollbacks":       mergeWeights(post, groups, rollbacks),
 		"groupLosses":          mergeWeights(post, groups, losses),
+		"briefLosses":          mergeWeights(send, post, groups, map[string]int{"copyServers": 10, "rollBackBriefly": 12, "abortBriefly": 8}),
 		"commands":             mergeWeights(send, post, groups, commands),
 		"suspensions":          mergeWeights(send, post, faults, contacts, groups, suspensions),
 		"suspendedLosses":      mergeWeights(send, post, restores, rollbacks, suspensions),

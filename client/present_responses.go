@@ -59,11 +59,13 @@ func (p *presenter) listResponses(messageID string) ([]Response, error) {
 	responses := []Response{}
 	var later *schema.Message
 	for _, action := range slices.Backward(p.messages.ListActions(target, update.KindReaction, update.KindVote)) {
-		if action.BuildActionUpdate().IsVoid {
+		if action.BuildActionUpdate().IsVoid && !action.IsRevoked {
 			continue
 		}
-		isReplaced := later != nil && later.Author == action.Author && later.Content.Kind == action.Content.Kind
-		later = action
+		isReplaced := action.IsRevoked || later != nil && later.Author == action.Author && later.Content.Kind == action.Content.Kind
+		if !action.IsRevoked {
+			later = action
+		}
 		shown := p.presentVersion(action, nil)
 		response := Response{
 			ID: shown.ID, Sender: shown.Sender, SenderName: shown.SenderName, Direction: shown.Direction, Time: shown.Time,

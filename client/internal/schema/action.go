@@ -38,7 +38,7 @@ func (m *Message) GetEditID() ID {
 // BuildActionUpdate returns the update of m, an action.
 func (m *Message) BuildActionUpdate() update.Update {
 	u := m.BuildUpdate(actionKinds[m.Content.Kind])
-	u.Target, u.Option, u.IsVoid = m.Target, m.Option, m.State == MessageFailed || m.State == MessageCancelled
+	u.Target, u.Option, u.IsVoid = m.Target, m.Option, m.State == MessageFailed || m.State == MessageCancelled || m.IsRevoked
 	return u
 }
 

@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/component/grouprepair"
+	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/readpolicy"
@@ -26,6 +27,7 @@ type Changes struct {
 	notices       *conversations.Notices
 	authors       *conversations.Authors
 	timeline      *conversations.Timeline
+	messages      *messages.Table
 	requests      *requests.Table
 	verifier      *verifier.Verifier
 	readers       *readers.Table
@@ -70,6 +72,9 @@ func (c *Changes) applyVersion(conversation *schema.Conversation, next *group.Ve
 		c.InsertRosterEvents(conversation, c.authors.DescribeEntry(conversation, next.Author), round, round, previous)
 	}
 	hasAddition := c.ApplyRosterChanges(conversation, previous)
+	if len(next.Change.RemovedMemberKeys) > 0 {
+		c.revokeLateResponses(conversation, next)
+	}
 	c.pins.ResetNewPins(conversation, previous)
 	if hasAddition || isRepeated || isSwitch {
 		c.pins.InvalidateCopies(conversation)
@@ -246,6 +251,9 @@ func (c *Changes) ApplyRosterChanges(conversation *schema.Conversation, previous
 		if !g.HasMember(member.MemberKey) && !slices.Contains(g.Departed, member.MemberKey) {
 			c.authors.UpdateAuthor(conversation, member.MemberKey, func(author *schema.Author) { author.WasRemoved = true })
 		}
+	}
+	if len(removed) > 0 {
+		c.revokeLostResponses(conversation)
 	}
 	return len(added) > 0
 }

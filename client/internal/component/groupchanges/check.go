@@ -85,6 +85,11 @@ func (c *Checks) RecoverGroups(lost schema.RoundRange) {
 		}
 	}
 	c.changes.RecordLoss(lost)
+	for _, conversation := range schema.ScanByID(c.conversations.ByID) {
+		if g := conversation.Group; g != nil && g.State != nil {
+			c.changes.revokeLostResponses(conversation)
+		}
+	}
 }
 
 // RecordInterruptions takes an index of the member's bucket. To a member who was away, rounds that

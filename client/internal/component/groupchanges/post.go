@@ -318,6 +318,9 @@ func (p *Posts) verifyPost(conversation *schema.Conversation, post receivedPost)
 	if message != nil && message.Content.Kind.IsMessage() {
 		message.TimerSeconds = p.findPostTimer(conversation.Group, post)
 	}
+	if message != nil && post.IsResponse {
+		message.IsRevoked = p.changes.isResponseRevoked(conversation, message)
+	}
 	if message != nil && post.payload.IsNameOptional && p.authors.LoadAuthor(conversation.ID, message.Author).Name != "" {
 		message.PairedName = nil
 	}

@@ -246,6 +246,9 @@ func (c *Changes) revertRemoval(conversation *schema.Conversation, resolution *g
 	conversation.State, g.State, g.VersionRound = schema.ConversationActive, forkPoint.State, forkPoint.Round
 	c.notices.RemoveNotice(schema.NoticeRemoved, conversation.ID)
 	c.applySuccessors(conversation, forkPoint, true)
+	for _, lost := range grouphistory.LoadLosses(c.Environment) { // The witnesses of the removal have revoked those responses.
+		c.outbox.RequeueResponses(conversation, lost)
+	}
 	c.RecordResynchronization(conversation, c.Clock.GetCurrentRound())
 	c.announcer.InvalidateAnnouncement(conversation)
 }

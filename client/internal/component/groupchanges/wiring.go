@@ -36,7 +36,7 @@ func (c *Components) Wire(
 		requests: requests, readers: &readers.Table, groupOrder: &readpolicy.GroupOrder, outbox: outbox, announcer: &groupannounce.Announcer,
 		welcomer: &groupannounce.Welcomer, forks: &grouprepair.Forks, retransmitter: &grouprepair.Retransmitter,
 		outcomes: &groupintents.Outcomes, versions: &groupintents.Versions, intents: &groupintents.Intents,
-		verifier: verifier, conversations: &conversations.Table, composer: composer, pins: &groupannounce.Pins,
+		verifier: verifier, conversations: &conversations.Table, composer: composer, pins: &groupannounce.Pins, messages: messages,
 	}
 	c.Checks = Checks{
 		Environment: env, conversations: &conversations.Table, readers: &readers.Table, groupOrder: &readpolicy.GroupOrder, outbox: outbox,
