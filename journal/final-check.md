@@ -446,9 +446,9 @@ The times from send to read measure nothing here. The network was down for much 
 | 1 | An addition overtook a post of several fragments. Its author showed it at the first fragment's round, and its readers at the last one's, up to 58 rows later | Fixed in `ffb74ef7` |
 | 2 | A member whom a welcome resynchronized never read the remaining posts of its previous version. In a simulation, it showed 9 of 120 | Fixed in `a47b933b` |
 | 3 | After 4 further brief losses, a member no longer read the retransmission of a lost change. One who was away stayed on an old version, with no notice | Fixed in `b598175c` |
-| 4 | A removed member's last vote was lost. The 6 members who had read it counted it, and the other 9 counted its previous vote | Open |
+| 4 | A removed member's last vote was lost. The 6 members who had read it counted it, and the other 9 counted its previous vote | [Fixed](bugs/repeated-brief-losses.md#a-former-members-lost-vote) |
 | 5 | A text was stored and read, and its author was suspended before the reply. A restore then lost the round and the suspension, and the text became `failed` | Fixed in `6445e226` |
-| 6 | A restore lost a few seconds that held an upload. The sender uploaded nothing again, because only 30 s without a commit caused that | Fixed in `6445e226`, except for a report's copy |
+| 6 | A restore lost a few seconds that held an upload. The sender uploaded nothing again, because only 30 s without a commit caused that | Fixed in `6445e226`, and for a report's copy later |
 | 7 | Ten restores in 150 s split a group of 6 with one admin. Two members got `group_diverged`, and the other four lack 9 of their `delivered` posts | [Fixed](bugs/repeated-brief-losses.md). A simulation showed three causes |
 
 The guarantees also said that a message has one round and one tag. A post that overlaps an addition has two, by design, and they now say so.

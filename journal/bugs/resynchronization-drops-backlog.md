@@ -17,4 +17,5 @@ The last order occurred only in the simulation. A random search of 500 schedules
 | A text was `failed`, and its recipient showed it | Restored servers reported its lost round as aborted, and the client took that as proof | An abort is proof only if the client has been online since before that round | `TestAbortThatRestoredServersReportDoesNotFailAShownText` |
 | A `delivered` message had no file | Only a gap of over 30 s repeated an upload | After a shorter gap, the sender reads a page of each chunk in idle slots, and repeats the upload if one is absent | `TestUploadThatABriefRestoreErasedIsRepeated` |
 
-Repeating the upload after every gap was rejected: the entry could then tell a file from a cover upload by aborting two rounds. A report's copy is not checked.
+Repeating the upload after every gap was rejected: the entry could then tell a file from a cover upload by aborting two rounds. A report's copy is checked in the same way, under its own seed (`TestReportsCopyIsRepeatedOnlyIfABriefGapErasedIt`).
+Sending it again in place of the next cover upload after every gap was rejected: a member who had uploaded it at once would see `waiting` after an abort, and the exit would see its addresses repeated.

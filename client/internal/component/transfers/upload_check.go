@@ -1,12 +1,14 @@
 package transfers
 
 import (
+	"crypto/sha256"
 	"math"
 	"time"
 
 	"hushmarket.example/hush/client/internal/component/files"
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/protocol/rendition"
 	"hushmarket.example/hush/onion"
 )
 
@@ -16,7 +18,7 @@ import (
 // checkDelay follows an upload's last round. An acknowledged chunk can become visible some rounds after its own.
 const checkDelay = 10 * time.Second
 
-// CheckUploads takes a brief gap. It omits the copies of reports.
+// CheckUploads takes a brief gap.
 func (u *Uploads) CheckUploads(rounds schema.RoundRange) {
 	if u.lastUploadRound == 0 {
 		u.lastUploadRound = 1
@@ -28,10 +30,8 @@ func (u *Uploads) CheckUploads(rounds schema.RoundRange) {
 		return
 	}
 	for _, file := range u.files.ListLostUploads(rounds) {
-		if !file.IsReportCopy {
-			file.Upload.NeedsCheck, file.Upload.CheckedCount = true, 0
-			u.files.SaveFile(file)
-		}
+		file.Upload.NeedsCheck, file.Upload.CheckedCount = true, 0
+		u.files.SaveFile(file)
 	}
 }
 
@@ -83,16 +83,24 @@ func (u *Uploads) startCheck(file *schema.File) *schedule.Task {
 
 // buildChunkRead returns the read of the first unchecked chunk of file.
 func (u *Uploads) buildChunkRead(file *schema.File) (_ onion.Operation, hasChunk bool) {
-	message, chunkIndex := u.messages.FindMessage(file.MessageID), file.Upload.CheckedCount
-	if message == nil {
-		return onion.Operation{}, false
-	}
+	chunkIndex := file.Upload.CheckedCount
 	for index, state := range file.Renditions {
 		if chunkCount := (state.Size + onion.ChunkSize - 1) / onion.ChunkSize; chunkIndex >= chunkCount {
 			chunkIndex -= chunkCount
-		} else if locator, hasLocator := files.FindLocator(message, index); hasLocator {
+		} else if locator, hasLocator := u.findUploadLocator(file, index); hasLocator {
 			return locator.BuildRead(chunkIndex * onion.ChunkBlockCount), true
 		}
 	}
 	return onion.Operation{}, false
+}
+
+// findUploadLocator returns the locator under which this member has uploaded the rendition of file with index.
+func (u *Uploads) findUploadLocator(file *schema.File, index int) (_ rendition.Locator, hasLocator bool) {
+	if file.IsReportCopy { // Its message names the original chunks, and may be deleted.
+		return file.Upload.Seed.DeriveLocator(sha256.Sum256(u.files.LoadRendition(file.ID, index))), true
+	}
+	if message := u.messages.FindMessage(file.MessageID); message != nil {
+		return files.FindLocator(message, index)
+	}
+	return rendition.Locator{}, false
 }
