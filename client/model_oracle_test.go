@@ -98,6 +98,8 @@ type modelOracle struct {
 	runNumbers    map[*member]int
 	writes        []modelWrite
 	modifications modelModifications
+	// unmatchedAcknowledgements holds those since observeMembers whose MessageID no message had.
+	unmatchedAcknowledgements []Attempt
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
 	// hasChanged all who ever had one, and hasEnded all who ever had a removal or a departure.
 	isChanging, hasChanged, hasEnded map[*member]bool
@@ -340,13 +342,21 @@ func (message *modelMessage) clearDeliveries() {
 	}
 }
 
+// A text can be resealed and stored in one round, before the oracle has read the event with its new ID.
 func (o *modelOracle) recordAcknowledgement(stored Attempt) {
-	for _, message := range o.messages {
-		if message.id == stored.MessageID {
-			message.storedRounds = append(message.storedRounds, make([]uint64, stored.FragmentCount-len(message.storedRounds))...)
-			message.storedRounds[stored.FragmentIndex] = stored.Round
-		}
+	if !o.applyAcknowledgement(stored) {
+		o.unmatchedAcknowledgements = append(o.unmatchedAcknowledgements, stored)
 	}
+}
+
+func (o *modelOracle) applyAcknowledgement(stored Attempt) (isMatched bool) {
+	index := slices.IndexFunc(o.messages, func(message *modelMessage) bool { return message.id == stored.MessageID })
+	if index >= 0 {
+		message := o.messages[index]
+		message.storedRounds = append(message.storedRounds, make([]uint64, stored.FragmentCount-len(message.storedRounds))...)
+		message.storedRounds[stored.FragmentIndex] = stored.Round
+	}
+	return index >= 0
 }
 
 // observeMembers reads and dismisses what each client has shown since the previous call.
@@ -366,6 +376,10 @@ func (o *modelOracle) observeMembers() {
 		}
 		o.observeBlocks(m)
 	}
+	for _, stored := range o.unmatchedAcknowledgements {
+		o.applyAcknowledgement(stored)
+	}
+	o.unmatchedAcknowledgements = nil
 }
 
 func (o *modelOracle) observeMessage(m *member, event Event) {
