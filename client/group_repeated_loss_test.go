@@ -155,3 +155,25 @@ func TestRowIsRefusedAfterTheLossOfItsIndexedRound(t *testing.T) {
 	s.runRounds(10)
 	s.expectTexts(bob, id)
 }
+
+// The witness orders the post by its lost round, and the absent member by the round of its copy.
+func TestRetransmittedPostHasOnePosition(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Witness", "Author", "Absent")
+	witness, author, absent := s.members[0], s.members[1], s.members[2]
+	backupRound := s.round
+	author.sendText(id, "lost")
+	s.runOnly(witness, author)
+	s.restoreServers(backupRound)
+	witness.sendText(id, "later")
+	s.runOnly(witness)
+	s.runOnly(s.members...)
+	s.expectTexts(witness, id, "lost", "later")
+	texts := absent.listTexts(id)
+	expectEqual(t, "the absent member's post count", len(texts), 2)
+	var orderErr error
+	if texts[0] != "lost" {
+		orderErr = fmt.Errorf("the absent member has the history %q", texts)
+	}
+	testutil.ExpectFailure(t, "a member who reads only a post's retransmission orders it by that round", orderErr)
+}

@@ -26,3 +26,43 @@ The record of the real run is gone, so it is not known which of the first three 
 **Cost.** A version that was current during an abort keeps two readers for one to two days. That was not measured on a phone.
 
 **A wrong statement.** The manual said that a mailbox stores one copy of a retransmission. A change with its trailer takes two fragments, whose last has a random digest field, so each witness stores its own.
+
+**After the fixes,** 1,350 new schedules passed. So did 299 of 300 with lost replies, kills before an index, background members and accepted losses.
+In the last, an admin answered an early version check before it had read a retransmission, and its next post ended the `group_diverged` notice.
+`TestModel` now has the mix `briefLosses`. It requires that a restore ends every connection: an admin that stayed connected through an outage of under 30 s could write a change whose marker is lost.
+
+## A former member's lost vote
+
+The members who had read a vote before the servers lost it counted it for good. The others never got it, if its author was removed before repeating it.
+
+| Option | Result |
+| --- | --- |
+| A witness relays the vote | Its round is the witness's word, so a removed member and one accomplice could vote after the removal |
+| The total says that it is uncertain | The members who lack the vote would have to say so after every abort that precedes a removal |
+| No response of a lost round counts until it is repeated | An accepted loss of one shard covers 30 days of all shards, so every total would be empty until each author had been online |
+| **A response of a lost round counts until its author's membership ends** | Chosen. It depends only on the signed losses and the chain, which all members share. A repetition is another update, of a later round |
+
+The cost is that an accepted loss also takes the votes of former members whose mailboxes survived. Totals still differ while the author is a member and has not been online.
+The test found a second cause: a member counted a vote that followed a lost removal, if it read the vote first. That vote is now revoked too.
+
+The tests are in `client/response_loss_test.go`, and the model requires equal totals.
+
+## A retransmitted post's position
+
+This is open: `TestRetransmittedPostHasOnePosition` is an expected failure. A retransmission has its original's bytes, so a member who reads only that cannot know the lost round.
+
+| Option | Why it was not built |
+| --- | --- |
+| Witnesses move the post to its copy's round | Everyone would agree on a wrong order, with answers before their questions. The loss of a shard repeats 30 days, newest first, and would reverse every history |
+| Order by the date in the sequence number, if a loss follows it | An abort looks like a loss, so a post that was written offline would move up to an earlier abort |
+| Wrap each copy with its original round | It could no longer be the same envelope on its version's channel, which a since removed member's entitlement and the duplicate check rely on |
+| A further post lists the lost rounds of its author's copies, and readers take the least | This would work, and gives an author no more than a low sequence number does. It needs a new payload, stored claims for unread posts, and a lower bound for a write whose reply never came |
+
+## Finds of new model seeds
+
+| Seed | Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| `groupRollbacks/9100085` | Two admins were on different keys, without a notice | One answered a link with its own change, and then read the retransmission that discards it. The other adopted that snapshot, which it knew to be discarded, and its next change dropped the answer to its check | A member without a warning ignores such a snapshot, and checks. For a day after an adoption, each change repeats the check | `TestWelcomeToADiscardedVersionDoesNotForkTheGroup` |
+| `groupToolsRestores/9100039` | The roster listed a member whose state was `returned` | Its second request found the shared link closed, which also ended the first. Admins had that one, and accepted it | A closed link ends only the unsent request, and withdraws one that may be stored | `TestClosedLinkReturnsNoRequestThatWasWritten` |
+| `clocks/9100149` | `missed_deadline` | The oracle's. A post was resealed and stored in one round, before the oracle knew its new ID | The oracle matches that acknowledgement after the round's events | The seed |
+| `fileLosses/9100015` | A file was shown twice | Profile files were copied during an upload, and put back over a day later. They sealed the message again for new chunks, and nothing shows them that the lost profile had sent it | Open | `TestRestoredFilesDoNotRepeatAFileWhoseUploadTheyHold` |
