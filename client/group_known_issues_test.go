@@ -122,19 +122,3 @@ func TestLostWelcomeOfAnEarlierReleaseIsWrittenAgain(t *testing.T) {
 	expectEqual(t, "state after another request", requester.findConversation(id).State, ConversationActive)
 	expectGroupIssue(t, "a lost welcome from before the admin's upgrade is not written again", state, ConversationActive)
 }
-
-func TestLostVoteOfARemovedMemberCountsForAllOrForNone(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Voter", "Absent")
-	admin, voter, absent := s.members[0], s.members[1], s.members[2]
-	poll := admin.createPoll(id)
-	s.runUntilIdle()
-	backupRound := s.round
-	voter.castVote(poll, 1)
-	s.runOnly(admin, voter)
-	s.restoreServers(backupRound)
-	testutil.PanicOnError(admin.RemoveGroupMember(id, voter.GetProfile().Member))
-	s.runOnly(admin)
-	s.runOnly(admin, voter, absent)
-	expectGroupIssue(t, "a removed member's lost vote counts only for those who had read it",
-		absent.getMessage(poll).Poll.Options[0].VoteCount, admin.getMessage(poll).Poll.Options[0].VoteCount)
-}

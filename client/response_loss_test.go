@@ -86,3 +86,19 @@ func TestResponseAfterALostRemovalCountsForNobody(t *testing.T) {
 	s.runOnly(s.members...)
 	s.expectTotals(poll, "Yes=0 No=0", alice, carol, dan)
 }
+
+func TestLostVoteOfARemovedMemberCountsForAllOrForNone(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Voter", "Absent")
+	admin, voter, absent := s.members[0], s.members[1], s.members[2]
+	poll := admin.createPoll(id)
+	s.runUntilIdle()
+	backupRound := s.round
+	voter.castVote(poll, 1)
+	s.runOnly(admin, voter)
+	s.restoreServers(backupRound)
+	testutil.PanicOnError(admin.RemoveGroupMember(id, voter.GetProfile().Member))
+	s.runOnly(admin)
+	s.runOnly(admin, voter, absent)
+	expectEqual(t, "the absent member's total", absent.getMessage(poll).Poll.Options[0].VoteCount,
+		admin.getMessage(poll).Poll.Options[0].VoteCount)
+}
