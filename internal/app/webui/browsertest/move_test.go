@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -26,10 +28,9 @@ func TestMoveKeepsDraftsAndEndsWithOneConfirmation(t *testing.T) {
 	}
 	destination.checkScreen("move-finished")
 	destination.clickControls("Resume my links")
-	destination.waitUntil("!document.querySelector('.banners .banner')")
-	if !evaluateScript[bool](destination, "import('/member/state.js').then(({ state }) => !state.overview.links.at(-1).is_paused)") {
-		t.Error("the link is paused after the confirmation")
-	}
+	// The profile and the links can arrive in separate loads.
+	evaluateScript[chromedp.Void](destination, "import('/member/state.js').then(({ state }) => { window.state = state; })")
+	destination.waitUntil("!document.querySelector('.banners .banner') && !state.overview.links.at(-1).is_paused")
 }
 
 func TestMoveDoesNotHideAnUnconfirmedRestore(t *testing.T) {

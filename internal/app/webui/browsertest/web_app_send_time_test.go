@@ -27,6 +27,9 @@ type timingRelay struct {
 	heldFrames []byte
 }
 
+// handshakeWriteCount covers the two flights of TLS and the Hello, which the relay neither times nor delays.
+const handshakeWriteCount = 3
+
 type writerFunc func(data []byte) (int, error)
 
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
@@ -41,13 +44,14 @@ func (r *timingRelay) forwardConnection(raw net.Conn, node *hushpb.Node) {
 		return
 	}
 	defer entry.Close()
+	writeCount := 0 // r.mutex guards it.
 	go func() {
 		defer browser.Close()
 		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			if isLive && r.heldFrames != nil {
-				r.front, r.heldFrames = browser, append(r.heldFrames, data...)
+			if r.front == browser && r.heldFrames != nil {
+				r.heldFrames = append(r.heldFrames, data...)
 				return len(data), nil
 			}
 			return browser.Write(data)
@@ -57,7 +61,11 @@ func (r *timingRelay) forwardConnection(raw net.Conn, node *hushpb.Node) {
 	_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
 		now := time.Now()
 		r.mutex.Lock()
-		*times = append(*times, now)
+		if writeCount++; writeCount > handshakeWriteCount+1 {
+			*times = append(*times, now)
+		} else if isLive && writeCount > handshakeWriteCount {
+			r.front, r.heldFrames = browser, r.heldFrames[:0] // Those of an earlier connection would corrupt this one.
+		}
 		r.mutex.Unlock()
 		return entry.Write(data)
 	}), io.MultiReader(bytes.NewReader(hello[:size]), browser))
@@ -95,6 +103,26 @@ func measureDelay(times []time.Time, start time.Time, limit time.Duration) time.
 	return limit
 }
 
+// measureQueryDelay releases the held frames, and returns the time until the next query. It returns only after a
+// whole interval without a query, so that no late one counts for the next release.
+func (r *timingRelay) measureQueryDelay(interval time.Duration) (delay time.Duration, hasQuery bool) {
+	releaseAt := time.Now()
+	r.releaseFrames()
+	for isQuiet := false; !isQuiet && time.Since(releaseAt) < stepTimeout; {
+		time.Sleep(interval / 8)
+		r.mutex.Lock()
+		elapsed := time.Since(releaseAt)
+		delay = measureDelay(r.queryTimes, releaseAt, elapsed)
+		if hasQuery = delay < elapsed; hasQuery {
+			isQuiet = time.Since(r.queryTimes[len(r.queryTimes)-1]) > interval
+		} else {
+			isQuiet = elapsed > 2*interval
+		}
+		r.mutex.Unlock()
+	}
+	return delay, hasQuery
+}
+
 // A busy machine only lengthens the delays, so the lower bound does not depend on its speed.
 func TestWebAppHoldsEachQueryForTheReleaseDelay(t *testing.T) {
 	const releaseDelay, sampleCount = 100 * time.Millisecond, 9
@@ -107,17 +135,12 @@ func TestWebAppHoldsEachQueryForTheReleaseDelay(t *testing.T) {
 	runCall[any](p.tab, "call('setDataUsage', {data_usage: 'normal'})")
 	var delays []time.Duration
 	isComplete := testutil.PollUntil(stepTimeout, 0, func() bool {
-		releaseAt, interval := time.Now(), cluster.Network.RoundInterval
-		relay.releaseFrames()
-		time.Sleep(interval)
-		relay.mutex.Lock()
-		defer relay.mutex.Unlock()
-		if delay := measureDelay(relay.queryTimes, releaseAt, interval); delay < interval {
+		if delay, hasQuery := relay.measureQueryDelay(cluster.Network.RoundInterval); hasQuery {
 			delays = append(delays, delay)
 		}
 		return len(delays) == sampleCount
 	})
-	// The median ignores the handshake's writes.
+	// The median ignores a new connection's first queries, whose offers were not held.
 	if slices.Sort(delays); !isComplete || delays[sampleCount/2] < releaseDelay {
 		t.Errorf("the queries follow their offers by %v, expected %d with a median of at least %v", delays, sampleCount, releaseDelay)
 	}
