@@ -177,3 +177,25 @@ func TestRetransmittedPostHasOnePosition(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "a member who reads only a post's retransmission orders it by that round", orderErr)
 }
+
+// The witness has queued its check when the second restore erases the retransmission that had to precede that.
+func TestCheckFromBeforeALossCausesNoDivergedNotice(t *testing.T) {
+	t.Parallel()
+	for roundCount := 1; roundCount < 7; roundCount++ {
+		s, id := newGroupWithAdmins(t, 2, "Author", "Admin", "Witness")
+		author, admin, witness := s.members[0], s.members[1], s.members[2]
+		s.loseChangeBeforeItsAuthorReadsIt(id, author, witness)
+		witness.isOffline, witness.slotCount = false, 1
+		s.runRound()
+		backupRound := s.round
+		s.runRounds(roundCount)
+		s.restoreServersBriefly(backupRound)
+		admin.isOffline, author.isOffline = false, false
+		s.runRound()
+		witness.isOffline = true
+		s.runOnly(admin, author)
+		s.runOnly(witness)
+		expectEqual(t, fmt.Sprint("the notice after ", roundCount, " rounds"), witness.hasNoticeKind(NoticeGroupDiverged), false)
+		s.expectOneVersion(id)
+	}
+}

@@ -44,3 +44,39 @@ func TestRestoredFilesDoNotRepeatAFileWhoseUploadTheyHold(t *testing.T) {
 		{"restoreFiles", b, c, 0},
 	}, false))
 }
+
+// A's statement that it has left is on the fork channel of its first version, and follows the change that forbids C's post.
+func TestRestoredProfileReadsTheChangesBeforeItsOwnDeparture(t *testing.T) {
+	t.Parallel()
+	const a, b, c, d = 0, 1, 2, 3
+	testutil.RequireNoError(t, checkModelSchedule([]modelAction{
+		{"toggleAdmin", b, d, 0}, {kind: "skip", parameter: 2}, {kind: "settle"}, {"restoreBackup", c, d, 0}, {"toggleAnnouncement", b, d, 0},
+		{"post", a, b, 4}, {"leave", a, c, 0}, {"post", c, a, 0}, {kind: "settleAll"}, {"restoreBackup", a, b, 0},
+	}, false))
+}
+
+func TestHeldPostThatAnotherCopySentGetsItsTimer(t *testing.T) {
+	t.Parallel()
+	const a, b = 0, 1
+	testutil.RequireNoError(t, checkModelSchedule([]modelAction{
+		{"setGroupTimer", b, a, 2}, {"post", b, a, 4}, {"copyProfile", b, a, 0}, {kind: "settleAll"}, {"restoreBackup", b, a, 0},
+	}, false))
+}
+
+// The author has read its second removal, which follows its post. The witness then retransmits the first, which precedes it.
+func TestRemovedMemberHoldsAPostThatAnEarlierLostRemovalForbids(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Author")
+	first, second, author := s.members[0], s.members[1], s.members[2]
+	backupRound := s.round
+	testutil.PanicOnError(first.RemoveGroupMember(id, author.GetProfile().Member))
+	s.runOnly(first)
+	s.restoreServers(backupRound)
+	sent := author.sendText(id, "after the first removal")
+	s.runOnly(author)
+	testutil.PanicOnError(second.RemoveGroupMember(id, author.GetProfile().Member))
+	s.runOnly(second, author)
+	s.runOnly(s.members...)
+	s.expectTexts(first, id)
+	expectEqual(t, "the post's state", author.getState(sent), MessageHeld)
+}

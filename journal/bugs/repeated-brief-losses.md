@@ -27,8 +27,8 @@ The record of the real run is gone, so it is not known which of the first three 
 
 **A wrong statement.** The manual said that a mailbox stores one copy of a retransmission. A change with its trailer takes two fragments, whose last has a random digest field, so each witness stores its own.
 
-**After the fixes,** 1,350 new schedules passed. So did 299 of 300 with lost replies, kills before an index, background members and accepted losses.
-In the last, an admin answered an early version check before it had read a retransmission, and its next post ended the `group_diverged` notice.
+**After the fixes,** 1,350 new schedules passed. Another 690 added lost replies, kills before an index, background members, accepted losses and a second admin. In 7 of those, a member had a false `group_diverged` notice until its admin's next post.
+It had queued a version check behind its retransmission, and the next restore erased only that. A loss now ends a member's checks, and the next has another answer channel (`TestCheckFromBeforeALossCausesNoDivergedNotice`).
 `TestModel` now has the mix `briefLosses`. It requires that a restore ends every connection: an admin that stayed connected through an outage of under 30 s could write a change whose marker is lost.
 
 ## A former member's lost vote
@@ -66,3 +66,7 @@ This is open: `TestRetransmittedPostHasOnePosition` is an expected failure. A re
 | `groupToolsRestores/9100039` | The roster listed a member whose state was `returned` | Its second request found the shared link closed, which also ended the first. Admins had that one, and accepted it | A closed link ends only the unsent request, and withdraws one that may be stored | `TestClosedLinkReturnsNoRequestThatWasWritten` |
 | `clocks/9100149` | `missed_deadline` | The oracle's. A post was resealed and stored in one round, before the oracle knew its new ID | The oracle matches that acknowledgement after the round's events | The seed |
 | `fileLosses/9100015` | A file was shown twice | Profile files were copied during an upload, and put back over a day later. They sealed the message again for new chunks, and nothing shows them that the lost profile had sent it | Open | `TestRestoredFilesDoNotRepeatAFileWhoseUploadTheyHold` |
+| `groupRestores/9100169` | A former member showed a post that had failed | Its restored profile found its own departure on an earlier version's fork channel, and then read no further change | During a replay, every fork channel waits for the earlier changes. Doing that always would let the admin of a discarded branch delay its end by a flood | `TestRestoredProfileReadsTheChangesBeforeItsOwnDeparture` |
+| `allFeatures/9100196` | A post disappeared for everyone but its author | A backup had it unsent, from before the group's timer. Reading the lost profile's copy made it `delivered`, and kept its timer | It takes the timer that readers compute | `TestHeldPostThatAnotherCopySentGetsItsTimer` |
+| `briefLosses/9300205` | A post stayed `delivered`, and a witness refused it | Its author had read a later removal before the retransmission of the lost one. Only a member who had left checked its posts again | A removed member does too | `TestRemovedMemberHoldsAPostThatAnEarlierLostRemovalForbids` |
+| `clockRestores/9100152` | A blocked member's post of the first round was shown | The block was made offline under a clock that was then corrected, before a restore. That is the schedule of a listed issue, and was not traced further | Open | |

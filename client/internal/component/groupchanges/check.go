@@ -1,6 +1,7 @@
 package groupchanges
 
 import (
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/component/composer"
@@ -75,6 +76,7 @@ func (c *Checks) RecoverGroups(lost schema.RoundRange) {
 	for _, conversation := range schema.ScanByID(c.conversations.ByID) {
 		if g := conversation.Group; g != nil && g.State != nil {
 			g.GapRound, g.IsCheckDue, g.LostRounds = max(g.GapRound, lost.LastRound), true, lost
+			c.abandonChecks(conversation)
 			c.changes.retransmitter.InvalidateRenewals(conversation, max(lost.FirstRound, 1)-1)
 			c.announcer.InvalidateAnnouncement(conversation)
 			c.changes.pins.InvalidateCopies(conversation)
@@ -90,6 +92,16 @@ func (c *Checks) RecoverGroups(lost schema.RoundRange) {
 			c.changes.revokeLostResponses(conversation)
 		}
 	}
+}
+
+// abandonChecks follows a loss. An admin may answer an earlier check without the retransmissions that preceded it.
+func (c *Checks) abandonChecks(conversation *schema.Conversation) {
+	g := conversation.Group
+	g.SetJoinings(slices.DeleteFunc(g.ListJoinings(), func(joining *schema.Joining) bool {
+		return joining.IsCheck() && !joining.HasWelcome()
+	}))
+	c.outbox.RemoveEntries(c.outbox.ListEntries(conversation, schema.RouteCheck)...)
+	c.readers.UpdateReaders(conversation)
 }
 
 // RecordInterruptions takes an index of the member's bucket. To a member who was away, rounds that

@@ -263,7 +263,7 @@ func (p *Posts) applyText(conversation *schema.Conversation, message *schema.Mes
 		p.messages.MergeText(conversation, message)
 		p.reports.RepeatExpiredReport(stored.ID)
 	default:
-		stored.CompletionRound = message.CompletionRound
+		stored.CompletionRound, stored.TimerSeconds = message.CompletionRound, message.TimerSeconds
 		p.messages.SettleHeldMessage(stored, message.Round)
 	}
 }

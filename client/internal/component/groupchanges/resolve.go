@@ -133,9 +133,8 @@ func (c *Changes) followResolution(conversation *schema.Conversation) {
 	}
 	readers, previous := c.forks.MapReaders(conversation), g.Reproposal
 	g.Reproposal = group.Reproposal{} // It is for the tip only.
-	if g.State == nil && conversation.State == schema.ConversationLeft {
+	if g.State == nil {
 		c.retransmitter.HoldRefusedPosts(conversation, resolution)
-	} else if g.State == nil {
 		c.revertRemoval(conversation, resolution)
 	} else if current := resolution.FindVersion(g.State.Key); current.IsDiscarded {
 		c.switchBranch(conversation, resolution, current)

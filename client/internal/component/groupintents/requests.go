@@ -75,6 +75,9 @@ func (gi *Intents) SendGroupRequest(
 		}
 		// An answer holds only for the version that its request names.
 		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], keyID[:])
+		if lostRound := g.LostRounds.LastRound; lostRound != 0 { // And only until the next loss.
+			joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], schema.EncodeUint64(lostRound))
+		}
 		request.WelcomeKey = joining.WelcomeKey[:]
 	}
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}

@@ -204,7 +204,7 @@ func (re *Retransmitter) FinishSnapshotRetransmission(conversation *schema.Conve
 	}
 }
 
-// HoldRefusedPosts takes the versions of a member who has left. A change that it has read only since may forbid its last posts.
+// HoldRefusedPosts takes the versions of a former member. A change that it has read only since may forbid its last posts.
 func (re *Retransmitter) HoldRefusedPosts(conversation *schema.Conversation, resolution *group.Resolution) {
 	self := group.Member{MemberKey: re.Profile.MemberKey, AuthorKey: conversation.Group.GetAuthorKeyPair().Public}
 	for _, sent := range re.ListPostsAfter(conversation, resolution.Chain[0].Round) {

@@ -189,8 +189,10 @@ func (o *GroupOrder) AwaitsGroupChannel(r *readers.Reader, round uint64) bool {
 		return !o.HasReadChanges(conversation, round-1) ||
 			o.AwaitsRetransmission(conversation, max(round-1, o.Profile.RestoredRound), MaxCatchUpBacklogCount)
 	case schema.ChannelFork: // The order changes no result, but a rival would be applied and then discarded.
+		// A restored profile may also find its own departure on any fork channel, after which it reads no change.
 		conversation := o.conversations.ByID[r.OwnerID]
-		return conversation.Group.IsCurrentFork(r.Key) && !o.HasReadChanges(conversation, round-1)
+		mayHaveOwnDeparture := conversation.Group.State != nil && round <= o.Profile.RestoredRound
+		return (conversation.Group.IsCurrentFork(r.Key) || mayHaveOwnDeparture) && !o.HasReadChanges(conversation, round-1)
 	case schema.ChannelGroup:
 		return o.awaitsChanges(r, round) || o.awaitsAuthorProofs(r, round) ||
 			o.mayFollowRetransmittedChange(o.conversations.ByID[r.OwnerID], round)
