@@ -80,3 +80,23 @@ func TestRemovedMemberHoldsAPostThatAnEarlierLostRemovalForbids(t *testing.T) {
 	s.expectTexts(first, id)
 	expectEqual(t, "the post's state", author.getState(sent), MessageHeld)
 }
+
+func TestRestoredFilesThatDeleteAnUnsentRequestReadTheAnswerToTheLostOne(t *testing.T) {
+	t.Parallel()
+	const a, b = 0, 1
+	run := modelAction{kind: "run"}
+	testutil.ExpectFailure(t, "copied files that delete a chat before reading their log erase the lost profile's request",
+		checkModelWorld(newModelWorld(false), []modelAction{
+			{"addContact", a, b, 5}, {kind: "run", parameter: 3}, {"restoreFiles", a, b, 0}, run, {"addContact", a, b, 2}, run,
+			{"deleteChat", a, b, 0},
+		}))
+}
+
+func TestLostTextBeforeADeclinedRequestIsNotBothFailedAndShown(t *testing.T) {
+	t.Parallel()
+	const b, d = 1, 3
+	testutil.RequireNoError(t, checkModelWorld(newModelWorld(false), []modelAction{
+		{"addContact", b, d, 5}, {"send", b, d, 4}, {kind: "settleAll"}, {kind: "rollBackServers"}, {"answerRequests", d, b, 0},
+		{"addContact", b, d, 3}, {kind: "skip", parameter: 2},
+	}))
+}

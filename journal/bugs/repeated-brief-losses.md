@@ -29,6 +29,7 @@ The record of the real run is gone, so it is not known which of the first three 
 
 **After the fixes,** 1,350 new schedules passed. Another 690 added lost replies, kills before an index, background members, accepted losses and a second admin. In 7 of those, a member had a false `group_diverged` notice until its admin's next post.
 It had queued a version check behind its retransmission, and the next restore erased only that. A loss now ends a member's checks, and the next has another answer channel (`TestCheckFromBeforeALossCausesNoDivergedNotice`).
+Of the next 600, one never ended: a cursor's search had started beyond an index gap, another loss erased that gap, and the search then descended by one index for each read. The record count now bounds it (`channel.TestSkipSearchEndsAfterItsMailboxHasShrunk`).
 `TestModel` now has the mix `briefLosses`. It requires that a restore ends every connection: an admin that stayed connected through an outage of under 30 s could write a change whose marker is lost.
 
 ## A former member's lost vote
@@ -70,3 +71,5 @@ This is open: `TestRetransmittedPostHasOnePosition` is an expected failure. A re
 | `allFeatures/9100196` | A post disappeared for everyone but its author | A backup had it unsent, from before the group's timer. Reading the lost profile's copy made it `delivered`, and kept its timer | It takes the timer that readers compute | `TestHeldPostThatAnotherCopySentGetsItsTimer` |
 | `briefLosses/9300205` | A post stayed `delivered`, and a witness refused it | Its author had read a later removal before the retransmission of the lost one. Only a member who had left checked its posts again | A removed member does too | `TestRemovedMemberHoldsAPostThatAnEarlierLostRemovalForbids` |
 | `clockRestores/9100152` | A blocked member's post of the first round was shown | The block was made offline under a clock that was then corrected, before a restore. That is the schedule of a listed issue, and was not traced further | Open | |
+| `contactRollbacks/9100255` | A text was `failed`, and shown | A late acceptance failed it by its lost round, and its retransmission was recent enough to be shown | The retransmission counts | `TestLostTextBeforeADeclinedRequestIsNotBothFailedAndShown` |
+| `contactRestores/9100246` | A contact's `delivered` text was never read | Copied files added the contact again, and deleted that unsent request before they had read their log. That erased the chat which the lost profile had requested | Open. Keeping every chat that is deleted before the log is read would keep the key of someone who was never contacted | `TestRestoredFilesThatDeleteAnUnsentRequestReadTheAnswerToTheLostOne` |

@@ -104,6 +104,7 @@ func (c *Cursor) setRecordCount(recordCount, round uint64) {
 	}
 	c.dropRecords(c.searchBuffer(recordCount), len(c.buffered))
 	c.locatePages(recordCount)
+	c.skip.upperIndex = min(c.skip.upperIndex, recordCount) // The search would pass each index of a lost gap with one read.
 	c.RecordCount, c.CountRound = recordCount, round
 	c.HintRounds = slices.DeleteFunc(c.HintRounds, func(hintRound uint64) bool { return hintRound <= round })
 }

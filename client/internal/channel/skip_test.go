@@ -74,3 +74,23 @@ func TestUnconsumedCursorStopsReadingAtAnIndexGap(t *testing.T) {
 		cursor.ConsumeRecord()
 	}
 }
+
+// The search has started at the end of a mailbox with an index gap, and another loss erases the records after that gap.
+func TestSkipSearchEndsAfterItsMailboxHasShrunk(t *testing.T) {
+	var records []onion.Record
+	for index := range uint64(10) {
+		records = append(records, onion.Record{Index: index, Round: index + 1})
+	}
+	var cursor Cursor
+	cursor.AddHint(20)
+	cursor.FinishRead(Read{}, 20, answerRead(append(records, onion.Record{Index: 1 << 30, Round: 20}), 0))
+	cursor.SkipRecords(15)
+	for round := uint64(30); round < 60; round++ {
+		if read, ok := cursor.StartRead(1, nil); ok {
+			cursor.FinishRead(read, round, answerRead(records, read.StartIndex))
+		}
+	}
+	if cursor.CountPending() > 0 {
+		t.Fatalf("the cursor %+v has pending records after 30 reads", cursor)
+	}
+}

@@ -125,7 +125,7 @@ func (s *Sync) failUnshownTexts(conversation *schema.Conversation, firstRound, f
 	}
 	for _, message := range slices.Collect(s.messages.ScanTexts(conversation)) {
 		if message.Author == s.Profile.MemberKey && message.State == schema.MessageDelivered && firstRound <= message.Round &&
-			message.Round < firstShownRound {
+			message.Round < firstShownRound && !s.outbox.IsRetransmittedSince(conversation, message.ID, firstShownRound) {
 			message.State = schema.MessageFailed
 			s.messages.PutMessage(message)
 			s.messages.AddFailure(message)

@@ -19,6 +19,13 @@ func (o *Outbox) FindSentEnvelope(entry *schema.OutboxEntry) *schema.SentEnvelop
 	return database.FindTransient[schema.SentEnvelope](&o.DB, schema.BuildSentEnvelopeKey(entry.ConversationID, entry.DeriveEnvelopeID()))
 }
 
+// IsRetransmittedSince reports whether the envelope with id has a queued retransmission, or one that was stored in round or later.
+func (o *Outbox) IsRetransmittedSince(conversation *schema.Conversation, id schema.ID, round uint64) bool {
+	sent := database.FindTransient[schema.SentEnvelope](&o.DB, schema.BuildSentEnvelopeKey(conversation.ID, id))
+	return sent != nil && sent.FirstRound >= round && sent.FirstRound > sent.GetOriginalRound() ||
+		slices.ContainsFunc(o.ListEntries(conversation), func(entry *schema.OutboxEntry) bool { return entry.OriginalID == id })
+}
+
 // retainEnvelope keeps no envelope whose route holds a group's key. See grouprepair/change.go for changes and departures.
 // The copy of a pin is composed again from its current text.
 func (o *Outbox) retainEnvelope(entry *schema.OutboxEntry) {
