@@ -97,3 +97,4 @@ Reading the code again found a download that waited for a result which had been 
 
 The metadata library, also in its version 1.2.1, rejects a WebP's Exif chunk that starts with JPEG's header, as libvips writes it. `Prepare` now extracts that chunk with `x/image/riff`, and the library reads it as a TIFF.
 A screenshot of 540 by 7,000 pixels became 158 wide, because a side is limited to 2,048. `Prepare` now returns parts, by the page's rule. A separate function for that would have left the obvious call illegible.
+`hush send` first handled each part as a command of its own. It printed several JSON values, and without a connection it waited 10 s for each part: 106 s for 10. It now waits once, and prints one object, whose shape does not depend on the image.

@@ -14,4 +14,6 @@
 **Fix.** An edit whose text differs from the version that was read sets `HasUnreadEdit`. It is never an unread mention, because a mention passes a mute.
 The page marks everything above the screen as read, which would have cleared the edit unseen. `MarkVisibleRead` now skips it, as it does a late disappearing text.
 
+`hush read --last` marks nothing while it omits an unread message. So at first one edit of an old post kept every later post unread for a program that polls, and started no timer. It now uses `MarkVisibleRead` if it omits only edits.
+
 **Tests.** `TestEditsMakeAReadTextUnreadOnce`, `TestEditOfAReadPostIsNoUnreadMention`, `TestUnreadEditKeepsTheTimerAndItsReadingRestartsIt`, `TestScripts/actions` and `TestOrganizerTools`.

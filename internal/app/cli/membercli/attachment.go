@@ -100,27 +100,23 @@ func (i *invocation) sendInput(conversation client.Conversation) error {
 			return err
 		}
 	}
-	var messages []client.Message
+	var messageIDs []string
+	var kind client.AttachmentKind
 	for _, file := range files {
 		message, err := i.SendFile(conversation.ID, file, text, replyToID)
-		if err != nil && len(messages) > 0 {
-			return fmt.Errorf("%w\nonly the first %d of the image's %d parts are queued; 'hush run' sends them", err, len(messages), len(files))
+		if err != nil && len(messageIDs) > 0 {
+			return fmt.Errorf("%w\nonly the first %d of the image's %d parts are queued; 'hush run' sends them", err, len(messageIDs), len(files))
 		} else if err != nil {
 			return err
 		}
-		messages, text, replyToID = append(messages, message), "", ""
+		messageIDs, kind, text, replyToID = append(messageIDs, message.ID), message.Attachment.Kind, "", ""
 	}
-	if messages[0].Attachment.Kind == client.AttachmentFile {
+	if kind == client.AttachmentFile {
 		i.command.PrintErrln("The file is sent unchanged. Its name and its metadata may show who made it, and where.")
-	} else if len(messages) > 1 {
-		i.command.PrintErrf("The image is tall, and is queued as %d photos, so that it stays legible.\n", len(messages))
+	} else if len(messageIDs) > 1 {
+		i.command.PrintErrf("The image is tall, and is queued as %d photos, so that it stays legible.\n", len(messageIDs))
 	}
-	for _, message := range messages {
-		if err := i.deliverMessage(message, nil); err != nil {
-			return err
-		}
-	}
-	return nil
+	return i.deliverParts(messageIDs)
 }
 
 // explainProblem returns "" unless the transfer of attachment, which may be nil, waits.

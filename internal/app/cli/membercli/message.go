@@ -116,23 +116,56 @@ func (i *invocation) deliverMessage(message client.Message, err error) error {
 	if err != nil {
 		return err
 	}
-	if err := i.sendQueued(func(ctx context.Context) error { return i.waitForMessage(ctx, message.ID) }); err != nil {
-		return explainQueued(err, message.ID)
+	return i.deliverParts([]string{message.ID})
+}
+
+// sentView is one JSON object for any number of parts.
+type sentView struct {
+	client.Message
+	FurtherParts []client.Message `json:"further_parts,omitempty"`
+}
+
+// deliverParts waits once for all messageIDs, which are queued, and then prints the state of each.
+func (i *invocation) deliverParts(messageIDs []string) error {
+	err := i.sendQueued(func(ctx context.Context) error {
+		for _, messageID := range messageIDs {
+			if err := i.waitForMessage(ctx, messageID); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	messages := make([]client.Message, len(messageIDs))
+	for index := 0; index < len(messages) && err == nil; index++ {
+		messages[index], err = i.GetMessage(messageIDs[index])
 	}
-	messageID := message.ID
-	if message, err = i.GetMessage(messageID); err != nil {
-		return explainQueued(err, messageID)
+	if err != nil {
+		return explainQueued(err, strings.Join(messageIDs, ", "))
 	}
-	if !message.ExpiresAt.IsZero() { // The contact may have withdrawn from the timer, in a record that is still unread.
+	// The contact may have withdrawn from the timer, in a record that is still unread.
+	if slices.ContainsFunc(messages, func(message client.Message) bool { return !message.ExpiresAt.IsZero() }) {
 		i.waitIfOneShot(i.Sync)
 	}
-	if err := i.printLine(message, "%s %s", message.State, message.ID); err != nil || !message.State.IsFinal() || message.State == client.MessageDelivered {
+	var lines []string
+	var failures []error
+	for _, message := range messages {
+		lines, failures = append(lines, fmt.Sprintf("%s %s", message.State, message.ID)), append(failures, explainFailure(message))
+	}
+	if err := i.printLine(sentView{messages[0], messages[1:]}, "%s", strings.Join(lines, "\n")); err != nil {
 		return err
 	}
-	if i.GetStatus().IsSuspended {
+	if err = errors.Join(failures...); err != nil && i.GetStatus().IsSuspended {
 		return client.ErrSuspended
 	}
-	if message.State == client.MessageHeld {
+	return err
+}
+
+// explainFailure returns nil if message is delivered, or is still being sent.
+func explainFailure(message client.Message) error {
+	switch {
+	case !message.State.IsFinal() || message.State == client.MessageDelivered:
+		return nil
+	case message.State == client.MessageHeld:
 		return explainHeld(message)
 	}
 	return fmt.Errorf("the message's state is %s, and the recipient will not see it: run 'hush message retry %s'", message.State, message.ID)
@@ -192,20 +225,45 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 		eventPage.AfterID = messages[0].ID
 	}
 	events, err := i.ListHistoryEvents(conversation.ID, eventPage)
-	// Marking starts disappearing-message timers, so it must not cover a message that was not printed.
-	if err := i.printMessages(messages, err, events...); err != nil || len(messages) == 0 || countUnread(messages) < conversation.UnreadCount {
+	if err := i.printMessages(messages, err, events...); err != nil || len(messages) == 0 {
 		return err
+	}
+	// Marking starts disappearing-message timers, so it must not cover a message that was not printed. MarkVisibleRead skips an edit.
+	var firstID string
+	if omittedCount := conversation.UnreadCount - countUnread(messages); omittedCount > 0 {
+		if !i.startsWithUnreadEdits(conversation.ID, omittedCount) {
+			return nil
+		}
+		firstID = messages[0].ID
 	}
 	if err := flushOutput(i.command.Context()); err != nil {
 		return err
 	}
-	if err := i.MarkRead(conversation.ID, messages[len(messages)-1].ID); err != nil {
+	if err := i.MarkVisibleRead(conversation.ID, firstID, messages[len(messages)-1].ID); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(messages, func(message client.Message) bool { return message.IsUnread && message.TimerSeconds != 0 }) {
 		i.flushReadMark()
 	}
 	return nil
+}
+
+// startsWithUnreadEdits reports whether the first editCount unread messages of a conversation are all unread only by an edit.
+func (i *invocation) startsWithUnreadEdits(conversationID string, editCount int) bool {
+	const pageSize = 500
+	first, err := i.FindFirstUnread(conversationID)
+	for page := []client.Message{first}; err == nil && len(page) > 0; {
+		for _, message := range page {
+			if message.HasUnreadEdit {
+				editCount--
+			}
+			if editCount == 0 || message.IsUnread && !message.HasUnreadEdit {
+				return editCount == 0
+			}
+		}
+		page, err = i.ListMessages(conversationID, client.Page{AfterID: page[len(page)-1].ID, Limit: pageSize})
+	}
+	return false
 }
 
 // flushReadMark lets a one-shot command log that timers have started, so that a restore does not return those texts.
