@@ -120,9 +120,30 @@ The run above is A in [the manual](../docs/scaling.md#the-alert), which has ever
 
 **The loss of a site timed out three rounds,** at the full load and at half of it. In D, the groups had new leaders within 1.8 s, and most within 1 s. A third of each hop's 13 or 14 tasks had been in that site, in each of six write rounds: three undecided, and three that lacked only their replies.
 All went to the hop's remaining spares, of which there were about three, and which the roster had chosen as its slowest workers. One such task waited 7.8 s for a core. Each repeated stage also needs all of the previous one, so hops 2 and 3 took 2 to 4 s each.
-Spreading a site's tasks over all workers, and not repeating committed rounds while undecided ones wait, should end the timeouts. Neither is built. The first changes an order on which all operators must agree.
+Spreading a site's tasks over all workers, and not repeating committed rounds while undecided ones wait, should end the timeouts. Only [the first](#spreading-a-lost-sites-tasks) is built.
 
 In run B, 14 fragments were "neither acknowledged nor retrying" 5 s after their receipts. At least one generator of that run stalled for 3 s, but the cause was not traced.
+
+### Spreading a lost site's tasks
+
+Processes on one machine share its cores, so it does not matter there which worker runs a task. The model is therefore package `failover`, in virtual time, with three sites 8 ms apart and a temporary patch:
+each finished task of a worker holds that node's one core, for 130 ms in a peel, 65 in an unshuffle, and 13 in a shuffle or a wrap, and longer once P falls. It has no slow spares and no cost for read rounds. Without a fault, its greatest latency is 1.5 to 1.6 s.
+The builds alternated, with the fault 120, 300 and 450 ms after a close. Times are in seconds.
+
+| Fault | Workers and P | Longest gap: before | After | Greatest latency: before | After | Longest wait for a core: before; after |
+| --- | --- | --- | --- | --- | --- | --- |
+| A site | 18 and 14 | 5.6, 6.2, 5.4 | 2.9, 3.3, 1.9 | 10.3, 10.8, 11.7 | 4.5, 4.3, 4.5 | 1.1; 0.7 |
+| A site | 12 and 9 | 7.4, 4.4, 6.6 | 2.9, 2.8, 1.9 | 13.8, 13.0, 13.7 | 6.7, 4.3, 4.1 | 1.8; 0.7 |
+| One worker, whose site has no spare | 12 and 10 | 1.3, 1.5, 1.7 | 1.2, 1.3, 1.2 | 2.3, 2.6, 2.6 | 2.3, 2.3, 2.3 | 0.4; 0.3 |
+
+- **Before,** with 12 workers, detection and hop 1 took 0.9 s, and each of hops 2 to 5 took 1.5 to 1.8 s, in which five rounds queued on one spare. A task chose its spare by its partition number, and a site's partitions are three apart, so with three spares they all chose the same.
+- **After,** each of those hops takes 0.3 to 0.8 s. The offset counts a site's tasks, and continues from round to round. Two of the five rounds are committed, and are still mixed again. A hop does not know which those are, and the oldest round first would prefer exactly them.
+- A first version filled the list of candidates with the other sites' workers. They could all be in one lost site, which left no copy for a second failure. It now takes one.
+- Nodes of different releases choose different copies during an upgrade. Both then run, with the same bytes.
+
+**The gap of `TestScripts/sites` on a starved machine has another cause.** It has P = 1 and one worker in each site, so this change does not affect it. Its network needs about 1.9 cores.
+On two shared cores the gap was 1.0 and 1.4 s. On one it was 4.9, 5.6 and 11.2 s, and two of those runs ended with unread messages, which were not traced.
+In the first, the nodes got 0.7 cores, each binding took 0.3 to 0.7 s in place of 40 ms, and two rounds in three were skipped. Without any fault, two runs on that core refused 17 and 29% of the submissions, with gaps of 0.9 and 2.1 s, and a third did not end within 95 s.
 
 ## What stands in the way
 

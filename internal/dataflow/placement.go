@@ -83,7 +83,7 @@ func (p placement) splitWorkers() (active []string, standbySites [][]string) {
 }
 
 // listWorkers returns the candidates for one partition of a mix stage. A worker's task fails over to a worker of
-// its site that is idle in this round, if there is one, and a site's tasks all fail over to the next site.
+// its site that is idle in this round, if there is one. If the round uses one site, its tasks all fail over to the next.
 func (p placement) listWorkers(partition uint32) []string {
 	selectFirst := func(nodeNames []string) (selected []string) {
 		for offset := range min(len(nodeNames), maxCandidateCount) {
@@ -97,12 +97,37 @@ func (p placement) listWorkers(partition uint32) []string {
 	}
 	// The plans that follow a failure name it, so two tasks meet on one spare only in the rounds that were open.
 	local := slices.Concat(assigned[:1], selectFirst(p.spares), assigned[1:], selectFirst(p.unavailable))
-	candidates := slices.Clone(local[:min(len(local), sameSiteCandidateCount)])
-	for _, standbys := range p.standbySites {
-		candidates = append(candidates, standbys[int(partition)%len(standbys)])
+	candidates := p.spreadOverSites(int(partition) % len(p.assigned))
+	if candidates == nil {
+		candidates = slices.Clone(local[:min(len(local), sameSiteCandidateCount)])
+		for _, standbys := range p.standbySites {
+			candidates = append(candidates, standbys[int(partition)%len(standbys)])
+		}
 	}
-	candidates = append(candidates, local[min(len(local), sameSiteCandidateCount):]...)
+	candidates = append(candidates, removeNodes(local, candidates)...)
 	return candidates[:min(len(candidates), maxCandidateCount)]
+}
+
+// spreadOverSites returns the first candidates for the task of p.assigned[index], or nil if the round uses one site.
+// After the loss of a site, every open round repeats that site's tasks at once, and the other assigned workers wait for
+// them. So consecutive tasks of a site, in consecutive rounds too, fail over to consecutive workers of the other sites.
+func (p placement) spreadOverSites(index int) []string {
+	rank := p.getRank(p.assigned[index])
+	selectRemote := func(nodeNames []string) []string {
+		return slices.DeleteFunc(slices.Clone(nodeNames), func(name string) bool { return p.getRank(name) == rank })
+	}
+	remote := selectRemote(p.assigned)
+	if len(remote) == 0 {
+		return nil
+	}
+	siteTaskCount, siteIndex := len(p.assigned)-len(remote), index-len(selectRemote(p.assigned[:index]))
+	remote = slices.Concat(remote, selectRemote(p.spares), removeNodes(slices.Concat(p.standbySites...), p.plan.UnavailableWorkers))
+	candidates := []string{p.assigned[index]}
+	if siteSpares := removeNodes(p.spares, remote); len(siteSpares) > 0 {
+		candidates = append(candidates, siteSpares[siteIndex%len(siteSpares)])
+	}
+	offset := (p.turn*uint64(siteTaskCount) + uint64(siteIndex)) % uint64(len(remote))
+	return append(candidates, remote[offset])
 }
 
 // assignWorkers divides the available ones of workers into at most P that have a task in this round, and the spares.

@@ -89,3 +89,61 @@ func TestLaterCandidatesAreIdleInTheRound(t *testing.T) {
 		t.Errorf("the candidates are %v, expected %v", actual, expected)
 	}
 }
+
+func TestLostSiteSpreadsItsTasksOverAllOtherWorkers(t *testing.T) {
+	const openRoundCount = 2 * directory.MaxUndecidedRounds
+	topology := buildEntryTopology(t, "a", "b", "c")
+	for partitionCount := uint32(5); partitionCount <= 12; partitionCount++ {
+		for _, site := range topology.ListSites() {
+			isLost := func(name string) bool { return topology.FindNode(name).Site == site }
+			taskCounts, lostCount := map[string]int{}, 0
+			for round := range uint64(openRoundCount) {
+				placed := newPlacement(topology, &hushpb.RoundPlan{Round: round, PartitionCount: partitionCount})
+				for partition := range partitionCount {
+					if candidates := placed.listWorkers(partition); isLost(candidates[0]) {
+						taskCounts[slices.DeleteFunc(candidates, isLost)[0]]++
+						lostCount++
+					}
+				}
+			}
+			liveCount := len(slices.DeleteFunc(slices.Clone(topology.Workers), isLost))
+			for name, count := range taskCounts {
+				if maxCount := (lostCount + liveCount - 1) / liveCount; count > maxCount {
+					t.Errorf("P = %d: %s takes %d of the %d tasks of site %s, expected at most %d", partitionCount, name, count, lostCount, site, maxCount)
+				}
+			}
+		}
+	}
+}
+
+func TestCandidatesAreDistinctAndStartWithASpareOfTheSite(t *testing.T) {
+	topology := buildEntryTopology(t, "a", "b", "c")
+	for partitionCount := uint32(1); partitionCount <= 14; partitionCount++ {
+		placed := newPlacement(topology, &hushpb.RoundPlan{Round: 7, PartitionCount: partitionCount})
+		for partition := range partitionCount {
+			candidates := placed.listWorkers(partition)
+			isSiteSpare := func(name string) bool {
+				return slices.Contains(placed.spares, name) && placed.getRank(name) == placed.getRank(candidates[0])
+			}
+			distinct := slices.Compact(slices.Sorted(slices.Values(candidates)))
+			if len(distinct) != maxCandidateCount || slices.ContainsFunc(placed.spares, isSiteSpare) != isSiteSpare(candidates[1]) {
+				t.Errorf("P = %d: partition %d has the candidates %v, with the spares %v", partitionCount, partition, candidates, placed.spares)
+			}
+		}
+	}
+}
+
+func TestTaskSurvivesItsWorkerWhileASiteIsLost(t *testing.T) {
+	topology := buildEntryTopology(t, "a", "b", "c")
+	for round := range uint64(12) {
+		for _, site := range topology.ListSites() {
+			placed := newPlacement(topology, &hushpb.RoundPlan{Round: round, PartitionCount: 8})
+			for partition := range placed.plan.PartitionCount {
+				candidates := placed.listWorkers(partition)
+				if !slices.ContainsFunc(candidates[1:], func(name string) bool { return topology.FindNode(name).Site != site }) {
+					t.Errorf("round %d: partition %d has the candidates %v, expected a later one outside site %s", round, partition, candidates, site)
+				}
+			}
+		}
+	}
+}
