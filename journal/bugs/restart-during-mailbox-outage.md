@@ -10,13 +10,13 @@
 
 **Cost.** A replica that starts inside a partition detects it two rounds later.
 
-**Test.** `TestReplicaThatStartsDuringAMailboxOutageIsNotPartitioned`.
+**Test.** `TestReplicaThatStartsDuringAMailboxOutageIsNotPartitioned`. The test that found it then passed 20 of 20 runs.
 
 ## Three tests were wrong
 
 | Test | Fault | Change |
 | --- | --- | --- |
-| `TestReadClass/overlaid_reply` timed out in 2 of 3 runs on one shared core | It asked for a hold of 1 s, which is four rounds of 250 ms. The race detector doubles the interval, and the hold starts up to two rounds before the close, so the whole pass had under 0.5 s | The hold is four rounds at any interval |
+| `TestReadClass/overlaid_reply` timed out in 2 of 3 runs on one shared core | It asked for a hold of 1 s, which is four rounds of 250 ms. The race detector doubles the interval, and the hold starts up to two rounds before the close, so the whole pass had under 0.5 s | The hold is four rounds at any interval, which is the entry's maximum. It then passed 10 of 10 runs on two shared cores, but still timed out in 1 of 2 on one, where a pass can exceed any hold |
 | The entry's tests treated a lost reply as fatal | A reply pass can time out | That is allowed only under the race detector, for a committed round, and over 1.75 s after its close. `deliverWrite` then needs another write's reply |
 | `TestOneSourceCannotExcludeModerators` had failed on a starved machine | Presumably its timeout of 9 s, which it needs so that no idle connection has expired. 24 starved runs did not reproduce it | An attempt that times out is repeated. A console that replaces no connection still fails the first |
 
