@@ -100,3 +100,17 @@ func TestLostTextBeforeADeclinedRequestIsNotBothFailedAndShown(t *testing.T) {
 		{"addContact", b, d, 3}, {kind: "skip", parameter: 2},
 	}))
 }
+
+func TestPostThatRestoredFilesCompleteAgainKeepsItsTimer(t *testing.T) {
+	t.Parallel()
+	const a, b = 0, 1
+	settle := modelAction{kind: "settle"}
+	var checkErr error
+	for parameter := 0; parameter < 4 && checkErr == nil; parameter++ { // The copy must write its last fragment after reading the change.
+		checkErr = checkModelSchedule([]modelAction{
+			{"post", b, a, 4}, {kind: "run", parameter: parameter}, {"copyProfile", b, a, 0}, settle, {"setGroupTimer", a, b, 1}, settle,
+			{"restoreFiles", b, a, 0},
+		}, false)
+	}
+	testutil.ExpectFailure(t, "files that were copied during a post give it the group's later timer", checkErr)
+}

@@ -73,3 +73,5 @@ This is open: `TestRetransmittedPostHasOnePosition` is an expected failure. A re
 | `clockRestores/9100152` | A blocked member's post of the first round was shown | The block was made offline under a clock that was then corrected, before a restore. That is the schedule of a listed issue, and was not traced further | Open | |
 | `contactRollbacks/9100255` | A text was `failed`, and shown | A late acceptance failed it by its lost round, and its retransmission was recent enough to be shown | The retransmission counts | `TestLostTextBeforeADeclinedRequestIsNotBothFailedAndShown` |
 | `contactRestores/9100246` | A contact's `delivered` text was never read | Copied files added the contact again, and deleted that unsent request before they had read their log. That erased the chat which the lost profile had requested | Open. Keeping every chat that is deleted before the log is read would keep the key of someone who was never contacted | `TestRestoredFilesThatDeleteAnUnsentRequestReadTheAnswerToTheLostOne` |
+| `modificationsRestores/9110042` | A post had a timer only for its author | Files that were copied during the post wrote its last fragment again, after the timer's change, and dated the post by that | Open | `TestPostThatRestoredFilesCompleteAgainKeepsItsTimer` |
+| `modificationsRestores/9100347` | A member showed a post that an admin had deleted | The servers lost the deletion, and both that admin and that member returned to files from before it. Nobody who may repeat it has it | None. The oracle excuses this only for texts, and was not changed | |
