@@ -57,6 +57,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 
 ## State that was updated in order of arrival
 
+- [A member missed the correction of a notice](unnoticed-edit.md)
 - [Edits and pinned copies outlived their text](derived-texts-outlive-erasure.md)
 - [An author showed its interrupted post before the readers did](interrupted-post-position.md)
 - [A suspended member could accept a request](accept-while-suspended.md)
@@ -124,6 +125,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 ## Forked, lost and expired group changes
 
 - [A member who was away lacked posts after brief losses](resynchronization-drops-backlog.md)
+- [Repeated brief restores forked a group with one admin](repeated-brief-losses.md)
 - [An admin who read a discarded removal stayed out](admin-not-readmitted.md)
 - [A change whose notice was lost let a refused post count as delivered](change-without-notice.md)
 - [With Data saver, posts are slower once in six hours (open)](data-saver-repair-probes.md)
@@ -289,6 +291,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [`profile backup ../FILE` wrote another file than `restore ../FILE` read](output-path-through-symlink.md)
 - [`check-proof --json` altered a text that is not UTF-8](proof-json-omits-bytes.md)
 - [A repeated report ignored an unknown category](repeated-report-category.md)
+- ["Report again" counted as a second reporter](repeated-report-counted-twice.md)
 - [A report's JSON lacked the exact bytes of invalid UTF-8](report-json-alters-text.md)
 - [The command could not raise the category of a deleted message's report](report-of-deleted-message.md)
 - [Killed commands left secrets in temporary files](temporary-secret-files.md)
@@ -373,6 +376,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 
 ## Partial failures, overload and resource limits of servers
 
+- [An entry replica that started during a mailbox outage disconnected its members](restart-during-mailbox-outage.md)
 - [Members never read again if the first round with fewer buckets aborted](aborted-round-bucket.md)
 - [A backlog of moderation's answers went into one round](answer-backlog.md)
 - [An overloaded entry admitted nothing](entry-collapse.md)
@@ -438,6 +442,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 
 ## Tests and checkers
 
+- [Four tests passed only by chance](tests-that-passed-by-chance.md)
 - [The benchmark's checker excused a message that a rollback had lost](checker-excused-loss.md)
 - [The model's oracle excused faults that a client could avoid](model-excuses-too-much.md)
 - [The privacy analysis passed small leaks](privacy-threshold.md)
