@@ -114,3 +114,20 @@ func TestPostThatRestoredFilesCompleteAgainKeepsItsTimer(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "files that were copied during a post give it the group's later timer", checkErr)
 }
+
+// The link admits the requester, and the admin removes it before writing that addition.
+func TestCancelledAdmissionEndsItsRequest(t *testing.T) {
+	t.Parallel()
+	for roundCount := range 8 {
+		s, id := newGroupWithAdmins(t, 1, "Admin")
+		admin, requester := s.members[0], s.addMember("Requester")
+		link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id, IsShared: true, AdmissionLimit: 2}))
+		s.runUntilIdle()
+		testutil.RequireValue(requester.JoinGroup(link.Code, "", ""))
+		s.runRounds(roundCount)
+		_ = admin.RemoveGroupMember(id, requester.GetProfile().Member) // It is refused until the admin has read the request.
+		s.acceptRequests(admin)
+		expectEqual(t, "the requester is a member", requester.findConversation(id).State == ConversationActive,
+			len(testutil.RequireValue(admin.ListGroupMembers(id))) == 2)
+	}
+}

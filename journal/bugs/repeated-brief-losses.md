@@ -75,3 +75,16 @@ This is open: `TestRetransmittedPostHasOnePosition` is an expected failure. A re
 | `contactRestores/9100246` | A contact's `delivered` text was never read | Copied files added the contact again, and deleted that unsent request before they had read their log. That erased the chat which the lost profile had requested | Open. Keeping every chat that is deleted before the log is read would keep the key of someone who was never contacted | `TestRestoredFilesThatDeleteAnUnsentRequestReadTheAnswerToTheLostOne` |
 | `modificationsRestores/9110042` | A post had a timer only for its author | Files that were copied during the post wrote its last fragment again, after the timer's change, and dated the post by that | Open | `TestPostThatRestoredFilesCompleteAgainKeepsItsTimer` |
 | `modificationsRestores/9100347` | A member showed a post that an admin had deleted | The servers lost the deletion, and both that admin and that member returned to files from before it. Nobody who may repeat it has it | None. The oracle excuses this only for texts, and was not changed | |
+| `groupToolsMembers/9100417` | The roster listed a member whose state was `returned` | An admin cancelled an automatic admission, which refused the request and left it listed. The admin then accepted it | The refusal ends the request for that admin. Whether another admin of the link can still accept it was not tested | `TestCancelledAdmissionEndsItsRequest` |
+| `contactRestores/9110080` | A `delivered` text was never shown | Its author had returned to older files, and its recipient had deleted the chat. Not diagnosed | Open | |
+| `modificationsRestores/9100418` | An absent member showed a deleted post | The admin restored a backup, read its own deletion again, and the servers then lost that. A restored profile retains no envelope to repeat. This is from the minimized schedule alone | Open | |
+| `clockRestores/9100388` | A post preceded its author's earlier one | Restored files wrote it under a clock that was 5 hours slow. That resembles a listed issue, and was not traced | Open | |
+| `contactRestores/9100388` | A shown text left its recipient's history | Not diagnosed | Open | |
+
+Each seed ran every mix, with and without live reads. The runs followed the fixes, so no range has run on the final code.
+
+| Seeds | Code | Failed seeds |
+| --- | --- | --- |
+| 9100000 to 9100095 | Before these fixes | 3 of 96 |
+| 9100096 to 9100305 | Between them | 6 of 210 |
+| 9100306 to 9100422, and 9110000 to 9110115 | `f439ddc3` | 6 of 233 |

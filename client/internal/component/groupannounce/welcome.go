@@ -145,6 +145,15 @@ func (w *Welcomer) SendRefusal(
 	}
 }
 
+// RefuseAddition answers the request of addition, which has ended. An automatic admission has left that request listed.
+func (w *Welcomer) RefuseAddition(conversation *schema.Conversation, addition schema.Intent) {
+	memberKey := addition.Member.MemberKey
+	w.SendRefusal(conversation, memberKey, addition.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+	if request := w.requests.FindRequest(conversation.ID, memberKey); request != nil && request.WelcomeRoute.Key == addition.WelcomeRoute.Key {
+		w.requests.TakeRequest(conversation.ID, memberKey)
+	}
+}
+
 // ReturnRequests tells the unanswered requesters that this member is no longer an admin. Other admins answer those of a shared link.
 func (w *Welcomer) ReturnRequests(conversation *schema.Conversation) {
 	for _, request := range w.requests.TakeRequests(conversation.ID) {

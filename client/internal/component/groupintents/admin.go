@@ -8,7 +8,6 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // Each of these functions checks an admin's or a member's action, and records it as an intent.
@@ -20,7 +19,7 @@ func (gi *Intents) RemoveGroupMember(conversation *schema.Conversation, entry gr
 	g := conversation.Group
 	if index := slices.IndexFunc(g.Intents,
 		func(i schema.Intent) bool { return i.Kind == schema.IntentAdd && i.Member.MemberKey == entry.MemberKey }); index >= 0 {
-		gi.welcomer.SendRefusal(conversation, entry.MemberKey, g.Intents[index].WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+		gi.welcomer.RefuseAddition(conversation, g.Intents[index])
 		g.Intents = slices.Delete(g.Intents, index, index+1)
 	}
 	gi.AddIntent(conversation, schema.Intent{Kind: schema.IntentRemove, Member: entry})

@@ -14,7 +14,6 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 var changeKinds = map[schema.IntentKind]schema.GroupChangeKind{
@@ -95,7 +94,7 @@ func (o *Outcomes) RecordOutcome(conversation *schema.Conversation, i schema.Int
 		o.notices.AddNotice(schema.NoticeChangeFailed, conversation.ID, change.Time)
 		isLeftToOthers := i.WelcomeRoute.IsSharedAnswer && (cause == schema.CauseNotAdmin || cause == schema.CauseSuspended)
 		if i.Kind == schema.IntentAdd && !isLeftToOthers {
-			o.welcomer.SendRefusal(conversation, i.Member.MemberKey, i.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+			o.welcomer.RefuseAddition(conversation, i)
 		}
 	}
 	if cause == "" && i.Kind == schema.IntentRemove { // The member may have left first.
