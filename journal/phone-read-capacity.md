@@ -63,7 +63,7 @@ So we compared commit 838c6f5c with the same commit without that call in `Schedu
 It may add a little: the p99 between phones was higher with it in seven pairs of nine, and the seeds' medians differ by -0.1, 1.2 and 1.9 s. But that p99 depends on the slowest 12 of about 1,200 deliveries, and varies by more between runs of one version.
 The ranking lowers the p99 of all deliveries by 0.1 to 0.2 s on two seeds, so it stays. In both versions, the p50 between phones was 1.7 to 1.9 s, the p95 was 3.1 to 3.7 s, and every run had an open that never became current.
 
-The tail depends mostly on the seed. We did not trace its slowest deliveries in these runs, or run 3571d2f1 on these seeds, so a regression from another change is not excluded.
+The tail depends mostly on the seed. We did not trace its slowest deliveries in these runs, or run 3571d2f1 on these seeds, so a regression from another change was not excluded. [A later trace](phone-tail.md) has the causes.
 
 In the runs of be795d8e, `low` with photos had a preview's p95 of 20 to 176 s, because texts precede downloads.
 
