@@ -107,6 +107,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [phone-schedule](phone-schedule.md) | The slot schedule of phones |
 | [phone-latency](phone-latency.md) | Send to read on `low`: its stages, four schedules, and compression |
 | [phone-read-capacity](phone-read-capacity.md) | More records from a phone's slots, the rest of its tail, and where its month goes |
+| [phone-tail](phone-tail.md) | The slowest deliveries and opens of phones, traced, and the order of new texts and backlogs |
 | [busy-meetings](busy-meetings.md) | Sharing 12 posts a second between live reads and pages |
 | [web-transport](web-transport.md) | The browser's transport and store |
 | [web-updates](web-updates.md) | Opening the web app offline, updating it, and resuming |
