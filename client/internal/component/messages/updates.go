@@ -68,7 +68,10 @@ func (t *Table) showText(conversation *schema.Conversation, message *schema.Mess
 	}
 	conversation.UpdatedMs = max(conversation.UpdatedMs, message.TimeMs)
 	t.storeText(conversation, message, u)
-	t.EmitMessage(kind, message)
+	// A text that another copy of the profile has declined leaves its conversation hidden, and is stored only as evidence.
+	if !isIncoming || !conversation.IsHidden() || !t.IsDeclinedText(message) {
+		t.EmitMessage(kind, message)
+	}
 }
 
 // maxAheadMoveCount bounds the rows that a text may move by being shown before its turn.
