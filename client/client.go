@@ -75,8 +75,8 @@ type Client struct {
 	inbox         inbox.Inbox
 	accountsync   accountsync.Components
 	sender        sender.Sender
-	recovery      recovery.Recovery
 	corrector     redate.Corrector
+	recovery      recovery.Recovery
 	rollback      rollback.Detector
 	receive       receive.Components
 	gate          sendgate.Gate

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
@@ -84,12 +85,13 @@ func TestRemovedMemberHoldsAPostThatAnEarlierLostRemovalForbids(t *testing.T) {
 func TestRestoredFilesThatDeleteAnUnsentRequestReadTheAnswerToTheLostOne(t *testing.T) {
 	t.Parallel()
 	const a, b = 0, 1
-	run := modelAction{kind: "run"}
-	testutil.ExpectFailure(t, "copied files that delete a chat before reading their log erase the lost profile's request",
-		checkModelWorld(newModelWorld(false), []modelAction{
-			{"addContact", a, b, 5}, {kind: "run", parameter: 3}, {"restoreFiles", a, b, 0}, run, {"addContact", a, b, 2}, run,
-			{"deleteChat", a, b, 0},
-		}))
+	run := []modelAction{{kind: "run"}}
+	for counts := range 9 { // The files read their log before the request, before the deletion, or after both.
+		testutil.RequireNoError(t, checkModelWorld(newModelWorld(false), slices.Concat(
+			[]modelAction{{"addContact", a, b, 5}, {kind: "run", parameter: 3}, {"restoreFiles", a, b, 0}}, slices.Repeat(run, counts/3),
+			[]modelAction{{"addContact", a, b, 2}}, slices.Repeat(run, counts%3), []modelAction{{"deleteChat", a, b, 0}},
+		)))
+	}
 }
 
 func TestLostTextBeforeADeclinedRequestIsNotBothFailedAndShown(t *testing.T) {

@@ -39,9 +39,9 @@ func (c *Client) wireComponents() {
 		&c.outbox, &c.contacts, &c.groupintents, &c.inbox)
 	c.sender.Wire(env, &c.conversations, &c.messages, &c.outbox, &c.composer, &c.contacts, &c.groupannounce, &c.groupintents,
 		&c.accountsync, &c.files)
-	c.recovery.Wire(env, &c.conversations, &c.messages, &c.resends, &c.readers, &c.links, &c.outbox,
-		&c.reports, &c.contacts, &c.resender, &c.groupintents, &c.accountsync, &c.sender)
 	c.corrector.Wire(env, &c.conversations, &c.messages, &c.outbox, &c.reports, &c.accountsync)
+	c.recovery.Wire(env, &c.conversations, &c.messages, &c.resends, &c.readers, &c.links, &c.outbox,
+		&c.reports, &c.contacts, &c.resender, &c.groupintents, &c.accountsync, &c.sender, &c.corrector)
 	c.rollback.Wire(env, &c.conversations, &c.resends, &c.readers, &c.outbox, &c.reports, &c.grouprepair, &c.groupchanges,
 		&c.accountsync, &c.transfers)
 	c.receive.Wire(env, &c.conversations, &c.messages, &c.resends, &c.verifier, &c.readers, &c.links,

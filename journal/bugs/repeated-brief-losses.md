@@ -70,14 +70,14 @@ This is open: `TestRetransmittedPostHasOnePosition` is an expected failure. A re
 | `groupRestores/9100169` | A former member showed a post that had failed | Its restored profile found its own departure on an earlier version's fork channel, and then read no further change | During a replay, every fork channel waits for the earlier changes. Doing that always would let the admin of a discarded branch delay its end by a flood | `TestRestoredProfileReadsTheChangesBeforeItsOwnDeparture` |
 | `allFeatures/9100196` | A post disappeared for everyone but its author | A backup had it unsent, from before the group's timer. Reading the lost profile's copy made it `delivered`, and kept its timer | It takes the timer that readers compute | `TestHeldPostThatAnotherCopySentGetsItsTimer` |
 | `briefLosses/9300205` | A post stayed `delivered`, and a witness refused it | Its author had read a later removal before the retransmission of the lost one. Only a member who had left checked its posts again | A removed member does too | `TestRemovedMemberHoldsAPostThatAnEarlierLostRemovalForbids` |
-| `clockRestores/9100152` | A blocked member's post of the first round was shown | The block was made offline under a clock that was then corrected, before a restore. That is the schedule of a listed issue, and was not traced further | Open | |
+| `clockRestores/9100152` | A blocked member's post was shown after the unblocking | A backup dated the block by a clock that was 5 hours fast. The import moved the clock's spans and discarded that correction, so the block started 5 hours late. It was first mistaken for a listed issue | The import applies the correction. A span keeps its imported date, so a sample undoes the correction of a slow clock | `TestBackupFromAFastClockKeepsTheStartOfItsBlock` |
 | `contactRollbacks/9100255` | A text was `failed`, and shown | A late acceptance failed it by its lost round, and its retransmission was recent enough to be shown | The retransmission counts | `TestLostTextBeforeADeclinedRequestIsNotBothFailedAndShown` |
-| `contactRestores/9100246` | A contact's `delivered` text was never read | Copied files added the contact again, and deleted that unsent request before they had read their log. That erased the chat which the lost profile had requested | Open. Keeping every chat that is deleted before the log is read would keep the key of someone who was never contacted | `TestRestoredFilesThatDeleteAnUnsentRequestReadTheAnswerToTheLostOne` |
+| `contactRestores/9100246` | A contact's `delivered` text was never read | A restored profile added the contact again, and deleted that unsent request, which erased the keys of the chat that the lost profile had requested. The first diagnosis blamed an unread log, but the log had been read | A chat that another copy has logged keeps its keys | `TestRestoredFilesThatDeleteAnUnsentRequestReadTheAnswerToTheLostOne` |
 | `modificationsRestores/9110042` | A post had a timer only for its author | Files that were copied during the post wrote its last fragment again, after the timer's change, and dated the post by that | Open | `TestPostThatRestoredFilesCompleteAgainKeepsItsTimer` |
-| `modificationsRestores/9100347` | A member showed a post that an admin had deleted | The servers lost the deletion, and both that admin and that member returned to files from before it. Nobody who may repeat it has it | None. The oracle excuses this only for texts, and was not changed | |
 | `groupToolsMembers/9100417` | The roster listed a member whose state was `returned` | An admin cancelled an automatic admission, which refused the request and left it listed. The admin then accepted it | The refusal ends the request for that admin. Whether another admin of the link can still accept it was not tested | `TestCancelledAdmissionEndsItsRequest` |
 | `contactRestores/9110080` | A `delivered` text was never shown | Its author had returned to older files, and its recipient had deleted the chat. Not diagnosed | Open | |
-| `modificationsRestores/9100418` | An absent member showed a deleted post | The admin restored a backup, read its own deletion again, and the servers then lost that. A restored profile retains no envelope to repeat. This is from the minimized schedule alone | Open | |
+| `modificationsRestores/9100418` | An absent member showed a deleted post | The admin restored a backup, read its own deletion again, and the servers then lost that. A restored profile retained no envelope of any post that it had only read | It [retains them](#own-posts-that-a-restored-profile-reads) | `TestRestoredProfileRetransmitsItsOwnLostDeletion` |
+| `modificationsRestores/9100347` | A member showed a post that an admin had deleted | That of 9100418. It was first blamed on the oracle, but the admin's restored files had read the deletion again, and showed it as `delivered` | The same | The same test |
 | `clockRestores/9100388` | A post preceded its author's earlier one | Restored files wrote it under a clock that was 5 hours slow. That resembles a listed issue, and was not traced | Open | |
 | `contactRestores/9100388` | A shown text left its recipient's history | Not diagnosed | Open | |
 
@@ -88,3 +88,10 @@ Each seed ran every mix, with and without live reads. The runs followed the fixe
 | 9100000 to 9100095 | Before these fixes | 3 of 96 |
 | 9100096 to 9100305 | Between them | 6 of 210 |
 | 9100306 to 9100422, and 9110000 to 9110115 | `f439ddc3` | 6 of 233 |
+
+## Own posts that a restored profile reads
+
+The record that it reads may itself be a retransmission, so its round does not show who may read the post. With that round as the original one, a second loss could give the post to a member who was added in between.
+The retained envelope therefore counts from the first round of its channel's version. Only a loss retransmits it, and no late welcome or replayed change does, until this copy has written it once.
+
+A post that the profile reads only as a sealed retransmission is still not retained, because its channel is not that of its version. Losing it takes two losses by the servers, with a restore of the profile between them. That case has no test.

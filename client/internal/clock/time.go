@@ -61,11 +61,11 @@ func (c *Clock) readClocks() {
 	}
 }
 
-// ForgetDevice follows the import of a backup.
-func (c *Clock) ForgetDevice() {
+// ForgetDevice follows the import of a backup. It returns nil or the correction of the backup's estimates.
+func (c *Clock) ForgetDevice() *networktime.Correction {
 	c.Estimator.ForgetDevice()
 	c.readClocks()
-	c.Estimator.Reconsider() // The caller has stored no estimate of this device.
+	return c.Estimator.Reconsider()
 }
 
 // UpdateTime reads the clocks, and returns nil or the correction of the earlier estimates.

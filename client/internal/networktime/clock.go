@@ -7,6 +7,7 @@
 package networktime
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -32,6 +33,8 @@ type Span struct {
 	WallMs int64
 	// Boot is the boot clock at the start, or zero.
 	Boot BootReading `cbor:",omitzero"`
+	// ImportedStartMs is the other device's StartMs if WallMs is 0, so a sample can undo a Reconsider by this device's wrong clock.
+	ImportedStartMs int64 `cbor:",omitzero"`
 }
 
 // BootReading is a reading of a clock that no step changes, and that runs through sleeps and restarts of the process.
@@ -78,7 +81,8 @@ func New(minMs int64) Clock { return Clock{Spans: []Span{{StartMs: minMs}}} }
 func (c *Clock) ForgetDevice() {
 	c.OffsetMs, c.HasOffset, c.isRunning = 0, false, false
 	for index := range c.Spans {
-		c.Spans[index].WallMs, c.Spans[index].Boot = 0, BootReading{}
+		span := &c.Spans[index]
+		span.WallMs, span.Boot, span.ImportedStartMs = 0, BootReading{}, cmp.Or(span.ImportedStartMs, span.StartMs)
 	}
 }
 
@@ -180,7 +184,7 @@ func (c *Clock) redateSpans(nowMs int64) *Correction {
 		// usually corrects that when it finds a network: just before the next span.
 		candidates, startMs := []int64{span.WallMs + newOffsetMs, span.WallMs + c.OffsetMs}, maxStartMs
 		if span.WallMs == 0 {
-			candidates = []int64{span.StartMs}
+			candidates = []int64{cmp.Or(span.ImportedStartMs, span.StartMs), span.StartMs}
 		} else if hasBootClock && span.Boot.ID == last.Boot.ID {
 			candidates = slices.Insert(candidates, 0, span.Boot.UptimeMs+bootOffsetMs)
 		}

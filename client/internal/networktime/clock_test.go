@@ -189,6 +189,19 @@ func TestEstimatesOfAnotherDeviceIgnoreThisDevicesError(t *testing.T) {
 	d.expectErrorsWithin(t, 0)
 }
 
+func TestSampleRestoresTheEstimatesOfAnotherDeviceAfterASlowClock(t *testing.T) {
+	const startMs = 1_700_000_000_000
+	clock := New(startMs)
+	clock.Advance(Reading{WallMs: startMs + 10*hourMs})
+	expectedMs := clock.EstimateMs()
+	clock.ForgetDevice()
+	clock.Advance(Reading{WallMs: startMs + 6*hourMs})
+	earlyMs := clock.Reconsider().Apply(expectedMs)
+	if correctedMs := clock.Confirm(startMs + 11*hourMs).Apply(earlyMs); earlyMs >= expectedMs || correctedMs != expectedMs {
+		t.Fatalf("the estimate is %d before the sample and %d after it, expected %d after it", earlyMs, correctedMs, expectedMs)
+	}
+}
+
 func TestMeasuredFromFollowsTheLastGapWithoutABootClock(t *testing.T) {
 	const startMs = 1_700_000_000_000
 	for name, test := range map[string]struct {

@@ -50,6 +50,9 @@ type Contact struct {
 	RecoversBeforeBlock bool `cbor:",omitzero"`
 	timerHistory
 
+	// IsLoggedByOtherCopy means that another copy of the profile had this chat, and so may have sent a request.
+	IsLoggedByOtherCopy bool `cbor:",omitzero"`
+
 	// StateEntry and RequestEntry carry the newest ContactState and the newest request that this process has queued.
 	StateEntry, RequestEntry *OutboxEntry `cbor:"-"`
 }

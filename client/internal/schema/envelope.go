@@ -30,4 +30,6 @@ type ReceivedEnvelope struct {
 	IsOutOfOrder bool
 	// IsResponse marks an envelope of a ChannelResponse.
 	IsResponse bool
+	// WasSealed marks a post that was opened from a retransmission on a later version's channel.
+	WasSealed bool
 }

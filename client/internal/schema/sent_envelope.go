@@ -29,6 +29,8 @@ type SentEnvelope struct {
 	KeyID ID `cbor:",omitzero"`
 	// OfferedLinkID is set on an offer.
 	OfferedLinkID ID `cbor:",omitzero"`
+	// IsFromOtherCopy is set on a post that this copy of the profile has read, and has not written. Only a loss retransmits it.
+	IsFromOtherCopy bool `cbor:",omitzero"`
 }
 
 func BuildSentEnvelopeKey(conversationID, envelopeID ID) []byte {

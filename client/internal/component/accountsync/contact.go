@@ -20,6 +20,9 @@ func (a *Applier) applyContact(record *account.Record) {
 	} else if conversation = existing; conversation.Contact == nil {
 		return
 	}
+	if record.IsForeign {
+		a.contacts.MarkLoggedByOtherCopy(conversation.ID)
+	}
 	isDeleted := a.Account.IsLater(conversation.ID.BuildRegisterKey(account.KindChatDeletion), record.Timestamp)
 	switch {
 	case value.State == account.ContactFormer || isDeleted:

@@ -30,9 +30,17 @@ func (s *Sync) isKnownToContact(conversation *schema.Conversation) bool {
 	// Each request starts a session, so a second session shows an earlier request. A request that an earlier process
 	// queued may have been sent after these files were copied.
 	isUnsent := conversation.State == schema.ConversationPending && len(contact.Sessions) == 1 && len(requests) == 1 &&
-		requests[0] == contact.RequestEntry &&
+		requests[0] == contact.RequestEntry && !contact.IsLoggedByOtherCopy &&
 		!slices.ContainsFunc(requests[0].Fragments, func(fragment *schema.OutboxFragment) bool { return fragment.AttemptRound != 0 })
 	return contact.IsFormerContact || conversation.IsListed() && (!isUnsent || s.Profile.Replay != nil)
+}
+
+// MarkLoggedByOtherCopy sets schema.Contact.IsLoggedByOtherCopy for the chat with id, if that exists.
+func (s *Sync) MarkLoggedByOtherCopy(id schema.ID) {
+	if conversation := s.conversations.ByID[id]; conversation != nil && conversation.Contact != nil {
+		conversation.Contact.IsLoggedByOtherCopy = true
+		s.DB.SaveRecord(conversation)
+	}
 }
 
 // eraseContact is DeleteConversation for a member who may think that the two are contacts. It keeps the keys, the

@@ -243,6 +243,9 @@ func (p *Posts) applyGroupContent(conversation *schema.Conversation, post receiv
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.IsTextOrAction():
 		p.applyText(conversation, message)
+		if message.Author == p.Profile.MemberKey {
+			p.changes.retransmitter.RetainReceivedPost(conversation, post.state.Key, post.ReceivedEnvelope, post.payload)
+		}
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.Profile.MemberKey:
 		p.messages.InsertName(conversation, message)
 	case message.UnknownContent != nil && post.role >= group.RolePoster:

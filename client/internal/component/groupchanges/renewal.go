@@ -121,7 +121,7 @@ func (p *Posts) receiveRetransmittedPost(
 	if data == nil {
 		return false
 	}
-	envelope.ID, envelope.Data = schema.DeriveID(data), data
+	envelope.ID, envelope.Data, envelope.WasSealed = schema.DeriveID(data), data, true
 	payload, _ := payloads.ParsePayload(data[min(len(data), group.PostHeaderSize):])
 	return len(payload.GetContent())+len(payload.GetContactOffer()) > 0 && payload.GetResentPost() == nil &&
 		(p.messages.IsDuplicate(conversation.ID, envelope) || p.receivePost(conversation, key, envelope))

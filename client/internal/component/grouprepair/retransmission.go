@@ -12,11 +12,13 @@ import (
 	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/component/outbox"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // A delivered post is retransmitted if the servers have lost it, or if a member of its version cannot read the channel that
@@ -62,6 +64,30 @@ func (re *Retransmitter) RetransmitPosts(conversation *schema.Conversation, post
 	if hasName {
 		re.announcer.RepeatGroupName(conversation)
 	}
+}
+
+// RetainReceivedPost takes this member's own accepted post from the channel with key, which another copy of the profile may have written.
+//
+// The record may be a retransmission, so its round does not show who may read the post. OriginalRound is the first round of the
+// channel's version, whose members could all read the record. The channel of a sealed post is not that of its version.
+func (re *Retransmitter) RetainReceivedPost(
+	conversation *schema.Conversation, key channel.Key, envelope *schema.ReceivedEnvelope, payload *hushpb.Payload,
+) {
+	storeKey := schema.BuildSentEnvelopeKey(conversation.ID, envelope.ID)
+	if envelope.IsResponse || envelope.WasSealed || re.DB.HasKey(storeKey) || re.messages.FindMessage(envelope.ID) == nil {
+		return
+	}
+	version := grouphistory.ResolveGroup(re.Environment, conversation).FindVersion(key)
+	if version == nil {
+		return
+	}
+	sent := schema.SentEnvelope{
+		ConversationID: conversation.ID, Route: schema.Route{Kind: schema.RoutePost}, KeyID: schema.DeriveKeyID(key), IsFromOtherCopy: true,
+		Fragments:  channel.Split(envelope.Data, re.Network.OnionLayout.RecordBodySize, false),
+		FirstRound: slices.Min(append([]uint64{envelope.Head.Round}, envelope.FragmentRounds...)), OriginalRound: version.Round + 1,
+	}
+	sent.Seed, sent.Content = payloads.CommitPayload(payload)
+	database.PutTransient(&re.DB, storeKey, envelope.CompletionRound, sent)
 }
 
 // canRetransmit reports whether this member may post, and has the author key that signed envelope.
@@ -142,10 +168,10 @@ func (re *Retransmitter) RetransmitPostsAfter(conversation *schema.Conversation,
 	re.outbox.RequeueResponses(conversation, schema.RoundRange{FirstRound: changeRound + 1, LastRound: math.MaxUint64})
 }
 
-// ListPostsAfter returns the unexpired posts whose newest transmission follows round, oldest first.
+// ListPostsAfter returns the unexpired posts of this copy of the profile whose newest transmission follows round, oldest first.
 func (re *Retransmitter) ListPostsAfter(conversation *schema.Conversation, round uint64) (posts []schema.SentEnvelope) {
 	for _, sent := range re.outbox.ListSentEnvelopes(conversation) {
-		if sent.Value.Route.Kind == schema.RoutePost && sent.Round > round && !re.Clock.IsExpired(sent.Round) {
+		if sent.Value.Route.Kind == schema.RoutePost && !sent.Value.IsFromOtherCopy && sent.Round > round && !re.Clock.IsExpired(sent.Round) {
 			posts = append(posts, sent.Value)
 		}
 	}

@@ -40,7 +40,7 @@ func (o *Outbox) retainEnvelope(entry *schema.OutboxEntry) {
 	if sent == nil {
 		return
 	}
-	sent.OriginalRound, sent.FirstRound = sent.GetOriginalRound(), entry.GetCompletionRound()
+	sent.OriginalRound, sent.FirstRound, sent.IsFromOtherCopy = sent.GetOriginalRound(), entry.GetCompletionRound(), false
 	for _, fragment := range entry.Fragments {
 		sent.FirstRound, sent.HintRound = min(sent.FirstRound, fragment.StoredRound), max(sent.HintRound, fragment.AttemptRound)
 	}

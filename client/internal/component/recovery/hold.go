@@ -19,7 +19,7 @@ func (p *Recovery) BeginRestoration(restoration schema.Restoration) error {
 	}
 	p.Profile.Restoration, p.Profile.Replay = &restoration, &schema.Replay{FirstRound: firstRound}
 	p.openBranch()
-	p.Clock.ForgetDevice()
+	p.corrector.ForgetDevice()
 	p.Profile.RestoredRound = p.Network.RoundAt(p.Clock.GetNetworkTime())
 	p.Profile.Replay.NoticeRound = max(p.Profile.RestoredRound, 1)
 	p.DB.SaveRecord(&p.Profile)

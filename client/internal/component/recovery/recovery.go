@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/component/readers"
+	"hushmarket.example/hush/client/internal/component/redate"
 	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/client/internal/component/resender"
 	"hushmarket.example/hush/client/internal/component/resends"
@@ -47,6 +48,7 @@ type Recovery struct {
 	sender          *sender.Sender
 	contactRequests *contacts.Handshake
 	intents         *groupintents.Intents
+	corrector       *redate.Corrector
 
 	// openedIndexRound is clock.Progress.IndexRound at the time when the profile was opened.
 	openedIndexRound uint64
@@ -252,6 +254,9 @@ func (p *Recovery) ReceiveLogEntry(envelope *schema.ReceivedEnvelope) bool {
 	}
 	for _, register := range entry.Registers {
 		p.Account.Merge(account.Record{Register: register, LoggedRound: max(round, 1), IsForeign: true, IsUnapplied: true})
+		if register.Key.Kind == account.KindContact { // It may lose to this copy's register, and then is not applied.
+			p.contacts.MarkLoggedByOtherCopy(schema.ID(account.ParseID(register.Key)))
+		}
 	}
 	p.noteOtherCopy(entry.RunID, round)
 	if p.Profile.Replay != nil {
@@ -267,11 +272,12 @@ func (p *Recovery) Wire(
 	env *environment.Environment, conversations *conversations.Components, messages *messages.Table, resends *resends.Table,
 	readers *readers.Components, links *links.Table, outbox *outbox.Outbox, reports *reports.Components, contacts *contacts.Components,
 	resender *resender.Resender, groupintents *groupintents.Components, accountsync *accountsync.Components, sender *sender.Sender,
+	corrector *redate.Corrector,
 ) {
 	*p = Recovery{
 		Environment: env, notices: &conversations.Notices, conversations: &conversations.Table, timeline: &conversations.Timeline,
 		messages: messages, resends: resends, links: links, outbox: outbox, contacts: &contacts.Sync, resender: resender,
 		applier: &accountsync.Applier, log: &accountsync.Log, sender: sender, readers: &readers.Table, reportBackups: &reports.Backups,
-		contactRequests: &contacts.Handshake, intents: &groupintents.Intents,
+		contactRequests: &contacts.Handshake, intents: &groupintents.Intents, corrector: corrector,
 	}
 }

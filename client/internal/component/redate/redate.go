@@ -39,6 +39,13 @@ func (c *Corrector) AdvanceTime() {
 	}
 }
 
+// ForgetDevice follows the import of a backup, whose clock may have been ahead of this device's.
+func (c *Corrector) ForgetDevice() {
+	if correction := c.Clock.ForgetDevice(); correction != nil {
+		c.redateRecords(correction)
+	}
+}
+
 // redateRecords applies correction to every stored result of GetNetworkTime or GetOpenRound.
 func (c *Corrector) redateRecords(correction *networktime.Correction) {
 	c.messages.RedateTimers(correction)
