@@ -55,3 +55,12 @@ func TestRestoredProfileRetransmitsItsOwnLostPostToTheMembersOfItsVersion(t *tes
 	expectEqual(t, "the joiner's state", joiner.findConversation(id).State, ConversationActive)
 	w.expectTexts(joiner, id)
 }
+
+func TestRestoredFilesJoinThroughARequestOfTheLostProfileAfterARollback(t *testing.T) {
+	t.Parallel()
+	const a, b, c = 0, 1, 2
+	testutil.ExpectFailure(t, "an admin accepts a request that both the servers and the requester's files have lost",
+		checkModelSchedule([]modelAction{
+			{"leave", c, a, 0}, {kind: "settleAll"}, {"join", c, b, 1}, {kind: "settle"}, {"restoreFiles", c, a, 0}, {kind: "rollBackServers"},
+		}, false))
+}

@@ -95,3 +95,6 @@ The record that it reads may itself be a retransmission, so its round does not s
 The retained envelope therefore counts from the first round of its channel's version. Only a loss retransmits it, and no late welcome or replayed change does, until this copy has written it once.
 
 A post that the profile reads only as a sealed retransmission is still not retained, because its channel is not that of its version. Losing it takes two losses by the servers, with a restore of the profile between them. That case has no test.
+
+No mix combines a group's changes with restores of both profiles and servers. Of 50 seeds of a temporary one, the same seed failed before and after this change, and is open: an admin accepts a request that the servers and the requester's restored files have both lost.
+The roster then lists a member whose state is `left` (`TestRestoredFilesJoinThroughARequestOfTheLostProfileAfterARollback`).
