@@ -5,7 +5,7 @@
 ## An event for a declined text
 
 Seed 9100388. Ana deletes her chat with Ben, declines his next text, and restores a backup. The restored profile stores that text again, as evidence, and keeps the conversation hidden.
-It still emitted `message_received`, so a page or a running command could announce a text that Ana had declined and that no history lists. The first guess, a lost text, was wrong.
+It still emitted `message_received`, so a page could announce a text that Ana had declined and that no history lists. The first guess, a lost text, was wrong.
 
 A declined text of a hidden conversation now has no such event (`TestRestoreEmitsNoEventForADeclinedText`). Its other events remain, because a report can need the state of its file.
 
