@@ -244,11 +244,6 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.rollBackServers(w.serverCopyRound)
 		o.recordRollback(w.serverCopyRound)
 		w.skipTime(outage)
-		for _, m := range w.members { // A restore ends every connection.
-			if action.kind == "rollBackBriefly" {
-				m.env.Connection.Status.SyncRound = w.round
-			}
-		}
 	case "abortBriefly":
 		w.recordCall(nil, "no round commits for 2s")
 		w.skipTime(2 * time.Second)

@@ -190,14 +190,22 @@ func (c *Changes) switchBranch(conversation *schema.Conversation, resolution *gr
 	})
 	c.authors.RequireProofs(conversation, g.State, forkPoint.State)
 	g.State, g.VersionRound = forkPoint.State, forkPoint.Round
+	firstRound := forkPoint.GetSuccessor().Round
+	for version := discarded; version != forkPoint; version = version.Parent {
+		firstRound = min(firstRound, version.Round)
+	}
+	// The discarded branch can have refused posts of the fork point's channel that the other branch permits.
+	if posts := c.readers.FindReader(conversation.ID, g.State.Key); posts != nil {
+		c.readers.RereadRounds(posts, schema.RoundRange{FirstRound: firstRound, LastRound: c.Clock.GetCurrentRound()})
+	}
 	c.applySuccessors(conversation, forkPoint, true)
 	if conversation.Group != g || g.Removal != nil {
 		return
 	}
-	round, pendingKeys, firstRound := c.Clock.GetCurrentRound(), resolution.FindReproposal().RemovedKeys, forkPoint.GetSuccessor().Round
+	round, pendingKeys := c.Clock.GetCurrentRound(), resolution.FindReproposal().RemovedKeys
 	var revertedKeys [][32]byte
 	for version := discarded; version != forkPoint; version = version.Parent {
-		revertedKeys, firstRound = append(revertedKeys, ListRevertedRemovals(version, g.State)...), min(firstRound, version.Round)
+		revertedKeys = append(revertedKeys, ListRevertedRemovals(version, g.State)...)
 	}
 	c.RecordResynchronization(conversation, round)
 	c.InsertRosterEvents(conversation, schema.Participant{}, round, firstRound, discarded.State)
