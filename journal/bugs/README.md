@@ -54,6 +54,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [Copied files missed a text that was sent right after a restore of the servers](text-before-repeated-log-entry.md)
 - [A restore lost texts that arrived during the replay, and a former contact’s](texts-during-replay.md)
 - [A replayed deletion of a chat dropped a later text](replayed-deletion-drops-later-text.md)
+- [Texts of a deleted chat after a restore](deleted-chats-after-a-restore.md)
 
 ## State that was updated in order of arrival
 

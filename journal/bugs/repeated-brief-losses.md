@@ -75,11 +75,12 @@ This is open: `TestRetransmittedPostHasOnePosition` is an expected failure. A re
 | `contactRestores/9100246` | A contact's `delivered` text was never read | A restored profile added the contact again, and deleted that unsent request, which erased the keys of the chat that the lost profile had requested. The first diagnosis blamed an unread log, but the log had been read | A chat that another copy has logged keeps its keys | `TestRestoredFilesThatDeleteAnUnsentRequestReadTheAnswerToTheLostOne` |
 | `modificationsRestores/9110042` | A post had a timer only for its author | Files that were copied during the post wrote its last fragment again, after the timer's change, and dated the post by that | Open | `TestPostThatRestoredFilesCompleteAgainKeepsItsTimer` |
 | `groupToolsMembers/9100417` | The roster listed a member whose state was `returned` | An admin cancelled an automatic admission, which refused the request and left it listed. The admin then accepted it | The refusal ends the request for that admin. Whether another admin of the link can still accept it was not tested | `TestCancelledAdmissionEndsItsRequest` |
-| `contactRestores/9110080` | A `delivered` text was never shown | Its author had returned to older files, and its recipient had deleted the chat. Not diagnosed | Open | |
+| `contactRestores/9110080` | A `delivered` text was not shown | [It did not decrypt, its author had blocked the recipient, and the deleted chat shows no gap](deleted-chats-after-a-restore.md#an-undecryptable-text-without-a-gap) | Open | `TestUndecryptableTextOfADeletedChatIsMarkedImmediately` |
 | `modificationsRestores/9100418` | An absent member showed a deleted post | The admin restored a backup, read its own deletion again, and the servers then lost that. A restored profile retained no envelope of any post that it had only read | It [retains them](#own-posts-that-a-restored-profile-reads) | `TestRestoredProfileRetransmitsItsOwnLostDeletion` |
 | `modificationsRestores/9100347` | A member showed a post that an admin had deleted | That of 9100418. It was first blamed on the oracle, but the admin's restored files had read the deletion again, and showed it as `delivered` | The same | The same test |
 | `clockRestores/9100388` | A post preceded its author's earlier one | Restored files wrote it under a clock that was 5 hours slow. That resembles a listed issue, and was not traced | Open | |
-| `contactRestores/9100388` | A shown text left its recipient's history | Not diagnosed | Open | |
+| `contactRestores/9100388` | A shown text left its recipient's history | [A restored profile emitted an event for a declined text](deleted-chats-after-a-restore.md#an-event-for-a-declined-text) | It has no event | `TestRestoreEmitsNoEventForADeclinedText` |
+| `briefLosses/9300205`, with live reads | A `delivered` post was not shown to a witness | The witness returned after the window, refused the post on its own branch, and did not read it again when that branch was discarded | A switch of branches reads the fork point's posts again, from the first round of either branch. 100 new seeds each of `briefLosses`, `groupRollbacks` and `groupLosses` then passed | `TestLateWitnessShowsAPostThatOnlyItsDiscardedRemovalForbade` |
 
 Each seed ran every mix, with and without live reads. The runs followed the fixes, so no range has run on the final code.
 
