@@ -461,3 +461,66 @@ Of the 141 earlier reproductions, 133 passed at `713660c5`, and none showed its 
 
 Not checked: the 30-day window, wrong clocks, full disks, power loss, several machines, floods, disappearing messages, blocks, restores of profiles, appeals, and that slots are independent of conversations.
 No real phone ran. The recorder relies on the client's verification of signatures, sees no receipts in the browser, and does not compare the page's rendered text.
+
+# Eighth check, after the last fixes
+
+A model that wrote none of the code repeated the check with its own recorder and checker, which are not committed. They reuse the fault injection and the checks of rounds of the earlier reproductions.
+No delivered post was lost or shown twice, no group forked, no removed member read a later post, and no verdict was wrong. **Four smaller finds are open.**
+
+## Method of the eighth check
+
+A run has 16 members, each a process with a profile on disk. Seven are on `low`. Those and three others are killed, also during a call, or cut off or paused for up to 35 s, while the rest write to them.
+They share 14 direct chats and 3 groups. Two groups each have one admin, one of them a phone, who removes 3 members and adds 3. The load ends with hundreds to thousands of unread records. All members use a boost 45 s later.
+
+*Ordinary* faults are the seventh check's without old or empty disks, and also the loss of a site and an entry replica's restart during a mailbox outage. A *restore* returns every server to a snapshot of 1.5 to 8 s earlier.
+
+The promises are those of the seventh check, except pins, claims and suspensions. These are new or stricter:
+
+| Promise | What the checker requires |
+| --- | --- |
+| Catch-up | After `IsCatchingUp` ends or `Sync` returns, no earlier text arrives. After a restore, the copy that was read counts |
+| Membership | A removed member shows no post whose author's roster lacked it. A new member shows each one whose author's roster had it. No member has `group_diverged` |
+| Actions | All remaining members show the same text, deletion, reactions and votes, also after restores |
+| Unread state | An edit of a read text sets `HasUnreadEdit`, with at most one event. Each unread count equals the history's |
+| Forwarding | A forwarded file has the original's SHA-256, and every member has the same preview |
+| Repeated reports | A case counts each reporter once |
+
+It detected each of 43 planted errors, in each of two records.
+
+## Runs of the eighth check
+
+The machine's load average was 25 to 260 on 32 cores. Faults are those of the nodes, and then those of the members.
+
+| Commit | Seed | Kind | Faults | Messages, reads | Actions | Verdicts | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bde9380b` | 4 | Ordinary, 2 and 2 shards | 31, 104 | 597, 4,248 | 406 | 43 | **Find 1.** 4 unfinished downloads |
+| `bde9380b` | 7 | Ordinary | 25, 49 | 377, 2,413 | 208 | 31 | No violation |
+| `bde9380b` | 8 | Partitions of an entry shard's majority | 4, 50 | 206, 1,585 | 142 | 27 | **Find 1** |
+| `bde9380b` | 5 | Restores, 7 nodes | 22, 74 | 560, 3,673 | 326 | 35 | No wrong answer. 14 unfinished downloads |
+| `bde9380b` | 6 | Restores | 20, 73 | 557, 4,230 | 305 | 43 | No violation |
+| `6076da44` | 11 | Ordinary | 18, 47 | 376, 1,831 | 141 | 21 | No violation |
+| `6076da44` | 9 | Restores, 7 nodes | 14, 55 | 415, 3,308 | 215 | 30 | **Find 2.** One catch-up ended 2.4 s early |
+| `6076da44` | 10 | Restores | 13, 50 | 323, 2,504 | 189 | 20 | **Finds 3 and 4** |
+
+The unfinished downloads were on phones, and their number was still falling at the recorder's timeout. In seed 4, a paused admin's process ended without a log line, for an unknown cause, so one removal was never made.
+The checker's first version required a report's lost copy to return. That copy is `waiting` for a cover upload, as documented.
+
+At `bde9380b`, with seed 81733, three workloads ran unchanged and had no violation: `three-sites-outage.toml` (5,067 messages), `member-actions.toml` (4,252) and `rollback-epochs.toml` (2,955).
+The first saturated its 6 cores, so its latencies measure nothing.
+
+Of the 141 reproductions, 130 passed at `bde9380b`, and none showed its bug. Eight stopped as [ported-checks](ported-checks.md) explains.
+The other three timed out while their cores were saturated: `restore_loses_texts_beyond_4096`, `removed_replica_is_never_erased` and `late_retry_duplicates_deleted_post`. The last two then passed when they ran alone, and the first was not repeated.
+
+## Finds of the eighth check
+
+None has a test, and no cause was isolated.
+
+| Find | Steps | What members saw |
+| --- | --- | --- |
+| 1 | Two of an entry shard's three replicas are cut off for 25 s. A member connects within a second of their return | `IsCatchingUp` was false up to 4.5 s before it read texts of that time. `handleWelcome` takes `SyncRound` from the replica, which probably still lacked decisions. `Sync` never returned early |
+| 2 | An admin removes a member, the servers are restored, and that member deletes its post | Nine members show the deletion, and the admin and one other show the text. The deletion is `held` for its author |
+| 3 | A member's edit is lost in a restore, and the member is removed | Two members who had read the edit keep it, and three show the original. The edit is `held` for its author |
+| 4 | A post is lost after others have read it, and gets a reaction. Its author writes it again after two additions | The two new members show it without the reaction, and without `lacks_responses` |
+
+Not checked: the web app and the pages, pins, claims, suspensions, blocks, timers, damaged disks, accepted losses, wrong clocks, the 30-day window, power loss and several machines.
+Only `member-actions.toml` and the reproductions restore profiles, so the fixes of that between the two commits did not run. The recorder relies on the client's verification of signatures.
