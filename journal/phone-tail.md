@@ -64,6 +64,23 @@ We first alternated the commits three times with six seeds at once, of which thr
 In the other 12 pairs, the p99 between phones fell in all, from 7.2 to 76 s to 7.0 to 29 s. That of an open was worse in six. In the first six, the newest texts after a week took 12 to 23 s against 7 to 10 s, and in the next six 6 to 12 s against 5 to 9 s. We did not trace that, and the runs above do not show it.
 Eight of those 36 runs ended their drain with unread messages, five of them before the change.
 
+### New seeds
+
+We then alternated e8a0e08a and bde9380b three times, with three untuned seeds at once, which used 15 to 16 of 32 cores on average. The later commit also has fixes of groups, files and servers. These are the ranges of the three runs.
+
+| Seed | Phone to phone p99, s | Open to current p95, s | Its p99, s | `monthly_mb` | Unread after a drain of 60 s |
+| --- | --- | --- | --- | --- | --- |
+| 811, before | 4.7 to 4.9 | 2.5 to 2.6 | 4.2 to 4.9 | 433 | 0 |
+| 811, after | 4.4 | 2.5 | 3.4 to 4.2 | 433 | 0 |
+| 812, before | 7.7 to 10.9 | 2.6 | 4.4 to 5.1 | 442 to 445 | **215 to 222** |
+| 812, after | 4.1 to 4.3 | 2.5 to 2.6 | 3.5 to 4.1 | 442 to 443 | **186 to 200** |
+| 813, before | 3.5 to 4.0 | 2.6 to 2.7 | 4.1 to 4.8 | 444 to 445 | 0 |
+| 813, after | 3.6 to 3.7 | 2.5 to 2.6 | 3.9 to 4.1 | 444 to 445 | 0 |
+
+After a week, the newest texts took 3.3 to 4.5 s before and 3.0 to 4.3 s after, so the saturated runs' slowdown did not recur. The slowest open of every run took at least 99 s, or never became current.
+
+**All six runs of seed 812 failed their check,** with only `unread_message`. With the workload's own drain of 5 minutes, at f9ab0fe6, it had no violation: the drain read 2 messages a second, which is one phone's rate, and ended after about 165 s.
+
 ## What remains
 
 - **Between phones,** texts of three records put the p99's bound at about 3.6 s, so a few queued texts exceed 4 s. A phone that sends and receives over 1.5 texts a second, in different chats, exceeds its slots in any order.
