@@ -443,7 +443,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 
 ## Tests and checkers
 
-- [Four tests passed only by chance](tests-that-passed-by-chance.md)
+- [Five tests passed only by chance](tests-that-passed-by-chance.md)
 - [The benchmark's checker excused a message that a rollback had lost](checker-excused-loss.md)
 - [The model's oracle excused faults that a client could avoid](model-excuses-too-much.md)
 - [The privacy analysis passed small leaks](privacy-threshold.md)

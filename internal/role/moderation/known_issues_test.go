@@ -89,6 +89,9 @@ func TestInviteFromAClockThatWasAheadExpiresInTime(t *testing.T) {
 func (c *testCluster) requireExpiredInvite(code string) {
 	t := c.t
 	t.Helper()
+	for _, name := range c.ListNodes(directory.Moderation) { // advanceClock waits only for the entry.
+		testutil.RequireNoError(t, c.GetNode(name).Clock.WaitUntil(c.ctx, time.Now().Add(time.Hour)))
+	}
 	if member, err := client.Join(c.ctx, client.Options{}, code, "late"); err == nil {
 		member.Close()
 		t.Error("an invite with a lifetime of 10 minutes admitted a member after 1 hour")
