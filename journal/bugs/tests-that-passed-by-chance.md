@@ -14,3 +14,5 @@ Three whole runs had passed the first test, so a whole run is too small a sample
 The first three still fail when the code that they cover is removed. A model that wrote none of them reviewed the first four.
 
 **The system was right in the first case.** We first suspected that the waves starve a phone's regular reads. But the entry caps all members' read slots equally, so a wave gets at least the page that it replaces.
+
+**The race script had a race too.** Its concurrent listings wrote blocks of 4 KiB to one file, and one run split a name between two lines. Each package now has its own list.
