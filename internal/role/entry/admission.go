@@ -88,12 +88,13 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 		}
 		conn.setDeadlines(computeDeadline(request.IndexDelayMs, memberlink.MaxIndexDelayRounds), computeDeadline(request.ReplyDelayMs, maxReplyDelayRounds))
 	}
-	if cause := conn.startSubmission(); cause != nil {
-		a.dropSubmission(ctx, sub, cause)
-		return
-	}
+	closeCause := conn.startSubmission()
 	if sub.Round == 0 || slotCount == 0 || slotCount > a.env.Network.Schedule.SlotLimit || len(sub.Slots)%a.log.slotSize != 0 {
 		a.refuseInvalid(sub, errInvalidSlots)
+		return
+	}
+	if closeCause != nil {
+		a.dropSubmission(ctx, sub, closeCause)
 		return
 	}
 	network, now := a.env.Network, a.env.Clock.Now()

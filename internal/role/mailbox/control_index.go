@@ -44,7 +44,7 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 		if !s.group.Status().Ready {
 			return errNotReady
 		}
-		if err := s.waitForRelease(stream.Context(), 1); err != nil {
+		if err := s.waitForReleaseAfter(stream.Context(), 0); err != nil {
 			return err
 		}
 		if afterRound = s.releasedRound.Load() - 1; request.WithRoundIndexes {
@@ -52,14 +52,17 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 		}
 	}
 	for {
-		if err := s.waitForRelease(stream.Context(), afterRound+1); err != nil {
+		if err := s.waitForReleaseAfter(stream.Context(), afterRound); err != nil {
 			return err
 		}
-		var decisions []*hushpb.Decision // Never empty, because the last decision is always retained.
+		var decisions []*hushpb.Decision
 		if err := s.group.readState(func(reader *kv.Reader, _ *controlstate.Head) {
 			decisions = controlstate.ListDecisions(reader, afterRound, 1)
 		}); err != nil {
 			return err
+		}
+		if len(decisions) == 0 { // A snapshot of another incarnation has replaced the state.
+			return errNotReady
 		}
 		decision := decisions[0]
 		response := &hushpb.WatchDecisionsResponse{

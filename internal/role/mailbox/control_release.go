@@ -66,3 +66,8 @@ func (c *Control) checkStoredDecision(ctx context.Context, signed *hushpb.Signed
 func (c *Control) waitForRelease(ctx context.Context, round uint64) error {
 	return c.group.waitWhileReady(ctx, func(*controlstate.Head) bool { return c.releasedRound.Load() >= round })
 }
+
+// waitForReleaseAfter is waitForRelease for any round after afterRound, which may be the greatest uint64.
+func (c *Control) waitForReleaseAfter(ctx context.Context, afterRound uint64) error {
+	return c.group.waitWhileReady(ctx, func(*controlstate.Head) bool { return c.releasedRound.Load() > afterRound })
+}
