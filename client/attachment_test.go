@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"context"
 	"encoding/base64"
 	"slices"
 	"strings"
@@ -419,14 +418,7 @@ func TestForwardedFileSharesNoChunkWithItsOriginal(t *testing.T) {
 
 func TestWaitFileReturnsTheFileOrTheCause(t *testing.T) {
 	s, alice, bob, id := newFilePair(t)
-	waitForFile := func(message Message) (data []byte, err error) {
-		isDone := make(chan struct{})
-		go func() { data, err = bob.WaitFile(context.Background(), message.ID); close(isDone) }()
-		testutil.PanicOnError(bob.env.DB.WaitUntil(t.Context(), func() bool { return len(bob.files.Active) > 0 }))
-		s.runRounds(3)
-		<-isDone
-		return data, err
-	}
+	waitForFile := func(message Message) ([]byte, error) { return bob.WaitFile(s.newWaitContext(3), message.ID) }
 	stored, lost := alice.sendFile(id, PreparedFile{Data: []byte("a")}, ""), alice.sendFile(id, PreparedFile{Data: []byte("b")}, "")
 	s.runUntilIdle()
 	expectEqual(t, "the file", string(testutil.RequireValue(waitForFile(stored))), "a")
