@@ -10,7 +10,7 @@ import { showOpenedLink } from './home.js';
 import { summarizeMessage } from './message_summary.js';
 import { describeMember, getSenderName, showsSenderId } from './names.js';
 import { findConversation, state } from './state.js';
-import { applyPreferences, refreshState, restoreRoute, unloadState } from './store.js';
+import { applyPreferences, refreshState, restoreRoute, unloadState, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
 import { touchQuery } from './touch.js';
 /** @import { ClientEvent, EventBatch, OverviewList, Session, Status } from './api.js' */
@@ -36,11 +36,16 @@ export async function loadSession() {
   applySession(session);
   if (session.phase === 'screen_locked') void followEvents();
   if (session.phase !== 'open' || wasOpen) return;
-  const hasRoute = Boolean(history.state); // The member can open a dialog, which adds an entry, before the drafts have loaded.
-  await Promise.all([loadDrafts(), refreshState()]).finally(() => void followEvents()); // After a failure, the stream says why.
+  await Promise.all([loadDrafts(), loadStateAndRoute()]).finally(() => void followEvents()); // After a failure, the stream says why.
   void saveDrafts();
-  if (hasRoute) await restoreRoute().catch(ignoreCallError); // The event stream reports a lost connection.
   showOpenedLink();
+}
+
+/** The chat list takes clicks as soon as it is rendered, so nothing is awaited between that and the restoration of the route. */
+async function loadStateAndRoute() {
+  const hasRoute = Boolean(history.state), hasNavigated = watchNavigation();
+  await refreshState();
+  if (hasRoute && !hasNavigated()) await restoreRoute().catch(ignoreCallError); // The event stream reports a lost connection.
 }
 
 /** @param {Session} session */
@@ -102,7 +107,7 @@ function handleBatch({ events = [], has_draft_change, has_profile_change, is_loc
   if (is_locked && events.some(({ kind }) => kind === 'message_received')) showNotification(strings.newMessage);
   else if (is_locked && events.some(({ kind }) => kind === 'unread_edit')) showNotification(strings.messageEdited);
   if (is_locked || state.session?.phase !== 'open') return;
-  if (isFirst) void (state.isLoaded ? refreshState() : refreshState().then(restoreRoute)).catch(ignoreCallError);
+  if (isFirst) void (state.isLoaded ? refreshState() : loadStateAndRoute()).catch(ignoreCallError);
   if (isFirst) void saveDrafts();
   if (has_draft_change) void loadDrafts().catch(ignoreCallError);
   if (has_profile_change) void refreshState().catch(ignoreCallError);
