@@ -35,6 +35,8 @@ type Cursor struct {
 	RereadRound uint64 `cbor:",omitzero"`
 	// ProbeRound is the last argument of AddProbe. Until CountRound reaches it, the number of further records is unknown.
 	ProbeRound uint64 `cbor:",omitzero"`
+	// ExpiryRound, if not 0, is a first live round. The caller has accounted for the expiry of the pending records before it.
+	ExpiryRound uint64 `cbor:",omitzero"`
 
 	// inFlight holds the unfinished reads.
 	inFlight []Read
@@ -201,6 +203,13 @@ func (c *Cursor) FindOldestRound() uint64 {
 		return max(c.OldestRound, next.Round)
 	}
 	return c.OldestRound
+}
+
+// HasNewExpiry reports whether a pending record from ExpiryRound on may precede firstLiveRound. A mailbox expires round by round, so
+// it is false for intervalRounds after ExpiryRound.
+func (c *Cursor) HasNewExpiry(firstLiveRound, intervalRounds uint64) bool {
+	return c.FindOldestRound() < firstLiveRound &&
+		(c.ExpiryRound == 0 || c.ExpiryRound <= c.Period.LastRound && c.ExpiryRound+intervalRounds < firstLiveRound)
 }
 
 // ConsumeRecord advances past the record that PeekRecord returned.

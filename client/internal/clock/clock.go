@@ -14,8 +14,6 @@ type Progress struct {
 	// The cursors account for every write in the member's bucket up to IndexRound, and for every
 	// broadcast write up to BroadcastRound.
 	IndexRound, BroadcastRound uint64
-	// PausedRound is the first round whose index was applied while the conversations were paused, or 0 once they have resumed.
-	PausedRound uint64 `cbor:",omitzero"`
 	// FilledRound is the newest round whose slots were filled.
 	FilledRound uint64
 	SweepRound  uint64

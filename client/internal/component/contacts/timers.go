@@ -87,17 +87,15 @@ func (s *Sync) projectOwnTimers(conversation *schema.Conversation, previous []pr
 	}
 }
 
-// ResynchronizeTimers follows the expiry of unread records, which may have held a contact's withdrawal.
-func (s *Sync) ResynchronizeTimers() {
-	for _, conversation := range schema.ScanByID(s.conversations.ByID) {
-		switch contact := conversation.Contact; {
-		case contact == nil || contact.GetPeerTimer() == 0:
-		case s.Profile.Replay != nil || s.Profile.IsBlocked(contact.MemberKey): // The end of either asks for the state.
-			contact.IsPeerTimerStale = true
-			s.conversations.SaveConversation(conversation)
-		default:
-			s.resynchronizeContact(conversation)
-		}
+// ResynchronizeTimer follows the expiry of the conversation's unread records, which may have held a contact's withdrawal.
+func (s *Sync) ResynchronizeTimer(conversation *schema.Conversation) {
+	switch contact := conversation.Contact; {
+	case contact == nil || contact.GetPeerTimer() == 0:
+	case s.Profile.Replay != nil || s.Profile.IsBlocked(contact.MemberKey): // The end of either asks for the state.
+		contact.IsPeerTimerStale = true
+		s.conversations.SaveConversation(conversation)
+	default:
+		s.resynchronizeContact(conversation)
 	}
 }
 

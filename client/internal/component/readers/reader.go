@@ -1,6 +1,7 @@
 package readers
 
 import (
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -46,9 +47,18 @@ func (r *Reader) buildCursorKey(t schema.Table, period channel.Period) []byte {
 	return t.BuildKey(r.OwnerID[:], r.Key[:], schema.EncodeUint64(period.FirstRound), schema.EncodeUint64(period.LastRound))
 }
 
+// FindOldestRound returns the oldest round that may have a known and unread record, or math.MaxUint64.
+func (r *Reader) FindOldestRound() uint64 {
+	round := uint64(math.MaxUint64)
+	for _, cursor := range r.Cursors {
+		round = min(round, cursor.FindOldestRound())
+	}
+	return round
+}
+
 // HasPendingRecord reports whether a record from round or earlier may be known and unread.
 func (r *Reader) HasPendingRecord(round uint64) bool {
-	return slices.ContainsFunc(r.Cursors, func(cursor *channel.Cursor) bool { return cursor.FindOldestRound() <= round })
+	return len(r.Cursors) > 0 && r.FindOldestRound() <= round
 }
 
 // FindUncrowdedCursor returns the cursor of a link's later mailbox that overtakes a crowded one, or nil.

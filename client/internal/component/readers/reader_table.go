@@ -171,6 +171,11 @@ func (t *Table) FindChangeReader(conversation *schema.Conversation) *Reader {
 	return t.FindReader(conversation.ID, conversation.Group.State.GetChangeKey())
 }
 
+// GetNewestRound returns the round against which the age of an unread record is measured. It may precede the absence's indexes.
+func (t *Table) GetNewestRound() uint64 {
+	return max(t.Clock.GetCurrentRound(), t.Connection.Status.SyncRound)
+}
+
 // UpdateCursor applies change to the cursor of period, and stores it.
 func (t *Table) UpdateCursor(r *Reader, period channel.Period, change func(*channel.Cursor)) {
 	index, isPending := slices.BinarySearchFunc(r.Cursors, period, func(cursor *channel.Cursor, period channel.Period) int {
@@ -182,7 +187,11 @@ func (t *Table) UpdateCursor(r *Reader, period channel.Period, change func(*chan
 			slices.Insert(r.Cursors, index, cmp.Or(database.FindTransient[channel.Cursor](&t.DB, idleKey), &channel.Cursor{Period: period})))
 	}
 	cursor := r.Cursors[index]
-	change(cursor)
+	firstLiveRound := t.Clock.GetFirstLiveRound(t.GetNewestRound())
+	wasLive := !isPending || cursor.FindOldestRound() > firstLiveRound
+	if change(cursor); wasLive && cursor.FindOldestRound() <= firstLiveRound {
+		cursor.ExpiryRound = firstLiveRound // A probe or a rewind has reached rounds that did not expire while they were pending.
+	}
 	t.deleteDroppedRecords(r, cursor)
 	if cursor.CountPending() > 0 {
 		t.DB.PutValue(pendingKey, cursor)

@@ -109,10 +109,7 @@ func (o *GroupOrder) HasRemainingAdmin(conversation *schema.Conversation) bool {
 func (o *GroupOrder) FindUnreadRound(conversation *schema.Conversation, key channel.Key) (round uint64) {
 	for _, r := range o.readers.Broadcast.List {
 		if r.OwnerID == conversation.ID && r.Key == key {
-			round = max(o.Clock.BroadcastRound, r.CountRound) + 1
-			for _, cursor := range r.Cursors {
-				round = min(round, cursor.FindOldestRound())
-			}
+			round = min(readers.GetCountedRound(&o.Clock, r)+1, r.FindOldestRound())
 		}
 	}
 	return round

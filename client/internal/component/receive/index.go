@@ -1,13 +1,10 @@
 package receive
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/contacts"
-	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/groupchanges"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/component/inbox"
@@ -32,18 +29,17 @@ const (
 // IndexFollower applies the signed indexes: it gives the readers their hints, and advances the clock.
 type IndexFollower struct {
 	*environment.Environment
-	notices       *conversations.Notices
-	conversations *conversations.Table
-	live          *readers.Live
-	readers       *readers.Table
-	readPolicy    *readpolicy.Policy
-	contacts      *contacts.Sync
-	versions      *groupintents.Versions
-	groupChecks   *groupchanges.Checks
-	consumer      *RecordConsumer
-	rollback      *rollback.Detector
-	changes       *groupchanges.Changes
-	inbox         *inbox.Inbox
+	expiry      *ExpiryDetector
+	live        *readers.Live
+	readers     *readers.Table
+	readPolicy  *readpolicy.Policy
+	contacts    *contacts.Sync
+	versions    *groupintents.Versions
+	groupChecks *groupchanges.Checks
+	consumer    *RecordConsumer
+	rollback    *rollback.Detector
+	changes     *groupchanges.Changes
+	inbox       *inbox.Inbox
 
 	// ReceivedIndexRound ends the newest index of the member's bucket. After a crash, it may be below clock.Progress.IndexRound.
 	ReceivedIndexRound uint64
@@ -70,18 +66,8 @@ func (f *IndexFollower) ApplyBucketIndex(index session.Index) {
 		return
 	}
 	index.DropRoundsBefore(previousRound + 1)
-	// A round is lost if its hints have expired, or if its messages are too old to be shown.
-	firstLiveRound := f.Clock.GetFirstLiveRound(max(index.LastRound, f.Connection.Status.SyncRound))
-	unreadRound := cmp.Or(f.Clock.PausedRound, previousRound+1)
-	if firstRound := max(index.FirstRound, firstLiveRound); firstRound > previousRound+1 || firstLiveRound > unreadRound {
-		unreadRound = firstRound + f.Network.CountRounds(contacts.MinResetInterval) // Each index would otherwise repeat this.
-		f.notices.AddNotice(schema.NoticeMissedMessages, schema.ID{}, f.Network.OpenTime(firstRound))
-		f.contacts.ResynchronizeTimers()
-	}
-	f.Clock.PausedRound = 0
-	if f.Connection.IsLogOnly {
-		f.Clock.PausedRound = unreadRound
-	}
+	f.expiry.DetectExpiredRecords(index.LastRound)
+	f.expiry.detectExpiredHints(index)
 	f.rollback.DetectRollback(index)
 	f.rollback.TrackGaps(index, previousRound)
 	f.rollback.ApplyAcceptedLosses(index, previousRound)
@@ -112,11 +98,12 @@ func (f *IndexFollower) ApplyBroadcastIndex(index session.Index) {
 		return
 	}
 	index.DropRoundsBefore(f.Clock.BroadcastRound + 1)
+	f.expiry.DetectExpiredRecords(index.LastRound)
 	if index.FirstRound > f.Clock.BroadcastRound+1 {
 		f.probeBroadcastChannels(index.FirstRound - 1)
 	}
 	if index.Digest != nil {
-		f.recordGroupGaps(index.LastRound)
+		f.expiry.recordGroupGaps(index.LastRound)
 	}
 	f.matchHints(index, f.Clock.BroadcastRound)
 	f.Clock.BroadcastRound = max(f.Clock.BroadcastRound, index.LastRound)
@@ -162,18 +149,8 @@ func (f *IndexFollower) probeBroadcastChannels(lastRound uint64) {
 	for _, r := range f.readers.Broadcast.List {
 		f.readers.ProbeChannel(r, firstRound, lastRound)
 	}
-	f.recordGroupGaps(lastRound)
+	f.expiry.recordGroupGaps(lastRound)
 	f.Clock.BroadcastRound = max(f.Clock.BroadcastRound, lastRound)
-}
-
-// recordGroupGaps tells the groups that the member was away after BroadcastRound, until lastRound or the time that it came online.
-func (f *IndexFollower) recordGroupGaps(lastRound uint64) {
-	firstRound, lastRound := f.Clock.BroadcastRound+1, max(lastRound, f.Connection.Status.SyncRound)
-	for _, r := range slices.Clone(f.readers.Broadcast.List) { // RecordGap can change the table.
-		if r.Kind == schema.ChannelGroup && firstRound <= lastRound {
-			f.groupChecks.RecordGap(f.conversations.ByID[r.OwnerID], firstRound, lastRound)
-		}
-	}
 }
 
 // SweepTransients deletes expired transient values, once a day.

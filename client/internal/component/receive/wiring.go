@@ -26,6 +26,7 @@ type Components struct {
 	Assembler    EnvelopeAssembler
 	Consumer     RecordConsumer
 	LiveReceiver LiveReceiver
+	Expiry       ExpiryDetector
 	Index        IndexFollower
 }
 
@@ -55,8 +56,12 @@ func (c *Components) Wire(
 	c.LiveReceiver = LiveReceiver{
 		Environment: env, live: &readers.Live, readers: &readers.Table, readPolicy: &readpolicy.Policy, consumer: &c.Consumer, rollback: rollback,
 	}
+	c.Expiry = ExpiryDetector{
+		Environment: env, notices: &conversations.Notices, conversations: &conversations.Table, readers: &readers.Table,
+		readPolicy: &readpolicy.Policy, contacts: &contacts.Sync, groupChecks: &groupchanges.Checks,
+	}
 	c.Index = IndexFollower{
-		Environment: env, notices: &conversations.Notices, conversations: &conversations.Table, live: &readers.Live, readers: &readers.Table,
+		Environment: env, expiry: &c.Expiry, live: &readers.Live, readers: &readers.Table,
 		readPolicy: &readpolicy.Policy, contacts: &contacts.Sync, versions: &groupintents.Versions, groupChecks: &groupchanges.Checks,
 		consumer: &c.Consumer, rollback: rollback, changes: &groupchanges.Changes,
 		inbox: inbox,

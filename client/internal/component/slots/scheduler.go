@@ -4,6 +4,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/accountsync"
 	"hushmarket.example/hush/client/internal/component/groupchanges"
 	"hushmarket.example/hush/client/internal/component/groupjoins"
+	"hushmarket.example/hush/client/internal/component/receive"
 	"hushmarket.example/hush/client/internal/component/recovery"
 	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/client/internal/component/rollback"
@@ -20,6 +21,7 @@ type Scheduler struct {
 	log          *accountsync.Log
 	recovery     *recovery.Recovery
 	rollback     *rollback.Detector
+	expiry       *receive.ExpiryDetector
 	groupChecks  *groupchanges.Checks
 	admissions   *groupjoins.Admissions
 	statuses     *statusReader
@@ -67,6 +69,7 @@ func (s *Scheduler) FinishRound(outcome session.Outcome) {
 	hadBacklog := !s.reads.readPolicy.HasReadThrough(syncRound)
 	s.Rounds.FinishRound(s.rollback.DropLostResults(outcome), func(round uint64) {
 		s.Clock.RecordReply(round)
+		s.expiry.DetectExpiredRecords(round)
 		s.rollback.RecordReplyRound(round)
 	})
 	s.reads.consumer.ProcessBufferedRecords()

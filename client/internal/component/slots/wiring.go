@@ -58,7 +58,7 @@ func (c *Components) Wire(
 	c.Scheduler = Scheduler{
 		Environment: env, log: &accountsync.Log, recovery: recovery, rollback: rollback, groupChecks: &groupchanges.Checks,
 		admissions: &groupjoins.Admissions, statuses: &c.statuses, reads: &c.reads, writes: &c.Writes, reportSender: &reports.Sender,
-		copies: &transfers.Copies, uploads: &transfers.Uploads, downloads: &transfers.Downloads,
+		copies: &transfers.Copies, uploads: &transfers.Uploads, downloads: &transfers.Downloads, expiry: &receive.Expiry,
 	}
 	c.Control = SessionControl{
 		Environment: env, session: clientSession, notices: &conversations.Notices, conversations: &conversations.Table,
