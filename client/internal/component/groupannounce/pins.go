@@ -140,11 +140,25 @@ func (p *Pins) buildCopyContent(message *schema.Message) franking.Content {
 	if message.Content.Kind == franking.KindGroupDescription {
 		return message.Content
 	}
-	content := franking.Content{Kind: franking.KindPinnedText, Text: cmp.Or(p.messages.FindShownVersion(message), message).Content.Text}
-	if len(content.Text) <= franking.MaxCaptionSize { // An edit can be longer.
+	content := franking.Content{Kind: franking.KindPinnedText, Text: p.findStoredVersion(message).Content.Text}
+	if len(content.Text) <= franking.MaxCaptionSize { // An edit of the fourth release can be longer.
 		content.Attachment = message.Content.Attachment
 	}
 	return content
+}
+
+// findStoredVersion returns the newest version of message that the servers have stored: an edit, or message itself.
+// This member's history also shows its queued and held edits, which it can still cancel.
+func (p *Pins) findStoredVersion(message *schema.Message) *schema.Message {
+	if shown := cmp.Or(p.messages.FindShownVersion(message), message); shown == message || shown.Round != 0 {
+		return shown
+	}
+	for _, edit := range slices.Backward(p.messages.ListActions(message, update.KindEdit)) {
+		if edit.Round != 0 && !edit.BuildActionUpdate().IsVoid {
+			return edit
+		}
+	}
+	return message
 }
 
 // ReceiveCopy takes copied, the verified copy of pin. A replaced copy with another text stays reportable.
@@ -260,8 +274,8 @@ func (p *Pins) buildCopyPayload(conversation *schema.Conversation, pin group.Pin
 	payload := payloads.NewContentPayload(content)
 	payload.Control, payload.Locators = &hushpb.Payload_PinId{PinId: pin.ID[:]}, locators
 	payload.PinRound = cmp.Or(message.Round, p.Network.RoundAt(time.UnixMilli(message.TimeMs-1)))
-	if edit := p.messages.FindShownVersion(message); edit != message {
-		payload.PinEditRound = cmp.Or(edit.Round, p.Clock.GetOpenRound())
+	if edit := p.findStoredVersion(message); edit != message {
+		payload.PinEditRound = edit.Round
 	}
 	return payload
 }

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestPinCopyOmitsAHeldEdit(t *testing.T) {
+	s := newSimulation(t)
+	admin, author := s.addMember("Admin"), s.addMember("Author")
+	id := s.createGroup(admin, author)
+	post := s.pinNewPost(id, admin, author, "first")
+	testutil.RequireValue(author.EditMessage(post.ID, "second"))
+	s.runUntilIdle()
+	s.expectPins(id, "second", admin)
+
+	author.isOffline = true
+	edit := testutil.RequireValue(author.EditMessage(post.ID, "cancelled"))
+	backup := author.takeBackup()
+	testutil.RequireValue(author.CancelMessage(edit.ID))
+	author = s.restoreItems(backup)
+	s.runUntilIdle()
+	expectEqual(t, "state of the edit", author.getState(edit), MessageHeld)
+	s.expectPins(id, "second", admin)
+	newcomer := s.addMember("Newcomer")
+	s.joinGroup(id, admin, newcomer)
+	s.expectPins(id, "second", admin, newcomer)
+
+	testutil.RequireValue(author.RetryMessage(edit.ID))
+	s.runUntilIdle()
+	s.expectPins(id, "cancelled", admin, newcomer)
+}
