@@ -88,7 +88,7 @@ func TestClaimLastsUntilItsLeaseOrAnAction(t *testing.T) {
 		t.Fatal("the expired claim did not pass to the second moderator")
 	}
 	m.expectCode(codes.OK, buildCaseAction(second, escalate, 1))
-	expectCandidates(first, all, 2, 3)
+	expectCandidates(first, all, 3, 2)
 	expectCandidates(senior, all, 1, 3)
 
 	m.claimFirst(first, []string{buildCaseID(1), buildCaseID(2)})

@@ -5,6 +5,7 @@ package state
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -67,22 +68,58 @@ func (t *transaction) putQueueRow(queueKey []byte, first *hushpb.Case) {
 // scanQueue yields the matching rows as viewer sees them, from a page token on, each with its own token.
 func (v *View) scanQueue(viewer *hushpb.Moderator, filter caseFilter, token []byte) iter.Seq2[[]byte, *hushpb.SenderGroup] {
 	return func(yield func([]byte, *hushpb.SenderGroup) bool) {
-		for key, row := range v.scanRange(queueTable.buildKey(token), computePrefixEnd(queueTable.buildKey())) {
-			mayShowOtherCase := hushpb.CaseState(row[1]) == stateEscalated && !viewer.GetSenior()
-			if !mayShowOtherCase && !filter.matchQueueRow(row) {
-				continue
-			}
+		yieldRow := func(key, row []byte) bool {
 			first := get[hushpb.Case](v, row[:len(row)-1])
 			sender := first.GetMessage().GetSender()
 			if first == nil || isSelf(viewer, sender) {
-				continue
+				return true
 			}
 			group := &hushpb.SenderGroup{FirstCase: presentCase(first)}
-			if v.summarizeUnresolvedCases(sender, group); filter.matchCase(selectRowCase(viewer, group)) && !yield(key[1:], group) {
+			v.summarizeUnresolvedCases(sender, group)
+			return !filter.matchCase(selectRowCase(viewer, group)) || yield(key[1:], group)
+		}
+		start := queueTable.buildKey(token)
+		var escalated []queueRow
+		if !viewer.GetSenior() {
+			escalated = v.listEscalatedRows(start)
+		}
+		for key, row := range v.scanRange(start, computePrefixEnd(queueTable.buildKey())) {
+			if hushpb.CaseState(row[1]) == stateEscalated && !viewer.GetSenior() || !filter.matchQueueRow(row) {
+				continue
+			}
+			for ; len(escalated) > 0 && bytes.Compare(escalated[0].key, key) < 0; escalated = escalated[1:] {
+				if !yieldRow(escalated[0].key, escalated[0].value) {
+					return
+				}
+			}
+			if !yieldRow(key, row) {
+				return
+			}
+		}
+		for _, row := range escalated {
+			if !yieldRow(row.key, row.value) {
 				return
 			}
 		}
 	}
+}
+
+type queueRow struct{ key, value []byte }
+
+// listEscalatedRows returns the rows of senders with an escalated case, in a junior's order from the key start on.
+// A junior's row shows the sender's first open case if there is one, and so takes the key of that case.
+func (v *View) listEscalatedRows(start []byte) (rows []queueRow) {
+	for key, value := range v.scanPrefix(queueTable.buildKey([]byte{byte(stateEscalated)})) {
+		sender := get[hushpb.Case](v, value[:len(value)-1]).GetMessage().GetSender()
+		if senderCaseKey, _ := findFirst(v.scanPrefix(append(buildSenderPrefix(sender), byte(stateOpen)))); senderCaseKey != nil {
+			key = buildQueueKey(sender, senderCaseKey)
+		}
+		if bytes.Compare(key, start) >= 0 {
+			rows = append(rows, queueRow{bytes.Clone(key), bytes.Clone(value)})
+		}
+	}
+	slices.SortFunc(rows, func(first, second queueRow) int { return bytes.Compare(first.key, second.key) })
+	return rows
 }
 
 // selectRowCase returns the case that a row shows viewer.
