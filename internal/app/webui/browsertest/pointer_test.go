@@ -6,6 +6,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -47,6 +48,25 @@ func TestDoubleClickAcceptsOneRequest(t *testing.T) {
 	page.waitUntil("!document.querySelector('[aria-busy]')")
 	if count := evaluateScript[int](page, "document.querySelectorAll('main .card').length"); count != 2 {
 		t.Errorf("%d requests remain, expected 2", count)
+	}
+}
+
+func TestDoubleClickVotesOnce(t *testing.T) {
+	_, console := startNetwork(t)
+	steward := joinMember(t, console, "Steward")
+	groupID := testutil.RequireValue(harness.IntroduceGroup("Building", steward, []*client.Client{joinMember(t, console, "Tenant")}))
+	page := openMemberTab(t, t.TempDir(), steward)
+	poll := testutil.RequireValue(steward.CreatePoll(groupID, "Strike?", []string{"Yes", "No"}))
+	page.openChat("Building")
+	page.waitUntil("window.option = document.querySelector('.poll-option:enabled')")
+	evaluateScript[chromedp.Void](page, clickScript)
+	page.waitUntil("findControl('Yes') && (clickAt(getCenter(option), 1), true)")
+	page.waitUntil("option.ariaPressed === 'true' && !option.hasAttribute('aria-busy')")
+	if evaluateScript[bool](page, "clickAt(getCenter(option), 2), option.hasAttribute('aria-busy')") {
+		t.Error("the second click of a double click started an action")
+	}
+	if vote := testutil.RequireValue(steward.GetMessage(poll.ID)).Poll.OwnVote; vote != 1 {
+		t.Errorf("the vote is %d, expected 1", vote)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Keeps a click from acting on a control that came under the pointer after the user had aimed.
+// Keeps a click from acting on a control that came under the pointer after the user had aimed, and a double click from acting twice.
 
 const controlSelector = 'button, a, input, summary, label';
 const listSelector = 'ul, ol, table, .history';
@@ -33,14 +33,15 @@ export function guardClick(event) {
   const { clientX: x, clientY: y } = event;
   const target = /** @type {Element} */ (event.target);
   const clicked = target.closest('label') ?? target.closest(controlSelector);
-  const isStrayRepeat = event.detail > 1 && clicked !== previousControl;
+  // A button's second action often undoes its first, as with a vote. The browser's own controls show each click at once.
+  const isStrayRepeat = event.detail > 1 && (clicked !== previousControl || Boolean(clicked?.matches('button:not(.pager button)')));
   if (!isStrayRepeat) previousControl = clicked;
   const intended = vacatedAreas.find((area) => isRecent(area) && area.list.contains(clicked) &&
     area.bounds.left <= x && x < area.bounds.right && area.bounds.top <= y && y < area.bounds.bottom)?.control ?? clicked;
   if (!(clicked instanceof HTMLElement) || (!isStrayRepeat && intended === clicked)) return;
   event.preventDefault();
   event.stopPropagation();
-  clicked.blur(); // Otherwise the next Enter or Space would act on it.
+  if (clicked !== previousControl || !isStrayRepeat) clicked.blur(); // Otherwise the next Enter or Space would act on it.
   // Only a navigation is safe to perform on a guess.
   if (!isStrayRepeat && intended instanceof HTMLElement && intended.isConnected && intended.dataset.target) intended.click();
 }
