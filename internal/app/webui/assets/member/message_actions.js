@@ -50,7 +50,7 @@ export function listShortcuts(props) {
  * @returns {MenuAction[]}
  */
 function listMessageActions(props) {
-  const { message, canSend, canRespond, isAdmin, isPinned } = props;
+  const { message, canSend, isAdmin, isPinned } = props;
   const { id, state, text, attachment, poll, is_deleted } = message;
   const isFinal = state === 'delivered' || isUnsent(state), isOwn = message.direction === 'out';
   const copyText = () => navigator.clipboard.writeText(text).then(() => showToast(sharedStrings.copied));
@@ -70,7 +70,7 @@ function listMessageActions(props) {
     [canReport(props), 'select', 'list', strings.selectMessages, () => toggleSelection(message)],
     [!isFinal && !message.is_cancelling, 'cancel', 'close', strings.cancelMessage, () => applyChange('cancelMessage', { id })],
     [isFinal, 'delete', 'trash', strings.deleteMessage, () => confirmDeletion(message)],
-    [(isOwn || isAdmin) && canRespond && isPublished(message), 'retract', 'trash', strings.deleteForEveryone,
+    [(isOwn || isAdmin) && canSend && isPublished(message), 'retract', 'trash', strings.deleteForEveryone,
       () => confirmDeletionForEveryone(message)],
   ];
   return actions.filter(([isAvailable]) => isAvailable).map(([, name, icon, label, run]) => ({ name, icon, label, run }));
