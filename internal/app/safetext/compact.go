@@ -23,7 +23,9 @@ func Compact(text string) string {
 		return fmt.Sprintf(" <%d blank characters> ", utf8.RuneCountInString(run))
 	})
 	if isFlattened {
-		return lineBreaksPattern.ReplaceAllString(text, "↵ ")
+		return lineBreaksPattern.ReplaceAllStringFunc(text, func(run string) string {
+			return strings.Repeat("↵", strings.Count(run, "\n")) + " "
+		})
 	}
 	return text
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/modclient"
@@ -79,7 +81,11 @@ func newConsoleCommand(use, short, example string, run func(invocation) error) *
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		defer cli.ExplainWait(command.ErrOrStderr(), func() string { return "moderation has not answered" })()
-		return errors.Join(run(invocation{console, ctx, command, arguments}), console.Close())
+		err = run(invocation{console, ctx, command, arguments})
+		if status.Code(err) == codes.NotFound && command.Flags().Lookup("force") != nil && command.Flags().Changed("member") {
+			command.PrintErrln("Use --force only if the servers were restored from a backup that precedes the member's join.")
+		}
+		return errors.Join(err, console.Close())
 	}
 	return command
 }

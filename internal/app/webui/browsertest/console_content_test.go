@@ -28,6 +28,10 @@ type storedConsole struct {
 	cases []*hushpb.Case
 	// files maps a case's ID to its *hushpb.CaseFile.
 	files sync.Map
+	// context and claim are those of every case.
+	context  []*hushpb.Case
+	claim    *hushpb.Claim
+	isSenior bool
 }
 
 const storedConsoleUnixMs = 1_800_000_000_000
@@ -46,7 +50,7 @@ func (c *storedConsole) addFileCase(text string, mediaType franking.MediaType, d
 }
 
 func (c *storedConsole) GetSummary(context.Context, *emptypb.Empty, ...grpc.CallOption) (*hushpb.ConsoleSummary, error) {
-	return &hushpb.ConsoleSummary{Moderator: &hushpb.Moderator{Name: "reviewer"}, NowUnixMs: storedConsoleUnixMs}, nil
+	return &hushpb.ConsoleSummary{Moderator: &hushpb.Moderator{Name: "reviewer", Senior: c.isSenior}, NowUnixMs: storedConsoleUnixMs}, nil
 }
 
 func (c *storedConsole) ListQueue(context.Context, *hushpb.ListQueueRequest, ...grpc.CallOption) (*hushpb.ListQueueResponse, error) {
@@ -58,7 +62,8 @@ func (c *storedConsole) ListCases(context.Context, *hushpb.ListCasesRequest, ...
 }
 
 func (c *storedConsole) GetCase(_ context.Context, request *hushpb.GetCaseRequest, _ ...grpc.CallOption) (*hushpb.CaseDetail, error) {
-	return &hushpb.CaseDetail{Case: c.cases[slices.IndexFunc(c.cases, func(c *hushpb.Case) bool { return c.Id == request.Id })]}, nil
+	index := slices.IndexFunc(c.cases, func(c *hushpb.Case) bool { return c.Id == request.Id })
+	return &hushpb.CaseDetail{Case: c.cases[index], Context: c.context, Claim: c.claim}, nil
 }
 
 func (c *storedConsole) GetCaseFile(_ context.Context, request *hushpb.GetCaseFileRequest, _ ...grpc.CallOption) (*hushpb.CaseFile, error) {

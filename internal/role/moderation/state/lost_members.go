@@ -19,7 +19,7 @@ func (v *View) CheckMember(fingerprint string, allowUnknown bool) error {
 	if isKnown || (allowUnknown || v.Totals.HasLostMembers) && FingerprintPattern.MatchString(fingerprint) {
 		return nil
 	}
-	return status.Errorf(codes.NotFound, "no member has the fingerprint %q: check it, or use --force if the servers were restored from a backup that precedes the member's join", fingerprint)
+	return status.Errorf(codes.NotFound, "no member has the fingerprint %q: check it for a typing error", fingerprint)
 }
 
 func (t *transaction) recordLostMembers() {

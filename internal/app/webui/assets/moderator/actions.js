@@ -28,6 +28,7 @@ const consequences = {
  * @property {string} member
  * @property {Standing} standing
  * @property {Invite | null} invite
+ * @property {string} [claimant] The name of another moderator who has claimed the member's cases.
  * @property {Case} [selectedCase] Without it, the action is on the member.
  * @property {string} [closedCaseId] Its reporters are told of a suspension of the member.
  * @property {Case[]} [otherCases] The member's.
@@ -176,11 +177,12 @@ async function openActionDialog(action, target, findTarget) {
 }
 
 /** @param {Target} target */
-function renderTarget({ member, standing, selectedCase }) {
+function renderTarget({ member, standing, claimant, selectedCase }) {
   const changedTime = Number(!standing?.suspended && standing?.ends_unix_ms) || Number(standing?.changed_unix_ms ?? 0);
   return renderDefinitions([
     ['Sender', [renderSender({ sender: member }), ' ', renderStanding(standing)]],
     [standing?.suspended ? 'Suspended' : 'Reinstated', changedTime > 0 && formatTime(changedTime)],
+    ['Claimed by', claimant],
     ['Case', selectedCase && h('span', { class: 'row wrap' }, renderCaseBadges(selectedCase))],
   ]);
 }

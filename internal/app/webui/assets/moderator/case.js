@@ -132,9 +132,10 @@ function findTarget(action, caseId, isOnMember) {
   const detail = selection.response;
   if (detail?.case.id !== caseId) return undefined;
   const { case: selected, standing, invite } = detail;
-  const target = { member: selected.message.sender, standing, invite };
+  const claimant = isOthersClaim(detail.claim) ? detail.claim?.moderator : undefined;
+  const target = { member: selected.message.sender, standing, invite, claimant };
   if (isOnMember) return action === getMemberAction(detail) ? { ...target, closedCaseId: caseId } : undefined;
-  if (isOthersClaim(detail.claim) && !isSenior()) return undefined;
+  if (claimant && !isSenior()) return undefined;
   // Closing a batch of open cases must not include an escalated one.
   const otherCases = senderCases.response?.cases.filter(({ id, state }) => id !== caseId &&
     (state === 'CASE_STATE_OPEN' || state === selected.state));

@@ -10,6 +10,8 @@ import { applyChange, getCurrentTime, openView, state } from './store.js';
 /** A lease has 10 minutes. It is renewed once less than this remains. */
 const renewalMarginMs = 9 * 60_000;
 const maxSkippedCount = 100;
+/** Everyone who has moderation's directory signs in under this name, and so shares one claim. */
+const administratorName = 'admin';
 
 /** @type {string[]} The cases that the moderator has passed over, oldest first. */
 let skippedCaseIds = [];
@@ -48,6 +50,7 @@ export function isOthersClaim(claim) {
 
 /** @param {Claim | null | undefined} claim */
 export function renderClaim(claim) {
+  if (claim?.moderator === administratorName && !isOthersClaim(claim)) return renderBadge('Claimed by you or another administrator');
   return claim && (isOthersClaim(claim) ? renderBadge(`Claimed by ${claim.moderator}`) : renderBadge('Claimed by you', 'success'));
 }
 

@@ -33,7 +33,7 @@ function renderContent() {
       h('nav', { 'aria-label': 'Console' },
         views.map((item) => renderButton([renderIcon(item.icon), item.title, renderWaitingCount(item.countWaiting?.())],
           () => openView({ viewTitle: item.title }), { class: 'row', 'aria-current': item === view || undefined }))),
-      !isInviter() && renderShortcutsButton(),
+      summary && !isInviter() && renderShortcutsButton(),
       summary && h('small', {}, 'Signed in as ', h('strong', {}, summary.moderator.name))),
     view && h('main', { key: state.visitCount, class: 'stack' },
       h('div', { class: 'row wrap title-row' }, h('h1', { class: 'grow', tabIndex: -1 }, view.title), summary && view.renderControls?.()),

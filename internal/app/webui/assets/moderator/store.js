@@ -52,8 +52,9 @@ export function isInviter() {
   return Number(state.summary?.moderator.invite_quota) > 0;
 }
 
-/** Returns the views that the credential allows. */
+/** Returns the views that the credential allows, which are none while moderation has not accepted it. */
 export function listViews() {
+  if (!state.summary) return [];
   return state.views.filter((view) => view.isAllowed?.() ?? !isInviter());
 }
 

@@ -85,7 +85,7 @@ export function renderEncodedText(base64) {
   const text = decodeText(base64), isFlattened = text.split('\n').length > maxLineCount;
   return renderIsolate(text.split(blankRunPattern).map((part, index) => {
     if (index % 2) return [' ', renderMark(sharedStrings.blankCharacters([...part].length)), ' '];
-    return markCharacters(isFlattened ? part.replace(/(\r?\n)+/g, '↵ ') : part, deceptivePattern);
+    return markCharacters(isFlattened ? part.replace(/(\r?\n)+/g, (run) => `${run.replace(/\r?\n/g, '↵')} `) : part, deceptivePattern);
   }));
 }
 
