@@ -7,5 +7,11 @@ func CheckPassphrase(options Options) error {
 	return store.CheckPassphrase(options.Directory, options.Passphrase)
 }
 
-// EraseProfile deletes the keys and the history in profileDirectory, or returns [ErrLocked] if they are in use. The network is not told.
-func EraseProfile(profileDirectory string) error { return store.Erase(profileDirectory) }
+// EraseProfile deletes the keys and the history in profileDirectory, and the backup of a move. It returns [ErrLocked] if
+// they are in use. The network is not told.
+func EraseProfile(profileDirectory string) error {
+	if err := store.Erase(profileDirectory); err != nil {
+		return err
+	}
+	return store.RemoveMovedBackup(profileDirectory)
+}

@@ -35,7 +35,7 @@ func (c *Client) SetConversationsPaused(isPaused bool) {
 	c.env.DB.View(func() { c.env.Connection.IsLogOnly = isPaused })
 }
 
-// Flush blocks until the outbox is empty, this member's group changes have an outcome, and its
+// Flush blocks until the outbox is empty, this member's group changes and automatic admissions have an outcome, and its
 // reports are submitted. It needs Run.
 func (c *Client) Flush(ctx context.Context) error { return c.env.DB.WaitUntil(ctx, c.status.isFlushed) }
 
@@ -45,12 +45,11 @@ func (c *Client) FlushGroupRepairs(ctx context.Context) error {
 	return c.env.DB.WaitUntil(ctx, func() bool { return c.env.Profile.IsSuspended || !c.outbox.HasRetransmission() })
 }
 
-// FlushContactRepairs blocks until this member has sent the due requests and answers by which contacts and groups recover texts
-// and state. Reading causes them, so call it after Sync, before a short Run ends. It returns at once during a suspension.
+// FlushContactRepairs is [Client.Flush] without the texts, files and actions. That includes the requests and answers by which
+// contacts and groups recover, and automatic admissions. Reading causes those, so call it after Sync, before a short Run ends.
+// It returns at once during a suspension.
 func (c *Client) FlushContactRepairs(ctx context.Context) error {
-	return c.env.DB.WaitUntil(ctx, func() bool {
-		return c.env.Profile.IsSuspended || !c.status.hasContactRepair() && !c.outbox.HasControlPost()
-	})
+	return c.env.DB.WaitUntil(ctx, func() bool { return c.env.Profile.IsSuspended || c.status.hasOnlyMessages() })
 }
 
 // Subscribe returns a channel of the events from now on, and a function that ends the subscription.

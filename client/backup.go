@@ -2,14 +2,17 @@ package client
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"filippo.io/age"
 	"github.com/fxamacker/cbor/v2"
 
-	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
@@ -34,22 +37,17 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	return c.writeBackup(output, passphrase, false)
 }
 
-// WriteMoveBackup is [Client.WriteBackup] for a profile that the caller erases next. The backup includes the drafts,
-// and restoring it sets [Profile.IsMoved].
+// WriteMoveBackup is [Client.WriteBackup] for a profile that the caller closes and erases next. It first stops c, so every
+// change that c has confirmed is in the backup, and every later call fails. The backup includes the drafts. Restoring it
+// sets [Profile.IsMoved], and sends what was unsent.
 func (c *Client) WriteMoveBackup(output io.Writer, passphrase string) error {
 	return c.writeBackup(output, passphrase, true)
 }
 
-func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) error {
-	recipient, err := store.NewBackupPassphrase(passphrase)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
-	}
-	if err := c.env.DB.Run(func() error { c.outbox.MarkTextsInBackup(); return c.accountsync.Log.EnableProfileLog() }); err != nil {
-		return err
-	}
-	// The copy keeps a slow output from holding the profile lock.
-	items, err := database.Evaluate(&c.env.DB, func() (items []backupItem, _ error) {
+// copyBackupItems returns the content of a backup. The copy keeps a slow output from holding the profile lock.
+func (c *Client) copyBackupItems(isMove bool) (items []backupItem, _ error) {
+	prepare := func() error { c.outbox.MarkTextsInBackup(); return c.accountsync.Log.EnableProfileLog() }
+	copyItems := func() error {
 		for key, value := range c.env.DB.Scan(store.Span{Start: schema.TableProfile.BuildKey(), End: []byte{0xff}}) {
 			if table := schema.Table(key[0]); (isMove || table != schema.TableDrafts) &&
 				table != schema.TableExpiredTexts && table != schema.TableExpiredParts {
@@ -60,8 +58,23 @@ func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) e
 		if restoration := c.env.Profile.Restoration; isMove && (restoration == nil || restoration.IsMove) {
 			items = append(items, backupItem{Key: backupMoveKey, Value: store.Encode(true)})
 		}
-		return append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.env.Clock.GetNetworkTime().UnixMilli())}), nil
-	})
+		items = append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.env.Clock.GetNetworkTime().UnixMilli())})
+		return nil
+	}
+	if isMove {
+		err := c.env.DB.RunAndStop(errMoving, prepare, c.saveFinalState, copyItems)
+		return items, err
+	}
+	err := cmp.Or(c.env.DB.Run(prepare), c.env.DB.Run(copyItems))
+	return items, err
+}
+
+func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) error {
+	recipient, err := store.NewBackupPassphrase(passphrase)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	items, err := c.copyBackupItems(isMove)
 	if err != nil {
 		return err
 	}
@@ -79,10 +92,8 @@ func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) e
 
 // IsOwnBackup reports whether backup is one of this member's profile, under passphrase.
 func (c *Client) IsOwnBackup(backup io.Reader, passphrase string) bool {
-	items, _ := readBackup(backup, passphrase)
-	var profile schema.Profile
-	return len(items) > 0 && store.Decode(items[0].Value, &profile) == nil &&
-		franking.FormatFingerprint(profile.MemberKey) == c.GetProfile().Member
+	file, err := readBackupFile(backup, passphrase)
+	return err == nil && franking.FormatFingerprint(file.profile.MemberKey) == c.GetProfile().Member
 }
 
 // Restore creates a profile from a backup. Stop using the profile that the backup came from. If the
@@ -91,10 +102,16 @@ func (c *Client) IsOwnBackup(backup io.Reader, passphrase string) bool {
 // Once it runs, the client recovers what has happened since the backup, as far as the mailboxes and the
 // contacts still have it. [Client.ListGaps] says where a history may be incomplete. Unsent messages are
 // [MessageHeld], and the links and the display name wait for [Client.ConfirmRestore].
+//
+// If the directory holds the backup of a move, Restore returns [ErrUnfinishedMove] unless backup is that one or continues it.
 func Restore(options Options, backup io.Reader, backupPassphrase string) (*Client, error) {
-	items, err := readBackup(backup, backupPassphrase)
+	file, err := readBackupFile(backup, backupPassphrase)
 	if err != nil {
 		return nil, fmt.Errorf("read the backup: %w", err)
+	}
+	movedID, err := checkCanReplaceMove(options.Directory, file, backupPassphrase)
+	if err != nil {
+		return nil, err
 	}
 	// One transaction imports the items and resets the sessions, so no crash leaves old sending keys in use.
 	return openClient(options, store.CreateOverDamaged, func(c *Client, shared *session.Shared) error {
@@ -102,21 +119,44 @@ func Restore(options Options, backup io.Reader, backupPassphrase string) (*Clien
 			if existing := (schema.Profile{}); c.env.DB.LoadValue(c.env.Profile.GetKey(), &existing) && existing.Membership != nil {
 				return errProfileExists
 			}
-			if err := c.importBackup(items, shared); err != nil {
+			if err := c.importBackup(file.items, shared); err != nil {
 				c.env.DB.Stop(fmt.Errorf("read the backup: %w", err))
+			}
+			for _, id := range []schema.ID{movedID, file.id} {
+				if ids := &c.env.Profile.RestoredBackupIDs; !id.IsZero() && !slices.Contains(*ids, id) {
+					*ids = schema.AppendBounded(*ids, id, maxRestoredBackupCount)
+				}
 			}
 			return nil
 		})
 	})
 }
 
-// readBackup authenticates all of backup, so a damaged one changes no directory.
-func readBackup(backup io.Reader, passphrase string) (items []backupItem, _ error) {
+// backupFile is a decrypted backup.
+type backupFile struct {
+	// id is the start of the file's SHA-256.
+	id    schema.ID
+	items []backupItem
+	// profile is zero unless the first item is one.
+	profile schema.Profile
+}
+
+// findTimeMs returns 0 for a backup without backupTimeKey.
+func (f *backupFile) findTimeMs() (timeMs int64) {
+	if len(f.items) > 0 && bytes.Equal(f.items[len(f.items)-1].Key, backupTimeKey) {
+		_ = store.Decode(f.items[len(f.items)-1].Value, &timeMs)
+	}
+	return timeMs
+}
+
+// readBackupFile authenticates all of backup, so a damaged one changes no directory.
+func readBackupFile(backup io.Reader, passphrase string) (*backupFile, error) {
+	file, digest := new(backupFile), sha256.New()
 	identity, err := store.NewBackupPassphrase(passphrase)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	decrypted, err := age.Decrypt(bufio.NewReader(backup), identity)
+	decrypted, err := age.Decrypt(bufio.NewReader(io.TeeReader(backup, digest)), identity)
 	if _, isWrongPassphrase := errors.AsType[*age.NoIdentityMatchError](err); isWrongPassphrase {
 		return nil, ErrWrongPassphrase
 	} else if errors.Is(err, store.ErrKeyDerivation) {
@@ -125,9 +165,12 @@ func readBackup(backup io.Reader, passphrase string) (items []backupItem, _ erro
 	for decoder := cbor.NewDecoder(decrypted); err == nil; {
 		var item backupItem
 		if err = decoder.Decode(&item); err == nil {
-			items = append(items, item)
+			file.items = append(file.items, item)
 		} else if err == io.EOF { //nolint:errorlint // A wrapped io.EOF means a truncated file.
-			return items, nil
+			if file.id = schema.ID(digest.Sum(nil)); len(file.items) > 0 {
+				_ = store.Decode(file.items[0].Value, &file.profile) // importBackup refuses a malformed one.
+			}
+			return file, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: %w", ErrDamagedBackup, err)

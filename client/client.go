@@ -37,6 +37,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/transfers"
 	"hushmarket.example/hush/client/internal/component/verifier"
 	"hushmarket.example/hush/client/internal/environment"
+	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -49,6 +50,9 @@ type Client struct {
 	running   sync.WaitGroup
 	// closeMutex makes each Close return only once the profile is released.
 	closeMutex sync.Mutex
+	// file is the store in directory, or nil for a profile in memory.
+	file      *store.File
+	directory string
 
 	// The components are in the order of wireComponents.
 	conversations conversations.Components
@@ -123,12 +127,18 @@ func (c *Client) startRun(cancel context.CancelFunc) (err error) {
 
 // Close ends Run, closes the subscriptions and releases the profile.
 func (c *Client) Close() error {
-	err := c.env.DB.Run(func() error {
-		c.env.Clock.AdvanceResumeRound(c.receive.Index.ReceivedIndexRound)
-		c.recovery.ReleaseLeases()
-		return nil
-	})
+	err := c.env.DB.Run(c.saveFinalState)
+	if errors.Is(err, errMoving) {
+		err = nil
+	}
 	return c.releaseProfile(err)
+}
+
+// saveFinalState is the last change of an opening.
+func (c *Client) saveFinalState() error {
+	c.env.Clock.AdvanceResumeRound(c.receive.Index.ReceivedIndexRound)
+	c.recovery.ReleaseLeases()
+	return nil
 }
 
 // releaseProfile stops c and commits nothing more. It adds saveErr to its result, unless c was already closed.

@@ -31,7 +31,8 @@ func openClient(options Options, mode store.Mode, initialize func(*Client, *sess
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
 	}
-	return newClient(options, file, func(c *Client, shared *session.Shared) error {
+	c, err := newClient(options, file, func(c *Client, shared *session.Shared) error {
+		c.file, c.directory = file, options.Directory
 		switch err := initialize(c, shared); {
 		case err == nil && mode == store.OpenExisting:
 			return c.env.DB.Run(func() error { return c.recovery.OpenFiles(store.GetFileID(options.Directory), false) })
@@ -49,4 +50,8 @@ func openClient(options Options, mode store.Mode, initialize func(*Client, *sess
 			return err
 		}
 	})
+	if err == nil {
+		c.removeContinuedMove()
+	}
+	return c, err
 }

@@ -36,6 +36,9 @@ func Join(ctx context.Context, options Options, inviteCode, name string) (*Clien
 	if err != nil {
 		return nil, err
 	}
+	if _, err := checkCanReplaceMove(options.Directory, nil, ""); err != nil {
+		return nil, err
+	}
 	return openClient(options, store.Create, func(c *Client, shared *session.Shared) error {
 		if err := c.env.DB.Run(func() error { return c.createProfile(name) }); err != nil {
 			return err

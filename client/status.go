@@ -10,6 +10,8 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/accountsync"
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/groupintents"
+	"hushmarket.example/hush/client/internal/component/groupjoins"
 	"hushmarket.example/hush/client/internal/component/outbox"
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/readpolicy"
@@ -17,6 +19,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/reports"
 	"hushmarket.example/hush/client/internal/component/resender"
 	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/component/transfers"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
@@ -36,6 +39,9 @@ type statusTracker struct {
 	consumer      *receive.RecordConsumer
 	publisher     *eventPublisher
 	copies        *reports.Backups
+	intents       *groupintents.Intents
+	admissions    *groupjoins.Admissions
+	uploads       *transfers.Uploads
 
 	// published is the Status of the last commit. Its writer holds both locks, and a reader either.
 	mutex     sync.Mutex
@@ -84,16 +90,6 @@ func (t *statusTracker) waitWhileConnected(ctx context.Context, condition func()
 	return cmp.Or(err, connectionErr)
 }
 
-func (t *statusTracker) isFlushed() bool {
-	for _, conversation := range t.conversations.ByID {
-		if conversation.Group != nil && len(conversation.Group.Intents) > 0 {
-			return false
-		}
-	}
-	return len(t.outbox.Entries) == 0 && !t.hasRecoveryWork() &&
-		!slices.ContainsFunc(t.reports.Open, func(report *schema.Report) bool { return report.Submitted == nil })
-}
-
 func (t *statusTracker) computeStatus() Status {
 	status := Status{
 		State: t.Connection.Status.State.String(), Cause: t.Connection.Status.Cause, CompletedReadCount: t.consumer.ReadCount,
@@ -105,11 +101,8 @@ func (t *statusTracker) computeStatus() Status {
 	status.DataUsage, status.IsBudgetSpent = cmp.Or(t.Profile.DataUsage, DataNormal), t.Connection.Status.IsBudgetSpent
 	status.IsRecoveringReports = t.copies.IsSearching()
 	status.IsStorageFull = slices.ContainsFunc(t.outbox.Entries, func(entry *schema.OutboxEntry) bool { return entry.RefusedRound != 0 })
-	for _, entry := range t.outbox.Entries {
-		if !entry.MessageID.IsZero() && entry.AbandonedState == "" && !entry.IsStored() {
-			status.UnsentTextCount++
-		}
-	}
+	work := t.listUnsentWork()
+	status.UnsentTextCount, status.UnsentControlCount = work.unstoredCount, work.controlCount
 	for _, r := range t.readers.Pending {
 		if r.IsResponses() {
 			continue
@@ -144,21 +137,4 @@ func (t *statusTracker) getStatus() Status {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.published
-}
-
-// hasRecoveryWork reports whether a changed setting, the copy of a report or a resend request has yet to be sent.
-func (t *statusTracker) hasRecoveryWork() bool {
-	for _, resend := range t.resends.ByConversation {
-		if t.resender.IsResendDue(resend, 0) {
-			return true
-		}
-	}
-	return t.Profile.HasLog && t.Account.HasUnlogged(false) || t.copies.HasDueBackup()
-}
-
-// hasContactRepair reports whether there is recovery work, or an unsent envelope to a contact that is not a text.
-func (t *statusTracker) hasContactRepair() bool {
-	return t.hasRecoveryWork() || slices.ContainsFunc(t.outbox.Entries, func(entry *schema.OutboxEntry) bool {
-		return entry.Route.Kind == schema.RouteContact && entry.MessageID.IsZero()
-	})
 }

@@ -40,7 +40,7 @@ const (
 // FailureCause explains ChangeFailed.
 type FailureCause = schema.FailureCause
 
-// The causes. Each but CauseSuspended results from another member's action that came first.
+// The causes. Each but CauseSuspended and CauseRestored results from another member's action that came first.
 const (
 	CauseNotAdmin  FailureCause = "not_admin"
 	CauseOnlyAdmin FailureCause = "only_admin"
@@ -53,6 +53,8 @@ const (
 	CauseWithdrawn FailureCause = "withdrawn"
 	// CauseSuspended means that this member was suspended before the change was written.
 	CauseSuspended FailureCause = "suspended"
+	// CauseRestored means that a restored backup held the change unsent, and that the group lacks it.
+	CauseRestored FailureCause = "restored"
 )
 
 // GroupChange is a change that this member asked for.

@@ -87,6 +87,9 @@ type Status struct {
 	IsBoosted          bool   `json:"is_boosted"`
 	// UnsentTextCount is the number of texts that no recipient can have until the client has been online for longer.
 	UnsentTextCount int `json:"unsent_text_count,omitzero"`
+	// UnsentControlCount is above 0 while anything else that another member or a moderator waits for is unsent, such as a
+	// change of a group, a welcome, a withdrawal or a report. One action can count more than once.
+	UnsentControlCount int `json:"unsent_control_count,omitzero"`
 	// IsLive means that live reads are in use. Without them, new messages are read through the mix, which is slower.
 	IsLive bool `json:"is_live"`
 	// IsBudgetSpent means that the day's slots for boosts and catch-ups are used up. They refill gradually.

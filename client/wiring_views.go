@@ -18,7 +18,8 @@ func (c *Client) wireViews(env *environment.Environment) {
 	c.status = statusTracker{
 		Environment: env, conversations: &c.conversations.Table, resends: &c.resends, reports: &c.reports.Table, live: &c.readers.Live,
 		readers: &c.readers.Table, readPolicy: &c.readpolicy.Policy, outbox: &c.outbox, resender: &c.resender,
-		consumer: &c.receive.Consumer, publisher: &c.publisher, copies: &c.reports.Backups,
+		consumer: &c.receive.Consumer, publisher: &c.publisher, copies: &c.reports.Backups, intents: &c.groupintents.Intents,
+		admissions: &c.groupjoins.Admissions, uploads: &c.transfers.Uploads,
 	}
 	c.views = conversationViews{
 		Environment: env, conversations: &c.conversations.Table, authors: &c.conversations.Authors, messages: &c.messages,

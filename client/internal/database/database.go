@@ -48,6 +48,23 @@ func (db *DB) Init(backend store.Store, hooks Hooks) { db.store, db.hooks = back
 func (db *DB) Run(change func() error) error {
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
+	return db.runLocked(change)
+}
+
+// RunAndStop runs changes as consecutive transactions, and then calls Stop with cause, unless one fails. No other transaction intervenes.
+func (db *DB) RunAndStop(cause error, changes ...func() error) error {
+	db.mutex.Lock()
+	defer db.mutex.Unlock()
+	for _, change := range changes {
+		if err := db.runLocked(change); err != nil {
+			return err
+		}
+	}
+	db.Stop(cause)
+	return nil
+}
+
+func (db *DB) runLocked(change func() error) error {
 	defer db.changed.Broadcast()
 	if db.err != nil {
 		return db.err

@@ -40,6 +40,8 @@ type Group struct {
 	// envelope that proposes some of them for the current version, if there is one.
 	Intents    []Intent
 	ProposalID ID
+	// DiscardedIntents holds the intents of a restored backup until they have an outcome.
+	DiscardedIntents []Intent `cbor:",omitempty"`
 	// IsChangeExpected means that the current version has had a change marker.
 	IsChangeExpected bool `cbor:",omitzero"`
 	// LastUnmarkedRound is the last round in which a background admin may write a change whose marker an interruption has erased.

@@ -35,6 +35,7 @@ const (
 	CauseGroupFull    FailureCause = "group_full"
 	CauseWithdrawn    FailureCause = "withdrawn"
 	CauseSuspended    FailureCause = "suspended"
+	CauseRestored     FailureCause = "restored"
 	CauseTooManyPins  FailureCause = "too_many_pins"
 	CauseTooManyLinks FailureCause = "too_many_links"
 )

@@ -48,6 +48,8 @@ type Profile struct {
 	FirstProofRound uint64
 	// RestoredRound is when the profile was last restored from a backup, or 0.
 	RestoredRound uint64
+	// RestoredBackupIDs identifies the files of the newest restores from which the profile descends.
+	RestoredBackupIDs []ID `cbor:",omitempty"`
 	// OtherCopyRound stored the newest log entry of another copy that a replay has read, or is 0.
 	OtherCopyRound uint64 `cbor:",omitzero"`
 	// LogKey starts as zeros in a profile that is older than the profile log, and otherwise at random.
@@ -128,6 +130,11 @@ type Replay struct {
 	NoticeRound uint64 `cbor:",omitzero"`
 	// HasReadName is set once an entry of another copy has held the display name. See account.State.ListRefreshes.
 	HasReadName bool `cbor:",omitzero"`
+	// IsMove means that the profile stopped at its backup, and lacks nothing unless the log shows another copy.
+	// The outbox and the intents are then kept, and wait for the log.
+	IsMove bool `cbor:",omitzero"`
+	// PreviousRestoredRound is Profile.RestoredRound as of such a backup.
+	PreviousRestoredRound uint64 `cbor:",omitzero"`
 }
 
 // IsKnownOutdated reports whether a restore or a copy of the files preceded this run, which has yet to read the log.

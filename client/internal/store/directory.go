@@ -39,8 +39,8 @@ const (
 // File is a Store in a directory, which it locks against other processes until Close.
 type File struct {
 	*sqliteStore
-	lock               fileLock
-	isNew, isDiscarded bool
+	lock                         fileLock
+	isNew, isDiscarded, isMoving bool
 }
 
 // Exists reports whether directory holds a finished store.
@@ -76,6 +76,15 @@ func Open(directory, passphrase string, mode Mode) (*File, error) {
 	f := &File{lock: newFileLock(filepath.Join(directory, lockFileName))}
 	if isLocked, err := f.lock.TryLock(); !isLocked {
 		return nil, cmp.Or(err, ErrLocked)
+	}
+	if mode == OpenExisting {
+		err := ErrNotFound // A move may have ended since the first check.
+		if Exists(directory) {
+			err = discardInterruptedMove(directory)
+		}
+		if err != nil {
+			return nil, errors.Join(err, f.lock.Close())
+		}
 	}
 	removeTemporaryKeyFiles(directory)
 	restrictJournal(filepath.Join(directory, journalFileName))
@@ -183,6 +192,9 @@ func (f *File) Close() error {
 	err := f.sqliteStore.Close()
 	if f.isDiscarded {
 		err = errors.Join(err, removeFiles(f.directory, databaseFileName, journalFileName, keyFileName, unfinishedFileName))
+	}
+	if f.isMoving {
+		err = errors.Join(err, commitMove(f.directory))
 	}
 	return errors.Join(err, f.lock.Close())
 }

@@ -24,5 +24,9 @@ func Erase(directory string) error {
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return cmp.Or(err, ErrLocked)
 	}
-	return errors.Join(removeFiles(directory, databaseFileName, journalFileName, keyFileName, damagedFileName), lock.Close())
+	return errors.Join(discardInterruptedMove(directory), removeStoreFiles(directory), lock.Close())
+}
+
+func removeStoreFiles(directory string) error {
+	return removeFiles(directory, databaseFileName, journalFileName, keyFileName, damagedFileName)
 }

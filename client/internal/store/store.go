@@ -8,6 +8,8 @@
 //	profile.lock        admits one process at a time
 //	profile.unfinished  an empty marker, with which a join or a restore continues the store, or moves it to unfinished-*/
 //	profile.damaged     an empty marker, with which a restore moves the store to damaged-*/
+//	moving.backup       the backup of a move, until the store is deleted
+//	moved.backup        the same from then on
 //
 // Values are CBOR. Two copies of profile.db show which pages changed between them.
 package store

@@ -179,6 +179,7 @@ func (c *Checks) MaintainGroups() {
 		if conversation.Group.State == nil { // Either step can complete a departure.
 			continue
 		}
+		c.intents.ReportDiscardedIntents(conversation)
 		c.intents.RepeatOldChangeMarker(conversation)
 		c.changes.retransmitRenewals(conversation)
 		c.intents.ReconcilePins(conversation)

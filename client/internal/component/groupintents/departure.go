@@ -9,12 +9,12 @@ import (
 
 // A departure is a post, but its author need not read it: it counts if no change has an earlier round.
 
-// reconcileDeparture sends this member's departure once it is no admin, and its posts and requests are answered.
+// reconcileDeparture sends this member's departure once it is no admin, its content is sent, and its requests are answered.
 func (gi *Intents) reconcileDeparture(conversation *schema.Conversation) {
 	g := conversation.Group
 	switch isAdmin := gi.Profile.IsAdmin(conversation); {
 	case g.State == nil || g.IsReadingBacklog() || !g.HasIntent(schema.IntentLeave) && conversation.State != schema.ConversationLeft:
-	case isAdmin && (len(g.ListMembers()) > 1 || gi.outbox.HasEntry(conversation, schema.RoutePost)):
+	case isAdmin && (len(g.ListMembers()) > 1 || gi.hasUnsentContent(conversation)):
 	case isAdmin && (gi.Profile.Replay != nil || !gi.groupOrder.HasReadChanges(conversation, gi.Profile.RestoredRound)):
 		// Another copy may have added members.
 	case isAdmin || len(g.ListMembers()) == 1:
@@ -29,7 +29,7 @@ func (gi *Intents) reconcileDeparture(conversation *schema.Conversation) {
 		gi.conversations.SaveConversation(conversation)
 		fallthrough
 	default:
-		if g.ProposalID.IsZero() && !gi.outbox.HasEntry(conversation, schema.RoutePost) && !gi.links.HasGroupLink(conversation) {
+		if g.ProposalID.IsZero() && !gi.hasUnsentContent(conversation) && !gi.links.HasGroupLink(conversation) {
 			versionID := grouphistory.DeriveVersionID(group.DeriveForkKey(g.State.Key))
 			departure := &hushpb.Payload{VersionId: versionID, Control: &hushpb.Payload_GroupLeave{GroupLeave: true}}
 			g.ProposalID = gi.composer.SendVersionPayload(conversation, schema.RouteChange, departure)

@@ -174,7 +174,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		case i.Kind == schema.IntentSetAdmin:
 			current.IsAdmin = i.Member.IsAdmin
 			updated = append(updated, current)
-		case i.Kind == schema.IntentLeave && gi.Profile.HasOtherAdmin(conversation) && !gi.outbox.HasEntry(conversation, schema.RoutePost):
+		case i.Kind == schema.IntentLeave && gi.Profile.HasOtherAdmin(conversation) && !gi.hasUnsentContent(conversation):
 			self, _ := g.State.FindMember(gi.Profile.MemberKey)
 			updated = append(updated, group.Member{MemberKey: self.MemberKey, AuthorKey: self.AuthorKey})
 		case i.Kind == schema.IntentRemove && isInRoster:

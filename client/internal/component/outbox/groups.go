@@ -29,13 +29,6 @@ func (o *Outbox) HasRetransmission() bool {
 	})
 }
 
-// HasControlPost reports whether a post without a state of its own is queued, such as a request for retransmissions or its answer.
-func (o *Outbox) HasControlPost() bool {
-	return slices.ContainsFunc(o.Entries, func(entry *schema.OutboxEntry) bool {
-		return entry.Route.Kind == schema.RoutePost && !entry.IsGroupText()
-	})
-}
-
 // NewFinalStatement returns this member's statement that it has left in round, for the fork channel with forkKey.
 func (o *Outbox) NewFinalStatement(conversation *schema.Conversation, forkKey channel.Key, round uint64) schema.SentEnvelope {
 	payload := hushpb.Marshal(&hushpb.Payload{

@@ -13,17 +13,24 @@ import (
 
 // BeginRestoration follows the import of a backup.
 func (p *Recovery) BeginRestoration(restoration schema.Restoration) error {
-	firstRound := p.holdOutbox(p.Clock.IndexRound)
+	replay := &schema.Replay{FirstRound: p.findFirstAttemptRound(), IsMove: restoration.IsMove, PreviousRestoredRound: p.Profile.RestoredRound}
 	if unfinished := p.Profile.Replay; unfinished != nil {
-		firstRound = min(firstRound, unfinished.FirstRound)
+		replay.FirstRound, replay.IsMove = min(replay.FirstRound, unfinished.FirstRound), replay.IsMove && unfinished.IsMove
+		replay.PreviousRestoredRound = unfinished.PreviousRestoredRound
 	}
-	p.Profile.Restoration, p.Profile.Replay = &restoration, &schema.Replay{FirstRound: firstRound}
+	if !replay.IsMove {
+		p.holdOutbox(slices.Clone(p.outbox.Entries))
+	}
+	p.Profile.Restoration, p.Profile.Replay = &restoration, replay
 	p.openBranch()
 	p.corrector.ForgetDevice()
 	p.Profile.RestoredRound = p.Network.RoundAt(p.Clock.GetNetworkTime())
 	p.Profile.Replay.NoticeRound = max(p.Profile.RestoredRound, 1)
 	p.DB.SaveRecord(&p.Profile)
-	p.markRestored(firstRound, p.Profile.RestoredRound)
+	p.endSendingSessions()
+	if !replay.IsMove {
+		p.markRestored(replay.FirstRound, p.Profile.RestoredRound)
+	}
 	p.links.SetLinksPaused(true)
 	p.notices.AddNotice(schema.NoticeRestored, schema.ID{}, p.Profile.GetBackupTime())
 	return p.log.EnableProfileLog()
@@ -41,13 +48,37 @@ func (p *Recovery) ConfirmRestore() error {
 	return nil
 }
 
-// holdOutbox returns the first round in which one of the entries may have been stored, or lastRound.
-func (p *Recovery) holdOutbox(lastRound uint64) (firstRound uint64) {
-	firstRound = lastRound
-	for _, entry := range slices.Clone(p.outbox.Entries) {
+// findFirstAttemptRound returns the first round in which an entry may have been stored, and at most the last indexed round.
+func (p *Recovery) findFirstAttemptRound() uint64 {
+	firstRound := p.Clock.IndexRound
+	for _, entry := range p.outbox.Entries {
 		for _, fragment := range entry.Fragments {
 			firstRound = min(firstRound, cmp.Or(fragment.AttemptRound, firstRound))
 		}
+	}
+	return firstRound
+}
+
+// finishMove ends a replay, and reports whether that followed a move from which no other copy has continued.
+// After any other move, it holds the work that the backup had unsent.
+func (p *Recovery) finishMove() (isOnlyCopy bool) {
+	replay := p.Profile.Replay
+	if !replay.IsMove {
+		return false
+	}
+	if p.Profile.OtherCopyRound < replay.FirstRound && !p.Clock.IsExpired(replay.FirstRound) {
+		return true
+	}
+	p.holdOutbox(slices.DeleteFunc(slices.Clone(p.outbox.Entries), func(entry *schema.OutboxEntry) bool {
+		kind := entry.Route.Kind
+		return p.Profile.Branch.IsAfterCopy(entry.Origin) && kind != schema.RouteChange && kind != schema.RouteChangeMarker
+	}))
+	return false
+}
+
+// holdOutbox holds entries, which another copy may have sent or withdrawn, and discards the intents.
+func (p *Recovery) holdOutbox(entries []*schema.OutboxEntry) {
+	for _, entry := range entries {
 		// These only finish a cancellation or a departure.
 		if entry.AbandonedState != "" || entry.MessageID.IsZero() && p.conversations.ByID[entry.ConversationID].State == schema.ConversationLeft {
 			continue
@@ -62,6 +93,7 @@ func (p *Recovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 		if message := p.messages.FindMessage(entry.MessageID); message != nil {
 			message.State = schema.MessageHeld
 			p.messages.PutMessage(message)
+			p.conversations.EmitConversation(p.conversations.ByID[entry.ConversationID])
 		}
 		switch entry.Route.Kind {
 		case schema.RouteChange, schema.RouteChangeMarker, schema.RouteReminder, schema.RouteCheck, schema.RouteFork:
@@ -71,14 +103,11 @@ func (p *Recovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 			p.outbox.PutHeldEntry(entry)
 		}
 	}
-	// An admin's changes were meant for a roster that may have changed since.
 	for _, conversation := range schema.ScanByID(p.conversations.ByID) {
-		if g := conversation.Group; g != nil {
-			g.Intents, g.ProposalID = nil, schema.ID{}
-			p.DB.SaveRecord(conversation)
+		if conversation.Group != nil {
+			p.intents.DiscardIntents(conversation)
 		}
 	}
-	return firstRound
 }
 
 // listOutboxNicknames returns the nickname of each conversation that has an entry in the outbox.

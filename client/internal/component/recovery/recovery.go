@@ -169,7 +169,15 @@ func (p *Recovery) finishReplay(round uint64) {
 	knownReaders = slices.DeleteFunc(knownReaders, func(r *readers.Reader) bool {
 		return r.Kind == schema.ChannelContact && p.Profile.IsBlocked(p.conversations.ByID[r.OwnerID].Contact.MemberKey)
 	})
-	p.Profile.RestoredRound = round
+	isOnlyCopy := p.finishMove()
+	if p.Profile.RestoredRound = round; isOnlyCopy {
+		p.Profile.RestoredRound, p.Profile.Replay = p.Profile.Replay.PreviousRestoredRound, nil
+		p.DB.SaveRecord(&p.Profile)
+		p.notices.RemoveNotice(schema.NoticeRestored, schema.ID{})
+		p.reportBackups.BeginSeries(lastRound)
+		p.sender.ReleaseName()
+		return
+	}
 	previousName, previousNicknames := p.Profile.Name, p.listOutboxNicknames()
 	p.orderOutbox()
 	p.applier.ApplyForeignRegisters(firstRound)
@@ -185,6 +193,7 @@ func (p *Recovery) finishReplay(round uint64) {
 	if p.Profile.Name != previousName {
 		p.replaceQueuedName()
 	}
+	p.endSendingSessions()
 	p.markRestored(firstRound, lastRound)
 	p.reportBackups.BeginSearch(firstRound, lastRound)
 	p.reportBackups.BeginSeries(lastRound)
@@ -219,16 +228,24 @@ func (p *Recovery) finishReplay(round uint64) {
 	}
 }
 
-// markRestored stops the use of sending keys that another copy may have used from firstRound to
-// lastRound, and marks each history that may lack messages of those rounds.
-func (p *Recovery) markRestored(firstRound, lastRound uint64) {
+// endSendingSessions stops the use of sending keys that another copy may have used.
+func (p *Recovery) endSendingSessions() {
 	for _, conversation := range schema.ScanByID(p.conversations.ByID) {
-		gap := schema.Gap{Kind: schema.GapRestored, FirstRound: firstRound, LastRound: max(firstRound, lastRound)}
 		if contact := conversation.Contact; contact != nil {
 			contact.Sessions, contact.NextResetRound = contact.Sessions.MarkReceiveOnly(), 0
 			p.DB.SaveRecord(conversation)
-		} else if gap.LastRound = p.Clock.GetFirstLiveRound(lastRound); gap.LastRound <= firstRound {
-			continue // The mailboxes have all of the group's posts.
+		}
+	}
+}
+
+// markRestored marks each history that may lack messages from firstRound to lastRound.
+func (p *Recovery) markRestored(firstRound, lastRound uint64) {
+	for _, conversation := range schema.ScanByID(p.conversations.ByID) {
+		gap := schema.Gap{Kind: schema.GapRestored, FirstRound: firstRound, LastRound: max(firstRound, lastRound)}
+		if conversation.Contact == nil {
+			if gap.LastRound = p.Clock.GetFirstLiveRound(lastRound); gap.LastRound <= firstRound {
+				continue // The mailboxes have all of the group's posts.
+			}
 		}
 		if conversation.IsListed() {
 			p.timeline.AddGap(conversation, gap)

@@ -132,6 +132,9 @@ func (g *Gate) isPostRefused(conversation *schema.Conversation, entry *schema.Ou
 
 // mustWait reports whether a record that this member has yet to read or to write must precede entry.
 func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxEntry, round uint64) bool {
+	if replay := g.Profile.Replay; replay != nil && replay.IsMove { // Another copy may have continued from the same file.
+		return true
+	}
 	if g.log.MustHoldEntry(conversation, entry) || g.outbox.AwaitsSnapshot(conversation, entry) || g.outbox.QuotesOutdatedText(entry) ||
 		g.awaitsUpload(entry) {
 		return true

@@ -57,6 +57,7 @@ var causeTexts = map[client.FailureCause]string{
 	client.CauseNotMember: "that member is no longer in the group",
 	client.CauseGroupFull: "the group is full",
 	client.CauseWithdrawn: "the request was withdrawn",
+	client.CauseRestored:  "it was unsent in the backup that you restored",
 	client.CauseSuspended: "your account was suspended",
 
 	client.CauseTooManyPins:  "other admins have used every pin; unpin a post first",

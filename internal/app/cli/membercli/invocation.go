@@ -37,6 +37,7 @@ type invocation struct {
 	goOnline            func()
 	isConnected         bool
 	hasSynced           bool
+	hasReportedUnsent   bool
 	hasWrittenNotices   bool
 	hasCheckedNicknames bool
 }
@@ -73,12 +74,14 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 			err = run(i)
 		}
 	}
-	if i.hasSynced {
+	// Reading causes work, such as an automatic admission. A command that has failed, or has given up sending, waits no further.
+	if i.isConnected && !i.hasReportedUnsent && (i.hasSynced || err == nil && i.GetStatus().Cause == "") {
 		i.waitIfOneShot(i.FlushContactRepairs)
-		i.waitIfOneShot(i.FlushUploads)
 	}
 	if i.isConnected && errors.Is(i.FlushGroupRepairs(i.ctx), context.DeadlineExceeded) {
 		i.command.PrintErrln("The servers have lost a change of a group, such as a removal. It is repeated the next time this profile is online ('hush run').")
+	} else if status := i.GetStatus(); i.isConnected && !i.hasReportedUnsent && err == nil && !status.IsSuspended {
+		warnOfUnsentTexts(i.command, status)
 	}
 	err = explainDamage(err)
 	if !i.hasWrittenNotices {
@@ -157,6 +160,7 @@ func (i *invocation) sendQueued(waitSent func(context.Context) error) error {
 		if i.GetStatus().IsStorageFull {
 			i.command.PrintErrln("The servers' disks are full, and they refuse new messages.")
 		}
+		i.hasReportedUnsent = true
 		i.command.PrintErrln("Not sent yet. It is queued for the next time this profile is online ('hush run').")
 		return nil
 	}

@@ -60,13 +60,20 @@ func getHome(command *cobra.Command) (string, error) {
 	return filepath.Join(configDirectory, "hush"), nil
 }
 
+const (
+	unfinishedMoveHint = "run 'hush ui' to save its file, erase it or cancel the move, or pass --home with another directory"
+	confirmMoveHint    = "Your links are paused until you run 'hush profile confirm'."
+)
+
 // readProfileOptions returns the options that open command's profile, and may prompt for the passphrase.
 func readProfileOptions(command *cobra.Command) (client.Options, error) {
 	home, err := getHome(command)
 	if err != nil {
 		return client.Options{}, err
 	}
-	if !client.HasProfile(home) {
+	if !client.HasProfile(home) && client.HasMovedBackup(home) {
+		return client.Options{}, fmt.Errorf("the profile in %s has moved to another device\n%s", home, unfinishedMoveHint)
+	} else if !client.HasProfile(home) {
 		return client.Options{}, fmt.Errorf("%s holds no profile: run 'hush join CODE --name NAME', or pass --home", home)
 	}
 	passphrase, err := cli.ReadPassphrase(passphraseVariable, "Passphrase", false)
@@ -94,12 +101,18 @@ func createProfile(command *cobra.Command, create func(client.Options) (*client.
 		return err
 	}
 	member, err := create(client.Options{Directory: home, Passphrase: passphrase})
-	if err != nil {
+	if errors.Is(err, client.ErrUnfinishedMove) {
+		return fmt.Errorf("%w\n%s", err, unfinishedMoveHint)
+	} else if err != nil {
 		return err
 	}
 	profile := member.GetProfile()
 	return errors.Join(member.Close(), cli.Print(command, profile, func(output io.Writer) {
-		if !profile.RestoredFrom.IsZero() {
+		if profile.IsMoved {
+			fmt.Fprintf(output, "You are %s, member %s.\nThe profile has moved here. What was unsent leaves when it is next online.\n%s\n",
+				safetext.Escape(profile.Name), profile.Member, confirmMoveHint)
+			return
+		} else if !profile.RestoredFrom.IsZero() {
 			fmt.Fprintf(output, "You are %s, member %s.\nBackup of %s: %s\n%s\n",
 				safetext.Escape(profile.Name), profile.Member, cli.FormatTime(profile.RestoredFrom), noticeTexts[client.NoticeRestored], confirmHint)
 			return
@@ -214,7 +227,10 @@ func showProfile(i *invocation) error {
 // writeNotices also repeats the hint of an unconfirmed restore.
 func (i *invocation) writeNotices(output io.Writer, notices []client.Notice) {
 	i.hasWrittenNotices = true
-	if writeNotices(output, i.caller.Zone, notices); !i.GetProfile().RestoredFrom.IsZero() {
+	writeNotices(output, i.caller.Zone, notices)
+	if profile := i.GetProfile(); profile.IsMoved {
+		fmt.Fprintln(output, confirmMoveHint)
+	} else if !profile.RestoredFrom.IsZero() {
 		fmt.Fprintln(output, confirmHint)
 	}
 }

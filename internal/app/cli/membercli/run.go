@@ -49,6 +49,9 @@ func warnOfUnsentTexts(command *cobra.Command, status client.Status) {
 	if status.UnsentTextCount > 0 {
 		command.PrintErrf("Unsent messages: %d. They are sent the next time this profile is online ('hush run').\n", status.UnsentTextCount)
 	}
+	if status.UnsentControlCount > 0 {
+		command.PrintErrln("A request, an answer, a report or a change is unsent. It is sent the next time this profile is online ('hush run').")
+	}
 }
 
 // openWhenUnlocked opens a profile. It waits for as long as a one-shot command can hold the profile by default, but only briefly

@@ -57,6 +57,7 @@ func (a *API) FollowEvents(ctx context.Context, send func(EventBatch) error) {
 			profileChanged, batch.HasProfileChange = a.page.profileSignal.Changed(), true
 		case event, isOpen := <-events:
 			if !isOpen {
+				a.waitForOpening() // The page next asks for the phase, which a move has yet to decide.
 				return
 			}
 			batch.Events = []client.Event{event}

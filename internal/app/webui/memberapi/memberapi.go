@@ -38,6 +38,7 @@ var errorCodes = []struct {
 	{client.ErrMalformedLink, "malformed_link"},
 	{session.ErrNoBrowserAccess, "no_browser_access"},
 	{joinlink.ErrMalformedAppURL, "malformed_app_url"},
+	{client.ErrUnfinishedMove, "unfinished_move"},
 	{client.ErrUnfinishedJoin, "unfinished_join"},
 	{session.ErrJoinRefused, "invite_refused"},
 	{client.ErrWrongPassphrase, "wrong_passphrase"},

@@ -1,20 +1,12 @@
 package memberapi
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/base/durable"
 )
-
-// movedFileName is the backup that replaces a profile which is moving to another device. Nothing can run from it without a restore.
-const movedFileName = "moved.backup"
 
 // RunMember calls run with each client that the page opens. It returns when ctx ends before one is open, or when run returns
 // while its client is still the open one. It closes that client.
@@ -25,18 +17,20 @@ func (a *API) RunMember(ctx context.Context, run func(context.Context, *client.C
 			return nil
 		}
 		err := run(ctx, member)
-		a.openMutex.Lock() // It waits until a move or an erasure has ended.
-		isReplaced := a.member.Load() != member
-		a.openMutex.Unlock()
-		if !isReplaced {
+		if a.waitForOpening() == member {
 			return errors.Join(err, member.Close())
 		}
 	}
 }
 
-func (a *API) getMovedPath() string { return filepath.Join(a.home, movedFileName) }
+// waitForOpening returns the open client, or nil, once a move or an erasure has ended.
+func (a *API) waitForOpening() *client.Client {
+	a.openMutex.Lock()
+	defer a.openMutex.Unlock()
+	return a.member.Load()
+}
 
-// moveProfile replaces the profile with a backup. That is durable before anything is deleted, so a failure loses nothing.
+// moveProfile replaces the profile with a backup. After a failure that has stopped the client, it opens the profile again.
 func (a *API) moveProfile(_ context.Context, given credentials) (any, error) {
 	a.openMutex.Lock()
 	defer a.openMutex.Unlock()
@@ -44,48 +38,31 @@ func (a *API) moveProfile(_ context.Context, given credentials) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A mistyped passphrase would make the only copy unreadable.
-	if err := client.CheckPassphrase(client.Options{Directory: a.home, Passphrase: given.Passphrase}); err != nil {
+	if err = member.MoveProfile(given.Passphrase); !member.IsStopped() {
 		return nil, err
 	}
-	var backup bytes.Buffer
-	if err := member.WriteMoveBackup(&backup, given.Passphrase); err != nil {
-		return nil, err
+	if err != nil {
+		if reopened, openErr := client.Open(client.Options{Directory: a.home, Passphrase: given.Passphrase}); openErr == nil {
+			a.setMember(reopened)
+			return nil, err
+		}
 	}
-	if err := durable.WriteFile(a.getMovedPath(), backup.Bytes()); err != nil {
-		return nil, err
-	}
-	return nil, a.closeAndErase()
-}
-
-// closeAndErase requires openMutex.
-func (a *API) closeAndErase() error {
-	a.isErasing.Store(true)
-	defer a.isErasing.Store(false)
-	if member := a.member.Swap(nil); member != nil {
-		_ = member.Close() // It can fail only to save what is about to be deleted.
-	}
-	return client.EraseProfile(a.home)
+	a.member.Store(nil)
+	return nil, err
 }
 
 func (a *API) readMovedBackup(context.Context, io.Reader) (any, error) {
-	backup, err := os.ReadFile(a.getMovedPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, client.ErrNotFound
-	}
-	return backup, err
-}
-
-func (a *API) removeMovedBackup() error {
-	if err := os.Remove(a.getMovedPath()); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return client.ReadMovedBackup(a.home)
 }
 
 // eraseProfile needs no passphrase: it is for a member who has forgotten it, or has finished a move.
 func (a *API) eraseProfile(context.Context, io.Reader) (any, error) {
 	a.openMutex.Lock()
 	defer a.openMutex.Unlock()
-	return nil, errors.Join(a.removeMovedBackup(), a.closeAndErase())
+	a.isErasing.Store(true)
+	defer a.isErasing.Store(false)
+	if member := a.member.Swap(nil); member != nil {
+		_ = member.Close() // It can fail only to save what is about to be deleted.
+	}
+	return nil, client.EraseProfile(a.home)
 }

@@ -68,8 +68,7 @@ func (a *API) getPhase() string {
 		return "screen_locked"
 	case !a.isErasing.Load() && client.HasProfile(a.home):
 		return "locked"
-	}
-	if _, err := os.Stat(a.getMovedPath()); err == nil {
+	case client.HasMovedBackup(a.home):
 		return "moved"
 	}
 	return "new"
@@ -155,10 +154,6 @@ func (a *API) restoreProfile(_ context.Context, body io.Reader) (any, error) {
 		return nil, err
 	}
 	return nil, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
-		member, err := client.Restore(options, backup, given.Passphrase)
-		if err == nil {
-			_ = a.removeMovedBackup() // If it stays, the profile takes precedence.
-		}
-		return member, err
+		return client.Restore(options, backup, given.Passphrase)
 	})
 }
