@@ -51,6 +51,10 @@ const (
 	CauseTooManyLinks FailureCause = "too_many_links"
 	// CauseWithdrawn means that GroupChange.Member has withdrawn its request.
 	CauseWithdrawn FailureCause = "withdrawn"
+	// CauseDeclined means that another admin had declined the request of GroupChange.Member.
+	CauseDeclined FailureCause = "declined"
+	// CauseRemoved means that another admin has removed GroupChange.Member, and that this one approved the request without knowing that.
+	CauseRemoved FailureCause = "removed"
 	// CauseSuspended means that this member was suspended before the change was written.
 	CauseSuspended FailureCause = "suspended"
 	// CauseRestored means that a restored backup held the change unsent, and that the group lacks it.

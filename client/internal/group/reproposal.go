@@ -14,11 +14,13 @@ type Reproposal struct {
 	TogglesRestriction bool       `cbor:",omitzero"`
 	PinEdits           []PinEdit  `cbor:",omitempty"`
 	TimerSeconds       *uint32    `cbor:",omitzero"`
+	// ExpelledKeys is the argument of SetExpelledKeys. Each is in RemovedKeys, or not in the roster.
+	ExpelledKeys [][32]byte `cbor:",omitempty"`
 }
 
 // IsEmpty reports whether no effect is pending.
 func (p Reproposal) IsEmpty() bool {
-	return len(p.RemovedKeys)+len(p.Updated)+len(p.PinEdits) == 0 && !p.TogglesRestriction && p.TimerSeconds == nil
+	return len(p.RemovedKeys)+len(p.Updated)+len(p.PinEdits)+len(p.ExpelledKeys) == 0 && !p.TogglesRestriction && p.TimerSeconds == nil
 }
 
 // FindReproposal considers each discarded change whose author is an admin of the tip, or was one of the chain when a mailbox
@@ -47,6 +49,11 @@ func (r *Resolution) FindReproposal() (pending Reproposal) {
 			isKept := !slices.ContainsFunc(later, func(other *Version) bool { return other.FindRole(member) == RoleNone })
 			if isKept && !isDecided[member.MemberKey] {
 				pending.RemovedKeys = append(pending.RemovedKeys, member.MemberKey)
+			}
+		}
+		for _, memberKey := range version.ListExpelledKeys() {
+			if !isDecided[memberKey] && (slices.Contains(pending.RemovedKeys, memberKey) || r.lacksExpulsion(version, memberKey)) {
+				pending.ExpelledKeys, isDecided[memberKey] = append(pending.ExpelledKeys, memberKey), true
 			}
 		}
 		for _, member := range updated {
@@ -109,7 +116,7 @@ func (r *Resolution) lacksEntry(discarded *Version, member Member) bool {
 	}
 	// If the chain has added the member since the fork, any later removal stands.
 	return !slices.ContainsFunc(r.Chain[slices.Index(r.Chain, discarded.FindForkPoint())+1:], func(other *Version) bool {
-		return other.FindRole(member) != RoleNone
+		return other.FindRole(member) != RoleNone || slices.Contains(other.ListExpelledKeys(), member.MemberKey)
 	})
 }
 
@@ -145,6 +152,11 @@ func (p Reproposal) restrictTo(tip *State) (valid Reproposal) {
 	for _, member := range postponed {
 		if applyEffect(encodeRoster([]Member{member})) {
 			valid.Updated = append(valid.Updated, member)
+		}
+	}
+	for _, memberKey := range p.ExpelledKeys {
+		if findIndex(roster, memberKey) < 0 {
+			valid.ExpelledKeys = append(valid.ExpelledKeys, memberKey)
 		}
 	}
 	return valid

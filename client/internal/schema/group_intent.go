@@ -44,6 +44,13 @@ type Intent struct {
 	MissedRound uint64 `cbor:",omitzero"`
 	// Sequence, if not 0, exceeds those of the texts that precede an IntentAdd, and no later text has a lower one.
 	Sequence uint64 `cbor:",omitzero"`
+	// ApprovalRound was open when this admin approved the request of an IntentAdd. A decline of an earlier round sets IsDeclined.
+	ApprovalRound uint64 `cbor:",omitzero"`
+	IsDeclined    bool   `cbor:",omitzero"`
+	// FailsIfRemoved is set on an IntentAdd whose admin knew of no removal of its member.
+	FailsIfRemoved bool `cbor:",omitzero"`
+	// IsWithdrawal is set on an IntentRemove whose member has withdrawn its request, and so is not expelled.
+	IsWithdrawal bool `cbor:",omitzero"`
 	// HasVersion means that the member of an IntentWelcome has a version of the group.
 	HasVersion bool `cbor:",omitzero"`
 	// IsProposed means that the change with Group.ProposalID covers the intent.

@@ -34,6 +34,8 @@ const (
 	CauseNotMember    FailureCause = "not_member"
 	CauseGroupFull    FailureCause = "group_full"
 	CauseWithdrawn    FailureCause = "withdrawn"
+	CauseDeclined     FailureCause = "declined"
+	CauseRemoved      FailureCause = "removed"
 	CauseSuspended    FailureCause = "suspended"
 	CauseRestored     FailureCause = "restored"
 	CauseTooManyPins  FailureCause = "too_many_pins"

@@ -67,6 +67,8 @@ type Departure struct {
 	DepartureRound uint64 `cbor:",omitzero"`
 	// SuccessionRound stored this member's newest proposal to become the admin of a group without one, or is 0.
 	SuccessionRound uint64 `cbor:",omitzero"`
+	// UnexplainedRemovals holds the removals that a change has attributed to departures which may be among the unread posts.
+	UnexplainedRemovals []HistoryEvent `cbor:",omitempty"`
 	// IsDeleted hides a group that this member deleted while its departure was incomplete, or could still be lost.
 	IsDeleted bool `cbor:",omitzero"`
 }

@@ -81,6 +81,8 @@ type StatusRead struct {
 type sharedLinkRecord struct {
 	// SharedWithdrawalKeys is WithdrawalKeys for the shared links, whose hints are broadcast.
 	SharedWithdrawalKeys []channel.Key `cbor:",omitempty"`
+	// DueDeclines holds the declines that wait for room in the outbox, oldest first.
+	DueDeclines []Decline `cbor:",omitempty"`
 	// StatusID identifies the statuses that this admin has last queued, and their period.
 	StatusID ID `cbor:",omitzero"`
 	// AdminRound created the version that made this member an admin, or the snapshot that it has adopted since.
@@ -108,4 +110,10 @@ type SharedRequest struct {
 	// WelcomeKey is that of the request's Joining.
 	WelcomeKey channel.Key
 	Lookup     *StatusLookup `cbor:"-"`
+}
+
+// Decline is the record that ends a request for every admin of a shared link, and the key of that link's channel of withdrawals.
+type Decline struct {
+	Key    channel.Key
+	Record []byte
 }

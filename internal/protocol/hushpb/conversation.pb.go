@@ -1424,9 +1424,12 @@ type GroupChange struct {
 	// In place of guard, if no member is removed and the admins stay: the next version's address_key follows from that of base_version.
 	KeepsGuard bool `protobuf:"varint,23,opt,name=keeps_guard,json=keepsGuard,proto3" json:"keeps_guard,omitempty"`
 	// If set, it replaces the timer of base_version.
-	TimerSeconds  *uint32 `protobuf:"varint,30,opt,name=timer_seconds,json=timerSeconds,proto3,oneof" json:"timer_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimerSeconds *uint32 `protobuf:"varint,30,opt,name=timer_seconds,json=timerSeconds,proto3,oneof" json:"timer_seconds,omitempty"`
+	// The member keys (32 bytes each) of those whom an admin has chosen to remove, also if they had left first. Any other removed member
+	// has left or withdrawn. It is present in each change that removes or expels a member, except in those of earlier releases.
+	ExpelledMemberKeys []byte `protobuf:"bytes,31,opt,name=expelled_member_keys,json=expelledMemberKeys,proto3,oneof" json:"expelled_member_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
@@ -1564,6 +1567,13 @@ func (x *GroupChange) GetTimerSeconds() uint32 {
 	return 0
 }
 
+func (x *GroupChange) GetExpelledMemberKeys() []byte {
+	if x != nil {
+		return x.ExpelledMemberKeys
+	}
+	return nil
+}
+
 var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
@@ -1689,7 +1699,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\xbf\x04\n" +
+	"creatorKey\"\x8f\x05\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1709,9 +1719,11 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rrotates_links\x18\x16 \x01(\bR\frotatesLinks\x12\x1f\n" +
 	"\vkeeps_guard\x18\x17 \x01(\bR\n" +
 	"keepsGuard\x12(\n" +
-	"\rtimer_seconds\x18\x1e \x01(\rH\x01R\ftimerSeconds\x88\x01\x01B\a\n" +
+	"\rtimer_seconds\x18\x1e \x01(\rH\x01R\ftimerSeconds\x88\x01\x01\x125\n" +
+	"\x14expelled_member_keys\x18\x1f \x01(\fH\x02R\x12expelledMemberKeys\x88\x01\x01B\a\n" +
 	"\x05_pinsB\x10\n" +
-	"\x0e_timer_seconds*\x99\x01\n" +
+	"\x0e_timer_secondsB\x17\n" +
+	"\x15_expelled_member_keys*\x99\x01\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +

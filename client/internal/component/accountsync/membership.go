@@ -176,6 +176,8 @@ func (a *Applier) applyMembership(id schema.ID) (isApplied bool) {
 	case isCurrentMembership(conversation, id):
 		if hasStart && conversation.Group.State == nil {
 			a.importMembership(groupID, start)
+		} else if hasStart { // The changes before a checkpoint may have expired.
+			a.authors.StoreRemovalTags(conversation, start.Snapshot)
 		}
 	case !hasStart && !hasEnded:
 		if record.IsUnapplied {

@@ -49,7 +49,7 @@ func (a *Applier) exportMembership(conversation *schema.Conversation, round uint
 	g := conversation.Group
 	start := membershipStart{AuthorSeed: g.AuthorSeed, KeySuffix: g.SettingKeySuffix, Round: round}
 	if g.State != nil {
-		start.Snapshot = g.State.EncodeSnapshot()
+		start.Snapshot = a.authors.EncodeSnapshot(conversation, g.State)
 		if conversation.DisplayNameID.IsZero() {
 			start.DisplayName = conversation.DisplayName
 		} else if name := a.messages.FindMessage(conversation.DisplayNameID); name != nil {
@@ -98,6 +98,7 @@ func (a *Applier) importMembership(groupID schema.ID, start membershipStart) {
 	if start.Joining == nil {
 		conversation.State, g.State = schema.ConversationActive, state
 		a.readers.AddConversation(conversation)
+		a.authors.StoreRemovalTags(conversation, start.Snapshot)
 		a.versions.SetGroupState(conversation, state, start.Round)
 		if name := start.Name; name != nil {
 			name.Message.Evidence = name.Evidence
@@ -112,6 +113,7 @@ func (a *Applier) importMembership(groupID schema.ID, start membershipStart) {
 			firstRound := min(a.Clock.GetFirstLiveRound(a.Clock.GetCurrentRound()), start.Round)
 			a.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapRestored, FirstRound: firstRound, LastRound: start.Round})
 		}
+		a.intents.ReconcileGroup(conversation) // An admin reads the snapshot's shared links.
 		return
 	}
 	for _, logged := range append(start.EarlierJoinings, start.Joining) {

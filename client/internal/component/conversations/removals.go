@@ -1,6 +1,7 @@
 package conversations
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -22,7 +23,7 @@ func deriveRemovalTag(conversation *schema.Conversation, memberKey [32]byte) rem
 	return removalTag(digest[:])
 }
 
-// buildRemovalTagsKey returns the key of the tags of the newest snapshot. CloseGroup deletes it with the states.
+// buildRemovalTagsKey returns the key of the tags that snapshots have listed. CloseGroup deletes it with the states.
 func buildRemovalTagsKey(conversation *schema.Conversation) []byte {
 	return schema.TableGroupStates.BuildKey(conversation.ID[:], []byte{0})
 }
@@ -38,16 +39,21 @@ func (t *Authors) WasRemoved(conversation *schema.Conversation, memberKey [32]by
 		slices.Contains(t.loadRemovalTags(conversation), deriveRemovalTag(conversation, memberKey))
 }
 
-// StoreRemovalTags takes the encoded snapshot that this member is about to adopt.
+// maxRemovalTagCount is as many as a snapshot can hold.
+const maxRemovalTagCount = channel.MaxEnvelopeSize / len(removalTag{})
+
+// StoreRemovalTags adds the tags of an encoded snapshot to the stored ones.
 func (t *Authors) StoreRemovalTags(conversation *schema.Conversation, encoded []byte) {
 	snapshot, _ := hushpb.Unmarshal[hushpb.GroupSnapshot](encoded) // group.ParseSnapshot has accepted it.
-	var tags []removalTag
+	tags := t.loadRemovalTags(conversation)
 	for tag := range slices.Chunk(snapshot.GetRemovalTags(), len(removalTag{})) {
 		if len(tag) == len(removalTag{}) {
 			tags = append(tags, removalTag(tag))
 		}
 	}
-	t.DB.PutValue(buildRemovalTagsKey(conversation), tags)
+	slices.SortFunc(tags, func(a, b removalTag) int { return bytes.Compare(a[:], b[:]) })
+	tags = slices.Compact(tags)
+	t.DB.PutValue(buildRemovalTagsKey(conversation), tags[:min(len(tags), maxRemovalTagCount)])
 }
 
 // PruneRemovalTags deletes the tags of the current roster's members.

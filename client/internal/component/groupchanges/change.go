@@ -68,8 +68,10 @@ func (c *Changes) applyVersion(conversation *schema.Conversation, next *group.Ve
 	if next.HasWrongKey() {
 		g.PreviousKeyID, g.IsCheckDue = schema.DeriveKeyID(previous.Key), true
 	}
+	c.markExpelledMembers(conversation, next)
 	if !isSwitch {
-		c.InsertRosterEvents(conversation, c.authors.DescribeEntry(conversation, next.Author), round, round, previous)
+		c.InsertRosterEvents(conversation, c.authors.DescribeEntry(conversation, next.Author), round, round, previous,
+			c.insertConfirmedDepartures(conversation, previous, next))
 	}
 	hasAddition := c.ApplyRosterChanges(conversation, previous)
 	if len(next.Change.RemovedMemberKeys) > 0 {
@@ -162,14 +164,15 @@ func (c *Changes) ApplyRemoval(conversation *schema.Conversation, admin group.Me
 func (c *Changes) applyDeparture(conversation *schema.Conversation, post receivedPost) bool {
 	g, author := conversation.Group, post.author
 	mayLeave := !author.IsAdmin || post.payload.GetHasLeft()
-	isValid := (post.precedesChange && mayLeave || authentication.PrecedesProofs(&c.Profile, post.ReceivedEnvelope)) &&
-		c.isMembershipNamed(conversation, post)
+	isTimely := post.precedesChange && mayLeave || authentication.PrecedesProofs(&c.Profile, post.ReceivedEnvelope)
+	isValid := isTimely && c.isMembershipNamed(conversation, post)
+	if isTimely && !isValid {
+		return c.applyOvertakenDeparture(conversation, post)
+	}
 	if !isValid || slices.Contains(g.Departed, author.MemberKey) || author.MemberKey == c.Profile.MemberKey && g.IsReadingBacklog() {
 		return isValid
 	}
-	c.timeline.InsertEvent(conversation, post.getOriginalRound(), schema.HistoryEvent{
-		Kind: schema.HistoryLeft, Actor: c.authors.DescribeEntry(conversation, author),
-	})
+	c.InsertDeparture(conversation, author, post.getOriginalRound())
 	if author.MemberKey == c.Profile.MemberKey {
 		// A restored profile may have posted since.
 		c.outcomes.SetPostDeadline(conversation, schema.PostDeadline{Key: g.State.Key, Round: post.CompletionRound})
@@ -203,9 +206,10 @@ func (c *Changes) isMembershipNamed(conversation *schema.Conversation, post rece
 }
 
 // InsertRosterEvents inserts an event for each difference between previous and the current version. actor is zero if unknown.
+// The members with departedKeys get none.
 // A new member's event has the round of its addition, which decides which lost posts it gets. That is additionRound if the chain lacks it.
 func (c *Changes) InsertRosterEvents(
-	conversation *schema.Conversation, actor schema.Participant, round, additionRound uint64, previous *group.State,
+	conversation *schema.Conversation, actor schema.Participant, round, additionRound uint64, previous *group.State, departedKeys [][32]byte,
 ) {
 	g := conversation.Group
 	insert := func(kind schema.HistoryEventKind, subject schema.Participant) {
@@ -217,7 +221,7 @@ func (c *Changes) InsertRosterEvents(
 	}
 	previousMembers, nextMembers := conversations.MapRoster(previous), conversations.MapRoster(g.State)
 	for _, member := range previous.Roster {
-		if _, isInRoster := nextMembers[member.MemberKey]; !isInRoster && !slices.Contains(g.Departed, member.MemberKey) {
+		if _, isInRoster := nextMembers[member.MemberKey]; !isInRoster && !slices.Contains(departedKeys, member.MemberKey) {
 			insert(schema.HistoryRemoved, c.authors.DescribeEntry(conversation, member))
 		}
 	}
@@ -247,11 +251,6 @@ func (c *Changes) InsertRosterEvents(
 func (c *Changes) ApplyRosterChanges(conversation *schema.Conversation, previous *group.State) (hasAddition bool) {
 	g := conversation.Group
 	removed, added := grouprepair.ListRosterChanges(previous, g.State)
-	for _, member := range removed {
-		if !g.HasMember(member.MemberKey) && !slices.Contains(g.Departed, member.MemberKey) {
-			c.authors.UpdateAuthor(conversation, member.MemberKey, func(author *schema.Author) { author.WasRemoved = true })
-		}
-	}
 	if len(removed) > 0 {
 		c.revokeLostResponses(conversation)
 	}

@@ -173,6 +173,7 @@ func (c *Checks) MaintainGroups() {
 			c.changes.FinishRemoval(conversation)
 			continue
 		}
+		c.changes.insertUnexplainedRemovals(conversation)
 		c.versions.ReleaseRetiredChannels(conversation)
 		c.outcomes.SettlePosts(conversation)
 		c.intents.RetryLostIntents(conversation)

@@ -198,6 +198,7 @@ func (c *Changes) switchBranch(conversation *schema.Conversation, resolution *gr
 	if posts := c.readers.FindReader(conversation.ID, g.State.Key); posts != nil {
 		c.readers.RereadRounds(posts, schema.RoundRange{FirstRound: firstRound, LastRound: c.Clock.GetCurrentRound()})
 	}
+	departedKeys := slices.Clone(g.Departed)
 	c.applySuccessors(conversation, forkPoint, true)
 	if conversation.Group != g || g.Removal != nil {
 		return
@@ -208,7 +209,15 @@ func (c *Changes) switchBranch(conversation *schema.Conversation, resolution *gr
 		revertedKeys = append(revertedKeys, ListRevertedRemovals(version, g.State)...)
 	}
 	c.RecordResynchronization(conversation, round)
-	c.InsertRosterEvents(conversation, schema.Participant{}, round, firstRound, discarded.State)
+	for _, version := range resolution.Chain[slices.Index(resolution.Chain, forkPoint)+1:] {
+		for _, member := range listConfirmedDepartures(version.Parent.State, version) {
+			if !slices.Contains(departedKeys, member.MemberKey) && !g.HasMember(member.MemberKey) && discarded.FindRole(member) != group.RoleNone {
+				c.InsertDeparture(conversation, member, version.Round)
+				departedKeys = append(departedKeys, member.MemberKey)
+			}
+		}
+	}
+	c.InsertRosterEvents(conversation, schema.Participant{}, round, firstRound, discarded.State, departedKeys)
 	c.RecordDelayedRemoval(conversation, discarded.State, forkPoint.GetSuccessor().Round, heardRound)
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool { return !g.HasMember(memberKey) })
 	c.announcer.InvalidateAnnouncement(conversation)

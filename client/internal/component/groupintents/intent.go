@@ -161,6 +161,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 			memberCount++
 		}
 	}
+	expelledKeys := reproposal.ExpelledKeys
 	for index := range g.Intents {
 		i := &g.Intents[index]
 		current, isInRoster := g.State.FindMember(i.Member.MemberKey)
@@ -168,6 +169,8 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		i.IsProposed = !isTargeted[i.GetTarget()] &&
 			(!gi.Profile.IsOwnDemotion(*i) || len(g.Intents) == 1 && gi.groupOrder.HasRemainingAdmin(conversation))
 		switch {
+		case i.Kind == schema.IntentRemove && slices.Contains(g.Departed, i.Member.MemberKey):
+			i.IsProposed = true
 		case !i.IsProposed, i.Kind == schema.IntentSetTimer, i.EditsPins(), i.Kind == schema.IntentSetLink:
 		case i.Kind == schema.IntentSetAnnouncementOnly:
 			isAnnouncementOnly = i.IsAnnouncementOnly
@@ -192,6 +195,9 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		if i.IsProposed {
 			isTargeted[i.GetTarget()] = true
 		}
+		if i.IsProposed && i.Kind == schema.IntentRemove && !i.IsWithdrawal {
+			expelledKeys = append(expelledKeys, i.Member.MemberKey)
+		}
 	}
 	if len(isTargeted) == 0 && reproposal.IsEmpty() && !g.State.NeedsChange() {
 		return
@@ -201,6 +207,7 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		gi.outcomes.FinishIntents(conversation, schema.CauseOnlyAdmin, func(i schema.Intent) bool { return i.IsProposed })
 		return
 	}
+	group.SetExpelledKeys(change, expelledKeys)
 	change.Pins = proposePins(g, reproposal.PinEdits)
 	change.TimerSeconds = proposeTimer(g, reproposal.TimerSeconds)
 	gi.proposeLinks(g, change)
@@ -223,6 +230,9 @@ func (gi *Intents) selectReproposal(g *schema.Group) group.Reproposal {
 		Updated: slices.DeleteFunc(slices.Clone(g.Reproposal.Updated), func(member group.Member) bool {
 			return isSkipped(member.MemberKey)
 		}),
+		ExpelledKeys: slices.DeleteFunc(slices.Clone(g.Reproposal.ExpelledKeys), func(memberKey [32]byte) bool {
+			return memberKey == gi.Profile.MemberKey
+		}),
 		TogglesRestriction: g.Reproposal.TogglesRestriction, PinEdits: g.Reproposal.PinEdits, TimerSeconds: g.Reproposal.TimerSeconds,
 	}
 }
@@ -234,6 +244,7 @@ func (gi *Intents) failImpossibleIntents(conversation *schema.Conversation) {
 	isMember := func(i schema.Intent) bool {
 		return g.HasMember(i.Member.MemberKey) && !slices.Contains(g.Departed, i.Member.MemberKey)
 	}
+	gi.failExcludedAdditions(conversation)
 	gi.finishSettledUnpins(conversation)
 	gi.failExcessPins(conversation)
 	gi.failExcessLinkIntents(conversation)
@@ -271,6 +282,9 @@ func (gi *Intents) HandleFinishedEntry(entry *schema.OutboxEntry, state schema.M
 		}
 		if entry.Route.Kind == schema.RouteWelcome && state == schema.MessageDelivered {
 			gi.retransmitter.FinishWelcome(conversation, entry)
+		}
+		if entry.Route.Kind == schema.RouteWelcome {
+			gi.outbox.EnqueueDeclines(conversation)
 		}
 		if entry.Route.Kind == schema.RouteSnapshot && entry.IsRetransmission && state == schema.MessageDelivered {
 			gi.retransmitter.FinishSnapshotRetransmission(conversation, entry)

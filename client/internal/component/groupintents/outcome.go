@@ -93,12 +93,9 @@ func (o *Outcomes) RecordOutcome(conversation *schema.Conversation, i schema.Int
 		o.timeline.InsertEvent(conversation, o.Clock.GetCurrentRound(), event)
 		o.notices.AddNotice(schema.NoticeChangeFailed, conversation.ID, change.Time)
 		isLeftToOthers := i.WelcomeRoute.IsSharedAnswer && (cause == schema.CauseNotAdmin || cause == schema.CauseSuspended)
-		if i.Kind == schema.IntentAdd && !isLeftToOthers {
+		if i.Kind == schema.IntentAdd && !isLeftToOthers && cause != schema.CauseDeclined {
 			o.welcomer.RefuseAddition(conversation, i)
 		}
-	}
-	if cause == "" && i.Kind == schema.IntentRemove { // The member may have left first.
-		o.authors.UpdateAuthor(conversation, i.Member.MemberKey, func(author *schema.Author) { author.WasRemoved = true })
 	}
 	if cause == "" && i.Kind == schema.IntentSetDescription && i.PinEdit.IsPinned {
 		o.pins.StoreDescription(conversation, i.PinEdit.Pin, i.Description, o.Clock.GetNetworkTime().UnixMilli())

@@ -174,6 +174,7 @@ func (v *Versions) ReleaseRetiredChannels(conversation *schema.Conversation) {
 func (v *Versions) CloseGroup(conversation *schema.Conversation, state schema.ConversationState) {
 	g, readers := conversation.Group, v.forks.MapReaders(conversation)
 	closed := &schema.Group{AuthorSeed: g.AuthorSeed, VersionRound: g.VersionRound, Intents: g.Intents, NameRound: g.NameRound}
+	closed.DueDeclines = g.DueDeclines
 	closed.LastVersionRound, closed.EndRound = g.LastVersionRound, v.Clock.GetCurrentRound()
 	if g.State != nil {
 		closed.LastVersionRound = max(g.VersionRound, 1)
@@ -238,6 +239,9 @@ func (v *Versions) HideGroup(conversation *schema.Conversation) {
 	g, authors := conversation.Group, map[[32]byte]schema.Author{}
 	for memberKey := range conversations.MapRoster(g.State) {
 		authors[memberKey] = v.authors.LoadAuthor(conversation.ID, memberKey)
+	}
+	if g.State != nil {
+		v.authors.StoreRemovalTags(conversation, v.authors.EncodeSnapshot(conversation, g.State))
 	}
 	v.welcomer.ReturnRequests(conversation)
 	v.eraser.DeleteContent(conversation)

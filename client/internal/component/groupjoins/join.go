@@ -212,7 +212,7 @@ func (j *Joins) ReceiveSnapshot(conversation *schema.Conversation, key channel.K
 	if previous != nil && previous.Key == state.Key {
 		return true
 	}
-	replaced := replacedVersion{state: previous, round: g.VersionRound, heardRound: g.HeardRound}
+	replaced := replacedVersion{state: previous, round: g.VersionRound, heardRound: g.HeardRound, departedKeys: slices.Clone(g.Departed)}
 	if previous != nil {
 		resolution := grouphistory.ResolveGroup(j.Environment, conversation)
 		// This member has since read its way past a version of its chain. The owner of a link may have answered before reading the
@@ -318,6 +318,7 @@ type replacedVersion struct {
 	state             *group.State
 	round, heardRound uint64
 	abandoned         []*group.Version
+	departedKeys      [][32]byte
 }
 
 // finishResynchronization tells the member that it had stayed on previous until round, and repeats what it did there.
@@ -327,8 +328,16 @@ func (j *Joins) finishResynchronization(
 	g, missedRound := conversation.Group, cmp.Or(joining.MissedRound, previous.round)
 	g.IsAdopted, g.IsCheckDue = true, true // The snapshot's successors may be missing too.
 	j.changes.RecordResynchronization(conversation, round)
+	isDescendant := joining.MissedRound != 0 && len(previous.abandoned) == 0
+	for _, member := range previous.state.Roster { // The snapshot has the tag of each member who has not left by choice.
+		if memberKey := member.MemberKey; isDescendant && !g.HasMember(memberKey) && !slices.Contains(previous.departedKeys, memberKey) &&
+			!j.authors.WasRemoved(conversation, memberKey) {
+			j.changes.InsertDeparture(conversation, member, joining.Round)
+			previous.departedKeys = append(previous.departedKeys, memberKey)
+		}
+	}
 	j.changes.InsertRosterEvents(conversation, schema.Participant{}, joining.Round,
-		cmp.Or(joining.AdditionRound, joining.Round), previous.state)
+		cmp.Or(joining.AdditionRound, joining.Round), previous.state, previous.departedKeys)
 	j.changes.ApplyRosterChanges(conversation, previous.state)
 	j.changes.RecordDelayedRemoval(conversation, previous.state, missedRound, previous.heardRound)
 	j.DB.Delete(groupintents.BuildVersionKey(conversation, schema.DeriveKeyID(g.State.Key)))

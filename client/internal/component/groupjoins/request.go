@@ -92,6 +92,7 @@ func (a *Admissions) ReceiveGroupRequest(link *schema.Link, envelope *schema.Rec
 			accepted.ApprovalSecret = link.DeriveApprovalSecret()
 			a.watchWithdrawals(conversation, link, envelope.CompletionRound)
 			a.DB.SaveRecord(conversation)
+			a.applyEarlierDecline(conversation, accepted)
 			return true
 		}
 		if a.welcomer.FinishSupersededRequest(conversation, request.member, request.welcomeRoute, envelope.CompletionRound) {
@@ -126,6 +127,7 @@ func (a *Admissions) ReceiveGroupRequest(link *schema.Link, envelope *schema.Rec
 	record := requests.RequestRecord{
 		AuthorKey: request.member.AuthorKey, WelcomeRoute: request.welcomeRoute,
 		ApprovalKey: groupannounce.DeriveApprovalKey(link.DeriveChannelKey()), ApprovalSecret: link.DeriveApprovalSecret(),
+		EarlierDeclines: listDeclines(a.requests.FindRequest(conversation.ID, message.Author)),
 	}
 	if link.Shared != nil && link.Shared.AdmissionLimit > 0 {
 		record.AdmissionSeed = link.Shared.Seeds[0]
@@ -196,9 +198,12 @@ func (a *Admissions) approveRequest(
 	a.authors.UpdateAuthor(conversation, memberKey, func(author *schema.Author) {
 		author.ApprovedKey, author.ApprovedRound = request.AuthorKey, round
 	})
+	knowsRemoval := a.authors.WasRemoved(conversation, memberKey) ||
+		slices.ContainsFunc(conversation.Group.Intents, schema.Intent{Kind: schema.IntentRemove, Member: requester}.HasSameTarget)
 	a.intents.AddIntent(conversation, schema.Intent{
 		Kind: schema.IntentAdd, Member: requester, WelcomeRoute: request.WelcomeRoute, ApprovalKey: request.ApprovalKey, RequestRound: round,
 		Sequence: conversation.Sequence + 1, AdmissionSeed: admissionSeed, ApprovalSecret: request.ApprovalSecret,
+		ApprovalRound: a.Clock.GetOpenRound(), FailsIfRemoved: !knowsRemoval,
 	})
 	return nil
 }

@@ -73,7 +73,7 @@ func (a *Admissions) selectAdmissions(conversation *schema.Conversation, root gr
 	selected := slices.DeleteFunc(a.requests.ListAdmissibleRequests(conversation.ID, root), func(request *requests.RequestRecord) bool {
 		memberKey := a.messages.FindMessage(request.MessageID).Author
 		return a.authors.WasRemoved(conversation, memberKey) || a.Profile.IsBlocked(memberKey) ||
-			g.HasMember(memberKey) && !slices.Contains(g.Departed, memberKey) ||
+			slices.Contains(g.Reproposal.ExpelledKeys, memberKey) || g.HasMember(memberKey) && !slices.Contains(g.Departed, memberKey) ||
 			slices.ContainsFunc(g.Intents, func(i schema.Intent) bool { return i.Member.MemberKey == memberKey })
 	})
 	return selected[:min(len(selected), int(shared.AdmissionLimit-shared.AdmittedCount))]

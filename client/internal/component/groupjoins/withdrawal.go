@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 )
 
@@ -19,8 +20,8 @@ import (
 //
 // An admin who declines a request through a shared link writes a record of the same form, which only the link's admins recognize.
 
-// maxQueuedDeclineCount keeps the declines of a flood from filling the outbox. The other admins then decline the rest themselves.
-const maxQueuedDeclineCount = 64
+// maxEarlierDeclineCount bounds requests.RequestRecord.EarlierDeclines. A requester withdraws the requests beyond that number.
+const maxEarlierDeclineCount = 8
 
 func CheckPendingGroup(conversation *schema.Conversation) error {
 	if conversation.Group == nil || conversation.State != schema.ConversationPending {
@@ -67,6 +68,13 @@ func (a *Admissions) ReceiveWithdrawal(conversation *schema.Conversation, envelo
 		}
 	}
 	g := conversation.Group
+	for index := range g.Intents {
+		if i := &g.Intents[index]; i.Kind == schema.IntentAdd && i.WelcomeRoute.IsSharedAnswer &&
+			string(outbox.EncodeDecline(i.ApprovalSecret, i.WelcomeRoute.Key)) == string(envelope.Data) {
+			a.applyDecline(conversation, i, envelope.CompletionRound)
+			break
+		}
+	}
 	isWithdrawn := func(i schema.Intent) bool { return i.Kind == schema.IntentAdd && isNamed(i.WelcomeRoute) }
 	if index := slices.IndexFunc(g.Intents, isWithdrawn); index >= 0 {
 		withdrawn := g.Intents[index]
@@ -74,12 +82,29 @@ func (a *Admissions) ReceiveWithdrawal(conversation *schema.Conversation, envelo
 		a.insertWithdrawalEvent(conversation, withdrawn.Member.MemberKey, envelope.CompletionRound)
 		a.outcomes.FinishIntents(conversation, schema.CauseWithdrawn, isWithdrawn)
 		if mayBeStored {
-			a.intents.AddIntent(conversation, schema.Intent{Kind: schema.IntentRemove, Member: withdrawn.Member})
+			a.intents.AddIntent(conversation, schema.Intent{Kind: schema.IntentRemove, Member: withdrawn.Member, IsWithdrawal: true})
 		} else {
 			a.intents.ReplaceProposal(conversation)
 		}
 	}
 	return false // A restored profile must read it again.
+}
+
+// applyDecline takes a decline of round that names the request of addition. An earlier approval outweighs it, unless that was automatic.
+func (a *Admissions) applyDecline(conversation *schema.Conversation, addition *schema.Intent, round uint64) {
+	if round < addition.ApprovalRound || addition.AdmissionSeed != (group.LinkSeed{}) {
+		addition.IsDeclined = true
+		a.DB.SaveRecord(conversation)
+		a.intents.ReplaceProposal(conversation)
+	}
+}
+
+// applyEarlierDecline follows the passing of an approval to the later request of addition.
+func (a *Admissions) applyEarlierDecline(conversation *schema.Conversation, addition *schema.Intent) {
+	if round := database.FindTransient[uint64](&a.DB,
+		buildWithdrawalKey(conversation, outbox.EncodeDecline(addition.ApprovalSecret, addition.WelcomeRoute.Key))); round != nil {
+		a.applyDecline(conversation, addition, *round)
+	}
 }
 
 // applyEarlierWithdrawal follows the storing of request, which is from the member with memberKey.
@@ -96,13 +121,28 @@ func encodeDecline(request requests.RequestRecord) []byte {
 	return outbox.EncodeDecline(request.ApprovalSecret, request.WelcomeRoute.Key)
 }
 
-// ShareDecline tells the other admins of a shared link that this one has declined request. It does not cancel their approval.
-func (a *Admissions) ShareDecline(conversation *schema.Conversation, request requests.RequestRecord) {
-	if request.WelcomeRoute.IsSharedAnswer && a.Profile.HasOtherAdmin(conversation) && a.outbox.CheckSpace() == nil &&
-		len(a.outbox.ListEntries(conversation, schema.RouteWelcome)) < maxQueuedDeclineCount {
-		destination := schema.Route{Kind: schema.RouteWelcome, Key: outbox.DeriveWithdrawalKey(request.ApprovalKey), IsBroadcast: true}
-		a.outbox.EnqueueEnvelope(conversation, destination, encodeDecline(request), nil)
+// listDeclines returns what ends request, which may be nil, and its member's earlier ones for the other admins of their shared links.
+func listDeclines(request *requests.RequestRecord) []schema.Decline {
+	if request == nil {
+		return nil
 	}
+	if !request.WelcomeRoute.IsSharedAnswer {
+		return request.EarlierDeclines
+	}
+	decline := schema.Decline{Key: outbox.DeriveWithdrawalKey(request.ApprovalKey), Record: encodeDecline(*request)}
+	return schema.AppendBounded(request.EarlierDeclines, decline, maxEarlierDeclineCount)
+}
+
+// ShareDecline tells the other admins of a shared link that this one has declined request. It does not cancel their earlier approval.
+func (a *Admissions) ShareDecline(conversation *schema.Conversation, request requests.RequestRecord) {
+	declines := listDeclines(&request)
+	if len(declines) == 0 || !a.Profile.HasOtherAdmin(conversation) {
+		return
+	}
+	for _, decline := range slices.Backward(declines) {
+		conversation.Group.DueDeclines = schema.AppendBounded(conversation.Group.DueDeclines, decline, schema.MaxOutboxSize)
+	}
+	a.outbox.EnqueueDeclines(conversation)
 }
 
 // endWithdrawnRequest leaves the request reportable, as declining does.

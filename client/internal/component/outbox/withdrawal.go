@@ -64,3 +64,17 @@ func (o *Outbox) SendWithdrawal(conversation *schema.Conversation, joining *sche
 	}
 	o.EnqueueEnvelope(conversation, destination, EncodeWithdrawal(joining.WelcomeKey), nil)
 }
+
+// maxQueuedDeclineCount keeps the declines of a flood from delaying later texts. The others wait in the group's DueDeclines.
+const maxQueuedDeclineCount = 64
+
+// EnqueueDeclines moves the group's DueDeclines to the outbox, up to maxQueuedDeclineCount.
+func (o *Outbox) EnqueueDeclines(conversation *schema.Conversation) {
+	g := conversation.Group
+	for len(g.DueDeclines) > 0 && len(o.ListEntries(conversation, schema.RouteWelcome)) < maxQueuedDeclineCount {
+		o.EnqueueEnvelope(conversation, schema.Route{Kind: schema.RouteWelcome, Key: g.DueDeclines[0].Key, IsBroadcast: true},
+			g.DueDeclines[0].Record, nil)
+		g.DueDeclines = g.DueDeclines[1:]
+		o.DB.SaveRecord(conversation)
+	}
+}

@@ -140,7 +140,10 @@ func (o *GroupOrder) IsVersionRecent(conversation *schema.Conversation, round ui
 func (o *GroupOrder) CanWriteChange(conversation *schema.Conversation, round uint64) bool {
 	g := conversation.Group
 	return (!g.IsChangeExpected || !o.mayFollowUnknownLoss(round)) && !o.IsChangeMarkerOld(g, round) &&
-		!o.MayLackRetransmission(conversation, MaxBacklogCount) && !o.mayLackWithdrawal(conversation)
+		!o.MayLackRetransmission(conversation, MaxBacklogCount) && !o.mayLackWithdrawal(conversation) &&
+		!slices.ContainsFunc(o.readers.Broadcast.List, func(r *readers.Reader) bool {
+			return r.OwnerID == conversation.ID && o.MayLackDecline(r, round)
+		})
 }
 
 // mayFollowUnknownLoss reports whether an interruption that no index has shown yet fits before round. A background
@@ -226,6 +229,22 @@ func (o *GroupOrder) mayLackWithdrawal(conversation *schema.Conversation) bool {
 	return conversation.Group.HasIntent(schema.IntentAdd) && slices.ContainsFunc(o.readers.Pending, func(r *readers.Reader) bool {
 		return r.OwnerID == conversation.ID && r.Kind == schema.ChannelWithdrawal && r.CountPending() <= MaxBacklogCount
 	})
+}
+
+// MayLackDecline reports whether r reads the withdrawals of a shared link, and may have an unread decline from before an approval
+// that is to be written in round. One admin's declines can exceed MaxBacklogCount, so only a longer backlog counts as a flood.
+func (o *GroupOrder) MayLackDecline(r *readers.Reader, round uint64) bool {
+	if r.Kind != schema.ChannelWithdrawal || !r.IsBroadcast() || r.CountPending() > MaxCatchUpBacklogCount {
+		return false
+	}
+	conversation := o.conversations.ByID[r.OwnerID]
+	return slices.ContainsFunc(conversation.Group.Intents, func(i schema.Intent) bool {
+		lastRound := i.ApprovalRound - 1
+		if i.ApprovalRound > round { // The device's clock was fast.
+			lastRound = round - min(round, o.Network.CountRoundsCeil(schema.MaxGroupLag))
+		}
+		return i.ApprovalRound != 0 && i.WelcomeRoute.IsSharedAnswer && !o.HasReadChannel(conversation, r.Key, lastRound)
+	}) && o.Profile.HasOtherAdmin(conversation)
 }
 
 // awaitsLaterRequest reports whether a withdrawal waits for the group's links. An approval passes to its member's next request.

@@ -36,6 +36,8 @@ type RequestRecord struct {
 	ApprovalKey  channel.Key `cbor:",omitzero"`
 	// ApprovalSecret is that of a shared link.
 	ApprovalSecret onion.GuardSecret `cbor:",omitzero"`
+	// EarlierDeclines ends the member's previous unanswered requests through shared links, which other admins may still list.
+	EarlierDeclines []schema.Decline `cbor:",omitempty"`
 	// AdmissionSeed is the first seed of the request's link, if that has an admission limit.
 	AdmissionSeed group.LinkSeed `cbor:",omitzero"`
 }

@@ -38,7 +38,8 @@ func (s *readScheduler) probeGroup(r *readers.Reader, round uint64) {
 // probeAwaitedChannels probes the channels for which a post of this member, or a fetched one, waits.
 func (s *readScheduler) probeAwaitedChannels(round uint64) {
 	for _, r := range s.readers.Broadcast.List {
-		if s.needsReadForPost(r, round) || s.needsReadForRetransmission(r) || s.groupOrder.IsChangeExpected(r) && s.isChangeProbeDue(r) {
+		if s.needsReadForPost(r, round) || s.needsReadForRetransmission(r) || s.groupOrder.IsChangeExpected(r) && s.isChangeProbeDue(r) ||
+			s.groupOrder.MayLackDecline(r, round) {
 			s.probeGroup(r, round)
 		}
 	}

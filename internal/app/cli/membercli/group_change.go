@@ -95,12 +95,21 @@ func acceptGroupRequest(i *invocation) error {
 	return i.confirmAdditions(group, []string{request.Sender}, "Accepted into: "+formatConversationName(group))
 }
 
-// acceptAllGroupRequests leaves out the members whom an admin has removed before.
+// acceptAllGroupRequests leaves out the members whom an admin has removed before, and the requests that have ended or arrived since
+// this admin was last online.
 func acceptAllGroupRequests(i *invocation, group client.Conversation) error {
+	listed, err := i.ListRequests()
+	if err != nil {
+		return err
+	}
+	_ = i.syncBriefly() // Without a connection, the client applies the removals and the declines before it writes the change.
 	requests, err := i.ListRequests()
 	if err != nil {
 		return err
 	}
+	requests = slices.DeleteFunc(requests, func(request client.Request) bool {
+		return !slices.ContainsFunc(listed, func(earlier client.Request) bool { return earlier.Member == request.Member })
+	})
 	var members []string
 	for _, request := range requests {
 		switch {

@@ -58,6 +58,8 @@ var causeTexts = map[client.FailureCause]string{
 	client.CauseGroupFull: "the group is full",
 	client.CauseWithdrawn: "the request was withdrawn",
 	client.CauseRestored:  "it was unsent in the backup that you restored",
+	client.CauseDeclined:  "another admin had declined the request",
+	client.CauseRemoved:   "another admin had removed that member, who can ask again",
 	client.CauseSuspended: "your account was suspended",
 
 	client.CauseTooManyPins:  "other admins have used every pin; unpin a post first",

@@ -24,7 +24,7 @@ import { postJSON } from '../shared/rpc.js';
  *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
  *   is_cancelling?: boolean, is_from_other_copy?: boolean, is_after_removal?: boolean, is_late?: boolean, reportable_until?: string,
  *   round?: number, attachment?: Attachment, edit_id?: string, is_deleted?: boolean, removed_by?: Participant, mentions_me?: boolean,
- *   reactions?: {emoji: string, count: number, is_own?: boolean}[], poll?: Poll, lacks_responses?: boolean,
+ *   reactions?: {emoji: string, count: number, is_own?: boolean}[], poll?: Poll, lacks_responses?: boolean, lacks_actions?: boolean,
  *   unsent_action?: UnsentAction, has_unread_edit?: boolean,
  * }} Message
  */
@@ -93,7 +93,8 @@ import { postJSON } from '../shared/rpc.js';
  *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'set_timer' | 'rename' | 'leave' | 'set_description' | 'pin' |
  *     'set_link', is_enabled?: boolean,
  *   state: 'pending' | 'applied' | 'failed',
- *   cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'withdrawn' | 'too_many_pins' | 'too_many_links',
+ *   cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'withdrawn' | 'too_many_pins' | 'too_many_links' |
+ *     'declined' | 'removed',
  * }} GroupChange
  */
 /** @typedef {{member: string, name: string, is_self?: boolean, is_unauthenticated?: boolean}} Participant */

@@ -107,7 +107,8 @@ function renderMetadata({ message, canSend, isPinned, isReported, isReportable }
     message.is_late && reportable_until && h('span', {}, describeDeadline(formatTime(reportable_until, 'date'))),
     message.is_from_other_copy && h('span', {}, strings.fromOtherCopy),
     message.mentions_me && h('span', { class: 'mention' }, strings.mentionsYou),
-    message.lacks_responses && (message.poll || message.reactions) && h('span', { class: 'incomplete' }, strings.incompleteTotals),
+    message.lacks_actions ? h('span', { class: 'incomplete', title: strings.missedActionsHint }, strings.missedActions)
+      : message.lacks_responses && (message.poll || message.reactions) && h('span', { class: 'incomplete' }, strings.incompleteTotals),
     unsent_action && isResponseOnItsWay(unsent_action) && renderIcon('clock', describeAction(unsent_action)),
     isPinned && renderIcon('pin', strings.pinned),
     message.edit_id && !message.is_deleted &&
