@@ -61,7 +61,13 @@ func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
 // in the order in which that author sent them, so a late message may be inserted before others.
 // This member's post is last until it is stored, and then has the position that its readers give it.
 func (c *Client) ListMessages(conversationID string, page Page) ([]Message, error) {
-	return database.Evaluate(&c.env.DB, func() ([]Message, error) { return c.pages.listPage(conversationID, page) })
+	return database.Evaluate(&c.env.DB, func() ([]Message, error) {
+		messages, err := c.pages.listPage(conversationID, page)
+		for _, message := range messages {
+			delete(c.messages.UnlistedIDs, schema.ParseID(message.ID))
+		}
+		return messages, err
+	})
 }
 
 // ListNames returns the display names, group names and requests that a conversation has received,
@@ -93,16 +99,31 @@ func (c *Client) FindFirstUnread(conversationID string) (Message, error) {
 	return database.Evaluate(&c.env.DB, func() (Message, error) { return c.pages.findFirstUnread(conversationID) })
 }
 
+// MarkShownRead marks exactly the messages in shown as read, and starts the timers of those that disappear. Only the ID and the EditID
+// of each are used. It skips one that has since been erased, and one whose text has since been edited, which stays unread.
+//
+// A backlog arrives newest first, so a message can be inserted among those that the member sees. Prefer this to [Client.MarkRead].
+func (c *Client) MarkShownRead(conversationID string, shown []Message) error {
+	return c.pages.markShownRead(conversationID, shown)
+}
+
+// MarkEarlierRead marks the messages before messageID as read, although the member may have skipped them. It starts no timer:
+// a disappearing message stays unread. So does an unread edit, unless the conversation is muted.
+func (c *Client) MarkEarlierRead(conversationID, messageID string) error {
+	return c.pages.markEarlierRead(conversationID, messageID)
+}
+
 // MarkRead marks a history as read up to and including lastMessageID, or wholly if that is empty.
 // It starts the timers of disappearing messages, so pass the last message that the member has seen.
+// A disappearing message that has arrived out of order before lastMessageID stays unread until [Client.ListMessages] has returned it.
 func (c *Client) MarkRead(conversationID, lastMessageID string) error {
-	return c.pages.markRead(conversationID, "", lastMessageID)
+	return c.pages.markVisibleRead(conversationID, "", lastMessageID)
 }
 
 // MarkVisibleRead is MarkRead, except that the messages before firstMessageID stay unread if they disappear or have an unread edit.
 // A late message or an edit can be above those that the member sees, and a timer must not start unseen.
 func (c *Client) MarkVisibleRead(conversationID, firstMessageID, lastMessageID string) error {
-	return c.pages.markRead(conversationID, firstMessageID, lastMessageID)
+	return c.pages.markVisibleRead(conversationID, firstMessageID, lastMessageID)
 }
 
 // DeleteMessage erases a text and its evidence from this profile only. A restore does not bring it back, once the profile has been online.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/testutil"
@@ -112,7 +113,7 @@ func TestFileIsErasedWithItsMessage(t *testing.T) {
 		},
 		"timer": func(s *simulation, m *member, sent Message) {
 			testutil.PanicOnError(m.MarkRead(sent.ConversationID, ""))
-			s.skipTime(2 * time.Hour)
+			s.skipTime(2*time.Hour + messages.MaxDownloadWait)
 			s.runRound()
 		},
 	} {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/groupjoins"
 	"hushmarket.example/hush/client/internal/component/messages"
@@ -100,7 +99,7 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.CountHeldTexts(stored.ID), IsBehind: stored.IsBehind,
 	}
 	conversation.LacksResponses = v.presenter.lacksResponses(stored)
-	conversation.IsMuted, _ = account.Decode[bool](v.Account.Find(stored.ID.BuildRegisterKey(account.KindMute)))
+	conversation.IsMuted = v.conversations.IsMuted(stored)
 	conversation.UnreadMentionCount = v.messages.CountUnreadMentions(stored)
 	if stored.IsBehind {
 		conversation.BacklogEndRound = v.readers.FindBacklogEndRound(stored.ID)

@@ -1,5 +1,7 @@
 package client
 
+import "hushmarket.example/hush/client/internal/schema"
+
 // transactionHooks adds the components' steps to every transaction.
 type transactionHooks struct{ client *Client }
 
@@ -9,7 +11,9 @@ func (h transactionHooks) isWired() bool { return h.client.env.Network != nil }
 func (h transactionHooks) BeginTransaction() {
 	if c := h.client; h.isWired() {
 		c.corrector.AdvanceTime()
-		c.messages.DeleteExpiredMessages(c.readpolicy.Policy.MayHoldTimerWithdrawal)
+		c.messages.DeleteExpiredMessages(func(message *schema.Message) bool {
+			return c.readpolicy.Policy.MayHoldTimerWithdrawal(message) || c.messages.ExtendTimerForDownload(message)
+		})
 	}
 }
 

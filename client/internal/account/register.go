@@ -35,7 +35,7 @@ const (
 	KindRequest         Kind = 14 // message: bool, which is true once it is answered. ChangeID 1 marks a listed contact's
 	KindLink            Kind = 15 // link: its keys and options
 	KindRevocation      Kind = 16 // link: Revocation, a series
-	KindReadMark        Kind = 17 // conversation, or an own text: Mark, a series
+	KindReadMark        Kind = 17 // an own text, or a conversation of an earlier release: Mark, a series
 	KindDeclinedMark    Kind = 18 // conversation: Mark, a series
 	KindRetainedTexts   Kind = 19 // conversation: RetainedTexts
 	KindReportSeries    Kind = 20 // none: true, a series whose ChangeID is a round
@@ -43,6 +43,7 @@ const (
 	KindSequenceLead    Kind = 22 // none: true, a series whose ChangeID is the lead
 	KindAttempt         Kind = 23 // an own disappearing text that a backup holds unsent: the period of its newest write
 	KindMute            Kind = 30 // conversation: bool
+	KindReadTexts       Kind = 31 // conversation: ReadTexts, a series
 )
 
 // Key names a register. ChangeID is 0 unless Kind is a series.

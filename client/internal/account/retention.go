@@ -32,7 +32,7 @@ func (s *State) listPermanent() (permanent []*Record) {
 		}
 		permanent = append(permanent, records...)
 	}
-	return permanent
+	return append(permanent, s.listPermanentReadTexts()...)
 }
 
 // ListRefreshes returns all logged permanent records if one was last logged before dueRound. The name is first, and
@@ -57,6 +57,11 @@ func (s *State) EvictChat(conversationID ID, timestamp Timestamp) {
 	}
 	if s.Find(NewKey(KindContact, conversationID[:])) != nil {
 		return
+	}
+	for _, record := range s.ListSeries(NewKey(KindReadTexts, conversationID[:])) {
+		if record.Timestamp <= timestamp && record.LoggedRound != 0 {
+			s.Evict(record.Key)
+		}
 	}
 	for _, record := range s.ListKind(KindTextDeletion) {
 		if _, isOfChat := ParseTextSubject(record.Key, conversationID); isOfChat && record.Timestamp <= timestamp {

@@ -50,6 +50,8 @@ type Message struct {
 	IsCancelling bool   `cbor:",omitzero"`
 	TimerSeconds uint32 `cbor:",omitzero"`
 	ExpiryMs     int64  `cbor:",omitzero"`
+	// FirstExpiryMs is the ExpiryMs at which the timer first started again for a download.
+	FirstExpiryMs int64 `cbor:",omitzero"`
 	// IsUnsentInBackup is set on this member's disappearing text if a backup has it unsent. See RecordSentMark.
 	IsUnsentInBackup bool `cbor:",omitzero"`
 	// IsCollapsed is set on a text that is projection.Collapsed, until the member expands it.

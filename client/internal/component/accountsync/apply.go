@@ -95,6 +95,8 @@ func (a *Applier) applyRegister(record *account.Record) (isApplied bool) {
 		if a.Clock.RaiseSequenceLead(record.Key.ChangeID) && a.Profile.Replay != nil {
 			a.outbox.MarkMisdatedEntries(func(entry *schema.OutboxEntry) bool { return entry.SealedRound < record.Key.ChangeID })
 		}
+	case account.KindReadTexts:
+		a.messages.ApplyReadTexts(id, record)
 	case account.KindRetainedTexts:
 		a.applyRetainedTexts(id)
 	case account.KindReportSeries:

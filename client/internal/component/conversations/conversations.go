@@ -110,3 +110,9 @@ func (t *Table) SetOptionalNickname(conversation *schema.Conversation, typed str
 		t.SetNickname(conversation.ID, name)
 	}
 }
+
+// IsMuted is client.Conversation.IsMuted.
+func (t *Table) IsMuted(conversation *schema.Conversation) bool {
+	isMuted, _ := account.Decode[bool](t.Account.Find(conversation.ID.BuildRegisterKey(account.KindMute)))
+	return isMuted
+}

@@ -1,13 +1,13 @@
 package messages
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/files"
 	"hushmarket.example/hush/client/internal/database"
@@ -29,6 +29,10 @@ type Table struct {
 
 	// nextExpiryMs is at most the earliest expiry of a disappearing message.
 	nextExpiryMs int64
+	// UnlistedIDs holds the unread disappearing texts that this process has inserted before a later text, and has not listed since.
+	UnlistedIDs map[schema.ID]bool
+	// openReadKeys holds the key of each conversation's newest account.ReadTexts from this process. No other copy writes it.
+	openReadKeys map[schema.ID]account.Key
 }
 
 // insertRow stores the row of an update, unless another transmission has.
@@ -40,6 +44,7 @@ func (t *Table) insertRow(conversation *schema.Conversation, message *schema.Mes
 	t.DB.SaveRecord(conversation)
 	t.files.AttachFile(conversation, message)
 	t.relocateRow(nil, message, round)
+	t.trackLateText(message)
 	if message.Evidence != nil {
 		t.DB.Put(schema.TableEvidence.BuildKey(message.ID[:]), message.Evidence)
 	}
@@ -167,6 +172,7 @@ func (t *Table) clearUnread(message *schema.Message) {
 	if t.refreshPosition(message) && message.IsUnread {
 		message.IsUnread, message.HasUnreadEdit = false, false
 		conversation.UnreadCount--
+		delete(t.UnlistedIDs, message.ID)
 		if message.IsMention {
 			t.DB.Delete(buildMentionKey(message))
 		}
@@ -220,42 +226,6 @@ func (t *Table) deleteRow(message *schema.Message) {
 // SelectUnread returns the span of the references to a conversation's unread texts.
 func SelectUnread(conversationID schema.ID) store.Span {
 	return store.SelectPrefix(schema.TableUnread.BuildKey(schema.TableHistory.BuildKey(conversationID[:])))
-}
-
-// MarkSpanRead marks the first limit texts of span, a part of SelectUnread, as read, except the disappearing ones and those with an
-// unread edit whose keys precede firstVisibleKey. It removes those limit texts from span, and returns their number.
-func (t *Table) MarkSpanRead(span *store.Span, firstVisibleKey []byte, limit int) int {
-	messages := t.ListReferencedMessages(*span, limit)
-	for _, message := range messages {
-		key := message.BuildKey()
-		span.Start = schema.TableUnread.BuildKey(key, []byte{0})
-		if (message.TimerSeconds != 0 || message.HasUnreadEdit) && bytes.Compare(key, firstVisibleKey) < 0 {
-			continue
-		}
-		// A mark covers the earlier texts too, and a restore would drop one that has stayed unread.
-		if firstVisibleKey == nil || message.TimerSeconds != 0 && !t.followsUnseenText(message) {
-			t.recordReadMark(message)
-		}
-		if message.HasUnreadEdit && message.ExpiryMs != 0 {
-			t.ExtendTimer(message)
-		} else {
-			t.StartTimer(message)
-		}
-		t.clearUnread(message)
-		t.PutMessage(message)
-	}
-	return len(messages)
-}
-
-// followsUnseenText reports whether the member has read no version of a text before message.
-func (t *Table) followsUnseenText(message *schema.Message) bool {
-	earlier := store.Span{Start: SelectUnread(message.ConversationID).Start, End: schema.TableUnread.BuildKey(message.BuildKey())}
-	for _, id := range t.DB.Scan(earlier) {
-		if text := t.FindMessage(schema.ID(id)); text != nil && !text.HasUnreadEdit {
-			return true
-		}
-	}
-	return false
 }
 
 func (t *Table) AddFailure(message *schema.Message) {
@@ -322,6 +292,6 @@ func (t *Table) HasText(sent *schema.SentEnvelope) bool {
 func (t *Table) Wire(env *environment.Environment, conversations *conversations.Components, files *files.Table) {
 	*t = Table{
 		Environment: env, conversations: &conversations.Table, authors: &conversations.Authors, timeline: &conversations.Timeline,
-		notices: &conversations.Notices, files: files,
+		notices: &conversations.Notices, files: files, UnlistedIDs: map[schema.ID]bool{}, openReadKeys: map[schema.ID]account.Key{},
 	}
 }

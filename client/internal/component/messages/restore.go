@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/account"
+	"hushmarket.example/hush/client/internal/clock"
 	"hushmarket.example/hush/client/internal/schema"
 )
 
@@ -12,15 +13,6 @@ import (
 func (t *Table) IsDeletedText(conversation *schema.Conversation, message *schema.Message) bool {
 	return message.Round <= t.Profile.RestoredRound && (t.Account.IsTextDeleted(conversation.ID, message.ID, message.Round) ||
 		message.Author != t.Profile.MemberKey && t.Account.WasTextErased(conversation.ID, message.ID, message.Round))
-}
-
-// recordReadMark follows the start of an incoming text's timer.
-func (t *Table) recordReadMark(message *schema.Message) {
-	// A mark would cover a group's backlog too, which a restore would then drop unread.
-	conversation := t.conversations.ByID[message.ConversationID]
-	if message.TimerSeconds != 0 && (conversation.Group == nil || !conversation.IsBehind) {
-		t.Account.RaiseMark(message.ConversationID.BuildRegisterKey(account.KindReadMark), message.GetMark())
-	}
 }
 
 // ScreenDisappearedText takes each new text of a contact, and reports whether it must not be shown: the copy of the
@@ -50,9 +42,34 @@ func (t *Table) noteReturnedText(conversation *schema.Conversation, message *sch
 }
 
 func (t *Table) hasDisappeared(conversation *schema.Conversation, message *schema.Message, timerSeconds uint32) bool {
-	mark, _ := t.Account.FindMark(conversation.ID.BuildRegisterKey(account.KindReadMark), true)
-	endRound := message.Round + t.Network.CountRounds(time.Duration(timerSeconds)*time.Second)
-	return timerSeconds != 0 && mark.Covers(message.Sequence, message.Round) && endRound <= t.Profile.RestoredRound
+	if !t.mayTimerHaveEnded(message, timerSeconds) {
+		return false
+	}
+	legacyMark, _ := t.Account.FindMark(conversation.ID.BuildRegisterKey(account.KindReadMark), true)
+	return t.Account.WasTextRead(conversation.ID, message.ID) || legacyMark.Covers(message.Sequence, message.Round)
+}
+
+// mayTimerHaveEnded reports whether a timer that started when message was stored would have ended before the restore.
+func (t *Table) mayTimerHaveEnded(message *schema.Message, timerSeconds uint32) bool {
+	return timerSeconds != 0 && message.Round+t.Network.CountRounds(time.Duration(timerSeconds)*time.Second) <= t.Profile.RestoredRound
+}
+
+// ApplyReadTexts takes another copy's record of account.KindReadTexts. If that was written after this copy was taken, its writer had
+// every text of this copy. So its ThroughRound decides for the unread ones that are too old for the log to name.
+func (t *Table) ApplyReadTexts(conversationID schema.ID, record *account.Record) {
+	read, _ := account.Decode[account.ReadTexts](record)
+	replay, firstLiveRound := t.Profile.Replay, t.Clock.GetFirstLiveRound(t.Profile.RestoredRound)
+	if replay == nil || t.Account.GetRound(record.Timestamp) < replay.FirstRound {
+		return
+	}
+	span := SelectUnread(conversationID)
+	span.End = schema.TableUnread.BuildKey(schema.TableHistory.BuildKey(conversationID[:],
+		schema.EncodeUint64(min(firstLiveRound, read.ThroughRound)+t.Network.CountRounds(clock.MaxAnnouncementDelay)+1)))
+	for _, text := range t.ListReferencedMessages(span, math.MaxInt) {
+		if text.Round < firstLiveRound && text.Round <= read.ThroughRound && text.ExpiryMs == 0 && t.mayTimerHaveEnded(text, text.TimerSeconds) {
+			t.DeleteMessage(text)
+		}
+	}
 }
 
 // hasPostDisappeared is hasDisappeared for a new post. That of another copy of the profile started its timer when it was stored.
@@ -80,7 +97,7 @@ func (t *Table) DeleteDisappearedTexts(conversation *schema.Conversation) {
 		}
 	}
 	for _, message := range t.ListReferencedMessages(SelectUnread(conversation.ID), math.MaxInt) {
-		if t.hasDisappeared(conversation, message, message.TimerSeconds) {
+		if message.ExpiryMs == 0 && t.hasDisappeared(conversation, message, message.TimerSeconds) { // An edited one has a running timer.
 			t.DeleteMessage(message)
 		} else {
 			t.noteReturnedText(conversation, message, message.TimerSeconds)
@@ -93,5 +110,8 @@ func (t *Table) DeleteDisappearedTexts(conversation *schema.Conversation) {
 func (t *Table) RecordSentMark(message *schema.Message, sequence uint64) {
 	if message.IsUnsentInBackup && message.State == schema.MessageDelivered {
 		t.Account.RaiseMark(message.ID.BuildRegisterKey(account.KindReadMark), account.Mark{Sequence: sequence, Round: message.Round})
+		if sequence != 0 { // The mark expires from the log, and the backup does not.
+			t.Account.RecordFact(account.NewKey(account.KindTextDeletion, account.BuildTextSubject(message.ConversationID, message.ID)), true)
+		}
 	}
 }

@@ -228,21 +228,19 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 	if err := i.printMessages(messages, err, events...); err != nil || len(messages) == 0 {
 		return err
 	}
-	// Marking starts disappearing-message timers, so it must not cover a message that was not printed. MarkVisibleRead skips an edit.
-	var firstID string
-	if omittedCount := conversation.UnreadCount - countUnread(messages); omittedCount > 0 {
-		if !i.startsWithUnreadEdits(conversation.ID, omittedCount) {
-			return nil
-		}
-		firstID = messages[0].ID
+	// With --last, the printed messages stay unread while an earlier new one is omitted.
+	if omittedCount := conversation.UnreadCount - countUnread(messages); limit > 0 && omittedCount > 0 &&
+		!i.startsWithUnreadEdits(conversation.ID, omittedCount) {
+		return nil
 	}
 	if err := flushOutput(i.command.Context()); err != nil {
 		return err
 	}
-	if err := i.MarkVisibleRead(conversation.ID, firstID, messages[len(messages)-1].ID); err != nil {
+	unread := slices.DeleteFunc(messages, func(message client.Message) bool { return !message.IsUnread })
+	if err := i.MarkShownRead(conversation.ID, unread); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(messages, func(message client.Message) bool { return message.IsUnread && message.TimerSeconds != 0 }) {
+	if slices.ContainsFunc(unread, func(message client.Message) bool { return message.TimerSeconds != 0 }) {
 		i.flushReadMark()
 	}
 	return nil
