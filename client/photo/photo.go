@@ -28,14 +28,17 @@ const maxPhotoPixelCount = 1600 * 1200
 
 var (
 	// ErrNotPhoto means that the file is no still image of a known format. It can be sent as it is.
-	ErrNotPhoto = errors.New("the file is not a JPEG, PNG or WebP image")
+	ErrNotPhoto = errors.New("the file is not a still JPEG, PNG or WebP image")
 	// ErrUnsupportedFormat means that the file is a camera's image that Prepare cannot decode. It probably records where it was taken.
 	ErrUnsupportedFormat = errors.New("HEIC, AVIF, JPEG XL, TIFF and raw images cannot be converted")
+	// ErrAnimationMetadata means that the file is an animation with metadata. A photo would have only its first frame.
+	ErrAnimationMetadata = errors.New("the image is an animation, from which its metadata cannot be removed")
 )
 
 // unsupportedPattern matches the signatures of ErrUnsupportedFormat, in hexadecimal.
-var unsupportedPattern = regexp.MustCompile(fmt.Sprintf("^(.{8}%x(%x|%x|%x|%x|%x)|.{8}%x|ff0a|49492a00|4d4d002a)",
-	"ftyp", "he", "mif", "msf", "avi", "crx", "JXL "))
+var unsupportedPattern = regexp.MustCompile(fmt.Sprintf(
+	"^(.{8}%x(%x|%x|%x|%x|%x)|.{8}%x|ff0a|4949(2a00|2b00|524f|5253|5500)|4d4d(002a|002b|4f52)|%x)",
+	"ftyp", "he", "mif", "msf", "avi", "crx", "JXL ", "FUJIFILM"))
 
 // Prepare decodes a JPEG, PNG or WebP image, applies its orientation, and encodes it within [client.TargetPhotoSize], with
 // a preview and a placeholder. The result has only the pixels: no metadata, and no Name. The type is judged by content.
@@ -52,7 +55,12 @@ func PrepareDetailed(encoded []byte) ([]client.PreparedFile, error) {
 
 func prepareWithin(encoded []byte, maxSize int) ([]client.PreparedFile, error) {
 	config, format, err := image.DecodeConfig(bytes.NewReader(encoded))
+	isAnimated, hasMetadata := inspectAnimation(encoded)
 	switch _, isKnown := metadataFormats[format]; {
+	case isAnimated && hasMetadata:
+		return nil, ErrAnimationMetadata
+	case isAnimated:
+		return nil, ErrNotPhoto
 	case !isKnown && unsupportedPattern.MatchString(fmt.Sprintf("%.12x", encoded)):
 		return nil, ErrUnsupportedFormat
 	case !isKnown: // The program may have registered other decoders.
