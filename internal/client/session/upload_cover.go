@@ -17,6 +17,8 @@ const (
 	meanCoverDelay = time.Minute
 	// maxCoverGap is the longest time between two due times, as a multiple of the mean.
 	maxCoverGap = 16
+	// maxCoverLag is how long a due cover upload waits for the foreground, in which most files leave. Data saver has no foreground.
+	maxCoverLag = 24 * time.Hour
 	// maxUploadDuration ends a cover upload that makes no progress, as a member would end a file's.
 	maxUploadDuration = 2 * time.Minute
 )
@@ -35,14 +37,17 @@ type CoverSchedule struct {
 }
 
 // SendCoverUploads sends uploads that store nothing until ctx ends or SaveDueTime fails. Their times depend only on
-// randomness, and on when the session is online in the foreground (I10). A failed one is not repeated.
+// randomness, and on when the session is online, and in which schedule (I10). A failed one is not repeated.
 func (s *Session) SendCoverUploads(ctx context.Context, schedule CoverSchedule) error {
 	for notify.Sleep(ctx, drawExponential(cmp.Or(schedule.meanDelay, meanCoverDelay))) == nil {
-		now, interval, isActive := s.findCoverInterval()
+		now, interval, isBackground, isActive := s.findCoverInterval()
 		if !isActive {
 			continue
 		}
 		dueTime, isDue := advanceDueTime(schedule.DueTime, now, interval, rand.ExpFloat64())
+		if isDue && isBackground && now.Sub(schedule.DueTime) < maxCoverLag {
+			continue
+		}
 		if !dueTime.Equal(schedule.DueTime) {
 			if err := schedule.SaveDueTime(dueTime); err != nil {
 				return err
@@ -59,7 +64,7 @@ func (s *Session) SendCoverUploads(ctx context.Context, schedule CoverSchedule) 
 // A long absence earns at most a day of uploads. exponential is a random value with mean 1.
 func advanceDueTime(dueTime, now time.Time, interval time.Duration, exponential float64) (next time.Time, isDue bool) {
 	gap := time.Duration(min(exponential, maxCoverGap) * float64(interval))
-	switch earliest := now.Add(-24 * time.Hour); {
+	switch earliest := now.Add(-maxCoverLag); {
 	case dueTime.IsZero(), dueTime.After(now.Add(maxCoverGap * interval)): // A wrong clock has set it.
 		return now.Add(gap), false
 	case dueTime.After(now):
@@ -82,16 +87,16 @@ func (s *Session) sendCoverUpload(ctx context.Context, schedule CoverSchedule) {
 	_, _ = s.UploadChunks(ctx, upload) // Nothing depends on a cover upload.
 }
 
-// findCoverInterval returns false unless the session is online in the foreground.
-func (s *Session) findCoverInterval() (now time.Time, interval time.Duration, isActive bool) {
+// findCoverInterval returns false for isActive unless the session is online.
+func (s *Session) findCoverInterval() (now time.Time, interval time.Duration, isBackground, isActive bool) {
 	now, isActive = s.Now()
 	keys := s.member.store.FindNewestDirectory(s.member.network.RoundAt(now))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !isActive || keys == nil || !s.status.isOnline() || s.schedule.isBackground {
-		return now, 0, false
+	if !isActive || keys == nil || !s.status.isOnline() {
+		return now, 0, false, false
 	}
-	return now, keys.GetClass(onion.ClassUpload).CoverInterval, true
+	return now, keys.GetClass(onion.ClassUpload).CoverInterval, s.schedule.isBackground, true
 }
 
 func drawExponential(mean time.Duration) time.Duration {

@@ -42,13 +42,22 @@ func TestCoverRateIsTheSameOnAPhone(t *testing.T) {
 }
 
 func TestDueCoverUploadCrossesTheChainAndStoresNothing(t *testing.T) {
+	testDueCoverUpload(t, false, time.Minute)
+}
+
+// A member with Data saver is never in the foreground, and the copy of a reported file needs a cover upload.
+func TestOverdueCoverUploadLeavesInTheBackground(t *testing.T) {
+	testDueCoverUpload(t, true, 25*time.Hour)
+}
+
+func testDueCoverUpload(t *testing.T, isBackground bool, lag time.Duration) {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	cluster.WaitReady()
 	console, err := modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation])))
 	testutil.RequireNoError(t, err)
 	defer console.Close()
 	invitation := testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{UseLimit: 1}))
-	config := Config{Shared: NewShared()}
+	config := Config{Shared: NewShared(), IsBackground: isBackground}
 	_, config.MemberKey, _ = ed25519.GenerateKey(nil)
 	config.Membership = testutil.RequireValue(Join(t.Context(), config.Shared, invitation.Code, config.MemberKey))
 	session, _ := runRecordedSession(t, config, func(uint64) []Slot { return nil })
@@ -57,7 +66,7 @@ func TestDueCoverUploadCrossesTheChainAndStoresNothing(t *testing.T) {
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	dueTime, saved := time.Now().Add(-time.Minute), make(chan time.Time, 16)
+	dueTime, saved := time.Now().Add(-lag), make(chan time.Time, 16)
 	schedule := CoverSchedule{DueTime: dueTime, meanDelay: 10 * time.Millisecond}
 	schedule.SaveDueTime = func(next time.Time) error { return recordValue(saved, next) }
 	running.Go(func() { _ = session.SendCoverUploads(ctx, schedule) })
