@@ -2,7 +2,6 @@ package client
 
 import (
 	"testing"
-	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -20,18 +19,6 @@ func TestLostFileReturnsAfterItsSenderHasDeletedIt(t *testing.T) {
 	s.expectTexts(bob, id, "")
 	expectGroupIssue(t, "a file that the servers lose stays unavailable if its sender has deleted it",
 		bob.getAttachmentView(sent).State, AttachmentComplete)
-}
-
-func TestLateReactionToADisappearingPostStaysReportable(t *testing.T) {
-	s, alice, bob, _, id := newTimedGroup(t)
-	post := s.sendDelivered(alice, id, "post")
-	s.skipTime(50 * time.Second)
-	reaction := bob.sendReaction(post, "🔪")
-	s.runUntilIdle()
-	expectEqual(t, "the number of reactions", len(alice.getMessage(post).Reactions), 1)
-	s.skipTime(15 * time.Second)
-	s.runRounds(2)
-	expectGroupIssue(t, "a reaction disappears with its message", getError(alice.PreviewReport(reaction.ID)) == nil, true)
 }
 
 func TestNewMemberCanVoteInAPinnedPoll(t *testing.T) {

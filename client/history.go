@@ -83,7 +83,7 @@ func (h *historyReader) listNames(conversationID string) ([]Message, error) {
 		successors[key] = name.Content
 	}
 	slices.Reverse(names)
-	return names, nil
+	return append(names, presentAll(h.messages.ListRetainedReactions(conversation.ID), h.presenter.presentMessage)...), nil
 }
 
 func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {

@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/update"
+	"hushmarket.example/hush/franking"
 )
 
 // applyActions makes message, the original version of stored, show the effect of the actions on it.
@@ -19,6 +20,11 @@ func (p *presenter) applyActions(message *Message, stored *schema.Message) {
 		message.Text, message.ReplyTo, message.Attachment, message.Poll, message.IsDeleted = "", "", nil, nil, true
 		if deleterKey := stored.Annotations.DeleterKey; deleterKey != stored.Author {
 			message.RemovedBy = p.presentParticipant(conversation, p.authors.DescribeMember(conversation, deleterKey))
+		}
+		for _, edit := range p.messages.ListActions(stored, update.KindEdit) { // Each version has its own window.
+			if deadline := p.messages.FindReportDeadline(edit); message.Direction == Incoming && deadline.After(message.ReportableUntil) {
+				message.ReportableUntil, message.IsLate = deadline, edit.IsLate
+			}
 		}
 	case shown != stored:
 		message.Text, message.EditID, message.EditedAt = shown.Content.Text, shown.ID.String(), time.UnixMilli(shown.TimeMs)
@@ -45,11 +51,11 @@ func (p *presenter) listVersions(messageID string) ([]Message, error) {
 		return nil, err
 	}
 	versions := []*schema.Message{text}
-	if !text.GetEditID().IsZero() {
+	if text.Content.Kind == franking.KindText {
 		versions = append(versions, p.messages.ListActions(text, update.KindEdit)...)
 	}
 	versions = slices.DeleteFunc(versions, func(version *schema.Message) bool {
-		return version != text && version.BuildActionUpdate().IsVoid ||
+		return version != text && version.BuildActionUpdate().IsVoid && !version.IsRevoked ||
 			text.IsDeleted() && (text.Author == p.Profile.MemberKey || !p.messages.CanReport(version))
 	})
 	return presentAll(versions, func(version *schema.Message) Message { return p.presentVersion(version, nil) }), nil

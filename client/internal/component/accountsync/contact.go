@@ -28,8 +28,10 @@ func (a *Applier) applyContact(record *account.Record) {
 	case value.State == account.ContactFormer || isDeleted:
 		conversation.Contact.IsFormerContact = conversation.Contact.IsFormerContact || !conversation.IsListed()
 	case value.State == account.ContactActive:
+		a.messages.RevealConversation(conversation)
 		conversation.State = schema.ConversationActive
 	case conversation.State != schema.ConversationActive:
+		a.messages.RevealConversation(conversation)
 		conversation.State = schema.ConversationPending
 	}
 	a.applyContactOptions(conversation.ID)

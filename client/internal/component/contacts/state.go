@@ -147,6 +147,7 @@ func (s *Sync) answerContact(conversation *schema.Conversation) {
 
 // prepareContactChannel precedes the change of state that makes this member read the contact's channel.
 func (s *Sync) prepareContactChannel(conversation *schema.Conversation) {
+	s.messages.RevealConversation(conversation)
 	if contact := conversation.Contact; s.readers.FindReader(conversation.ID, contact.ReceivingKey) == nil {
 		contact.FirstShownRound = s.Clock.GetFirstLiveRound(s.Clock.GetCurrentRound())
 	}

@@ -36,6 +36,7 @@ func (t *Table) insertAction(conversation *schema.Conversation, action *schema.M
 	if isOwn { // See ListOwnActions.
 		round = 0
 	}
+	t.startReactionTimer(action)
 	t.insertRow(conversation, action, round)
 	t.scheduleReview(action, directory.ReportWindow)
 	t.storeAction(action)
@@ -175,7 +176,7 @@ func (t *Table) RevokeResponses(conversation *schema.Conversation, rounds schema
 // eraseActions follows the erasure of text.
 func (t *Table) eraseActions(text *schema.Message) {
 	for _, action := range t.ListActions(text, update.ActionKinds...) {
-		if t.outlivesTarget(action) {
+		if t.outlivesTarget(action) || t.retainReaction(text, action) {
 			continue
 		}
 		t.DeleteMessage(action)

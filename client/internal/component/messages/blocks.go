@@ -91,6 +91,9 @@ func (t *Table) ExpandMessage(messageID string) (*schema.Message, error) {
 	if !message.IsCollapsed {
 		return nil, fmt.Errorf("%w: the message is not collapsed", schema.ErrNotAllowed)
 	}
+	if t.isTooOldToShow(message) {
+		return nil, fmt.Errorf("%w: the message is over 30 days old, and could not be reported", schema.ErrNotAllowed)
+	}
 	conversation, u := t.conversations.ByID[message.ConversationID], t.LoadUpdate(message)
 	message.Evidence = t.LoadEvidence(message)
 	t.deleteRow(message)

@@ -131,6 +131,10 @@ func (t *Table) restoreParts(text *schema.Message) {
 }
 
 func (t *Table) expireText(message *schema.Message) {
+	if message.IsAction() {
+		t.expireReaction(message)
+		return
+	}
 	if t.conversations.ByID[message.ConversationID].Group != nil {
 		t.ErasePostFragments(message)
 	}

@@ -67,6 +67,7 @@ func (t *Table) showText(conversation *schema.Conversation, message *schema.Mess
 		kind = schema.EventMessageReceived
 	}
 	conversation.UpdatedMs = max(conversation.UpdatedMs, message.TimeMs)
+	t.revealText(conversation, message)
 	t.storeText(conversation, message, u)
 	// A text that another copy of the profile has declined leaves its conversation hidden, and is stored only as evidence.
 	if !isIncoming || !conversation.IsHidden() || !t.IsDeclinedText(message) {

@@ -94,7 +94,7 @@ func (s *Sender) withdrawActions(target, next *schema.Message) {
 			s.outbox.AbandonEntry(s.outbox.Entries[index], schema.MessageCancelled)
 			action = s.messages.FindMessage(action.ID)
 		}
-		if action != nil && action.BuildActionUpdate().IsVoid {
+		if action != nil && action.Author == next.Author && action.BuildActionUpdate().IsVoid {
 			s.messages.DeleteMessage(action)
 		}
 	}

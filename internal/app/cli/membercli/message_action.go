@@ -58,7 +58,10 @@ func (i *invocation) deliverAction(enqueue func() (client.Message, error)) error
 func (i *invocation) selectVersion(messageID string) (string, error) {
 	versions, err := i.ListMessageVersions(messageID)
 	number, _ := i.command.Flags().GetInt("version")
+	_, reportErr := i.GetReport(messageID)
 	switch isChosen := i.command.Flags().Changed("version"); {
+	case !isChosen && len(versions) == 1 && (reportErr != nil || !i.command.Flags().Changed("proof")):
+		return versions[0].ID, nil // Of a deleted message, that can be an edit.
 	case !isChosen && len(versions) <= 1: // A report outlives its message, so the caller handles an unknown ID.
 		return messageID, nil
 	case err != nil:
@@ -66,6 +69,9 @@ func (i *invocation) selectVersion(messageID string) (string, error) {
 	case number < 1 || number > len(versions):
 		return "", fmt.Errorf("the message has %d versions, which 'hush message versions %s' lists: choose one with --version 1 to %[1]d",
 			len(versions), messageID)
+	}
+	if number > 1 && versions[0].Attachment != nil {
+		i.command.PrintErrf("The report of an edit has only the caption. To report the file too: hush report %s --version 1\n", messageID)
 	}
 	return versions[number-1].ID, nil
 }
