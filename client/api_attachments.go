@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,49 +14,23 @@ import (
 // SendFile queues a file for an accepted contact or a group. caption and replyToID may be empty. The message and the file
 // are durable when SendFile returns. The message leaves once the file is uploaded, and only a reply to it waits for that.
 func (c *Client) SendFile(conversationID string, file PreparedFile, caption, replyToID string) (Message, error) {
+	return c.queueFile(conversationID, file, caption, replyToID, func() error { return nil })
+}
+
+// queueFile is SendFile, unless checkSource fails in the same transaction.
+func (c *Client) queueFile(conversationID string, file PreparedFile, caption, replyToID string, checkSource func() error) (Message, error) {
 	attachment, plaintexts, err := describeFile(file)
 	if err != nil {
 		return Message{}, err
 	}
 	return c.evaluateMessage(func() (*schema.Message, error) {
-		if err := c.transfers.Uploads.CheckQuota(plaintexts); err != nil {
+		if err := cmp.Or(checkSource(), c.transfers.Uploads.CheckQuota(plaintexts)); err != nil {
 			return nil, err
 		}
 		defer c.transfers.Uploads.StartDueUpload()
 		return c.sender.SendFile(conversationID, franking.Content{Kind: franking.KindText, Text: caption, Attachment: attachment},
 			plaintexts, replyToID)
 	})
-}
-
-// ForwardFile sends the downloaded file of a message to another conversation, as this member's own. It uploads the same bytes
-// again, under a new key. This member becomes reportable for the message, so it keeps nothing else that the sender chose, except
-// the displayed name of an [AttachmentFile]. A photo gets a preview and a placeholder of its own pixels.
-//
-// With GOOS=js the client has no image decoder, and returns ErrNotAllowed for a photo. Derive those two with the browser's
-// decoder, and pass them to [Client.SendFile] with the result of [Client.ReadFile].
-func (c *Client) ForwardFile(messageID, conversationID, caption string) (Message, error) {
-	var attachment franking.Attachment
-	var data []byte
-	if err := c.env.DB.Run(func() error {
-		message, file, err := c.getAttachment(messageID)
-		switch {
-		case err != nil:
-			return err
-		case message.IsDeleted():
-			return fmt.Errorf("%w: the message is deleted for everyone", ErrNotAllowed)
-		case file.Renditions[schema.RenditionFile].State != schema.RenditionHeld:
-			return fmt.Errorf("%w: the file is not downloaded", ErrNotAllowed)
-		}
-		attachment, data = message.Content.Attachment, bytes.Clone(c.files.LoadRendition(file.ID, schema.RenditionFile))
-		return nil
-	}); err != nil {
-		return Message{}, err
-	}
-	file, err := prepareForwardedFile(attachment, data) // Decoding a photo under the profile lock could delay a slot (I10).
-	if err != nil {
-		return Message{}, err
-	}
-	return c.SendFile(conversationID, file, caption, "")
 }
 
 // getAttachment returns a message that has a file.
@@ -146,13 +121,35 @@ func (c *Client) SetOpenConversation(conversationID string) {
 // UploadReportCopy uploads the copy of a reported file now, and not in place of a cover upload. Call it only at the member's request:
 // the entry sees an upload just after the report, and can name the reporter to whoever knows that time or the file's size.
 func (c *Client) UploadReportCopy(reportID string) (Report, error) {
+	return c.requestCopyUpload(reportID, false)
+}
+
+// CompleteReportCopy is [Client.UploadReportCopy], but it also downloads what the copy lacks, and uploads that at once. That works
+// even if the message is deleted or has disappeared, or its sender is blocked. Only the moderator gets that download.
+// Call it only at the member's request: the mailbox operator also sees that this file is read just after a report.
+func (c *Client) CompleteReportCopy(reportID string) (Report, error) {
+	return c.requestCopyUpload(reportID, true)
+}
+
+// WaitReportCopy blocks until the download that [Client.CompleteReportCopy] has started has ended, and then calls [Client.FlushUploads].
+func (c *Client) WaitReportCopy(ctx context.Context, reportID string) error {
+	if err := c.env.DB.WaitUntil(ctx, func() bool {
+		report := c.reports.Table.FindReport(schema.ParseID(reportID))
+		return c.env.Profile.IsSuspended || report == nil || c.presenter.presentCopyState(report) != CopyDownloading
+	}); err != nil {
+		return err
+	}
+	return c.FlushUploads(ctx)
+}
+
+func (c *Client) requestCopyUpload(reportID string, downloadsMissing bool) (Report, error) {
 	return evaluateView(c, c.presenter.presentReport, func() (*schema.Report, error) {
 		report, err := c.reports.Table.GetReport(reportID)
 		if err != nil {
 			return nil, err
 		}
 		defer c.transfers.Uploads.StartDueUpload()
-		return report, c.transfers.Copies.RequestUpload(report)
+		return report, c.transfers.Copies.RequestUpload(report, downloadsMissing)
 	})
 }
 

@@ -10,12 +10,11 @@ import (
 )
 
 // PreviewReport returns exactly what a report of an incoming text, name or request shows a moderator.
+// For 15 minutes from each call, the report can have the file of a message that disappears meanwhile.
 func (c *Client) PreviewReport(messageID string) (ReportPreview, error) {
 	return database.Evaluate(&c.env.DB, func() (ReportPreview, error) {
 		preview, _, err := c.reports.Table.GetEvidence(messageID)
-		if err == nil {
-			c.transfers.Copies.PinPreviewedFile(messageID)
-		}
+		c.transfers.Copies.PinPreviewedFile(messageID)
 		return ReportPreview(preview), err
 	})
 }

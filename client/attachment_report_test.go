@@ -27,14 +27,19 @@ func (s *simulation) expectCopy(expectedPreview, expectedFile []byte) {
 	opened := s.intake[len(s.intake)-1]
 	attachment := testutil.RequireValue(franking.ParseContent(testutil.RequireValue(franking.ParseReport(opened.Report)).Content)).Attachment
 	for described, expected := range map[franking.Rendition][]byte{attachment.Preview: expectedPreview, attachment.File: expectedFile} {
-		assembly := testutil.RequireValue(rendition.NewAssembly(rendition.Descriptor{Size: int(described.Size), Digest: described.Digest},
-			opened.AnswerSecret.DeriveCopySeed().DeriveLocator(described.Digest)))
-		for _, blockIndex := range assembly.ListMissingPages(onion.ChunkBlockCount) {
-			_ = assembly.AddPage(rendition.Page{BlockIndex: blockIndex, Data: s.findChunk(assembly.BuildRead(blockIndex).Address)})
-		}
-		if actual, err := assembly.OpenRendition(); !bytes.Equal(actual, expected) {
-			s.t.Fatalf("moderation reads %d bytes and %v, expected %d bytes", len(actual), err, len(expected))
-		}
+		s.expectRenditionCopy(opened, described, expected)
+	}
+}
+
+func (s *simulation) expectRenditionCopy(opened receivedReport, described franking.Rendition, expected []byte) {
+	s.t.Helper()
+	assembly := testutil.RequireValue(rendition.NewAssembly(rendition.Descriptor{Size: int(described.Size), Digest: described.Digest},
+		opened.AnswerSecret.DeriveCopySeed().DeriveLocator(described.Digest)))
+	for _, blockIndex := range assembly.ListMissingPages(onion.ChunkBlockCount) {
+		_ = assembly.AddPage(rendition.Page{BlockIndex: blockIndex, Data: s.findChunk(assembly.BuildRead(blockIndex).Address)})
+	}
+	if actual, err := assembly.OpenRendition(); !bytes.Equal(actual, expected) {
+		s.t.Fatalf("moderation reads %d bytes and %v, expected %d bytes", len(actual), err, len(expected))
 	}
 }
 

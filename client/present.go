@@ -129,6 +129,10 @@ func (p *presenter) presentReport(stored *schema.Report) Report {
 		ID: stored.ID.String(), MessageID: stored.MessageID.String(), Category: Category(stored.Filing.Category.String()),
 		CreatedAt: time.UnixMilli(stored.CreatedMs), Preview: ReportPreview(stored.Preview), CopyState: p.presentCopyState(stored),
 	}
+	if file := p.copies.FindCopy(stored.MessageID); file != nil && report.CopyState != "" {
+		report.IsCopyPreviewOnly = transfers.HasRendition(file) && transfers.LacksFile(file)
+		report.CanDownloadCopy = transfers.CanDownload(file) && report.CopyState != CopyDownloading
+	}
 	answer := stored.Answer
 	if stored.HasVerdict() {
 		report.Verdict = answer.Verdict.String()

@@ -53,6 +53,8 @@ func (p *presenter) presentCopyState(report *schema.Report) CopyState {
 		return ""
 	}
 	switch file := p.copies.FindCopy(report.MessageID); {
+	case file != nil && transfers.IsCopyDownloading(file):
+		return CopyDownloading
 	case file == nil || !transfers.HasRendition(file):
 		return CopyMissing
 	case file.Upload.IsComplete():

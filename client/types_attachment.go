@@ -123,6 +123,8 @@ const (
 	CopyMissing CopyState = "missing"
 	// CopyWaiting means that the copy will replace a cover upload, of which there are about two a day.
 	CopyWaiting CopyState = "waiting"
+	// CopyDownloading follows [Client.CompleteReportCopy].
+	CopyDownloading CopyState = "downloading"
 	// CopyUploading follows [Client.UploadReportCopy].
 	CopyUploading CopyState = "uploading"
 	CopyUploaded  CopyState = "uploaded"

@@ -49,6 +49,10 @@ type Report struct {
 	DueAt      time.Time `json:"due_at,omitzero"`
 	// CopyState is set on the open report of a message with a file.
 	CopyState CopyState `json:"copy_state,omitempty"`
+	// IsCopyPreviewOnly means that the copy has a photo's preview, and lacks the photo.
+	IsCopyPreviewOnly bool `json:"is_copy_preview_only,omitempty"`
+	// CanDownloadCopy means that the copy lacks the file, which [Client.CompleteReportCopy] would download.
+	CanDownloadCopy bool `json:"can_download_copy,omitempty"`
 	// Preview outlives the message.
 	Preview ReportPreview `json:"preview,omitzero"`
 }

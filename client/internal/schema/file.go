@@ -89,14 +89,23 @@ type File struct {
 	// TimeMs is that of the message.
 	TimeMs     int64
 	Renditions [RenditionCount]Rendition
-	// IsExplicit means that the member has asked for the download.
+	// IsExplicit means that the member has asked for the download. On a report's copy, it has asked to send the whole file at once.
 	IsExplicit bool `cbor:",omitzero"`
 	// IsReportCopy marks the copy for the report of MessageID, which outlasts that message.
 	IsReportCopy bool `cbor:",omitzero"`
+	// Source is set on a report's copy.
+	Source *FileSource `cbor:",omitempty"`
 	// Charge is set once an automatic download has started.
 	Charge *Charge `cbor:",omitempty"`
 	// Upload is set on a file that this profile has sent, and on a report's copy.
 	Upload *Upload `cbor:",omitempty"`
+}
+
+// FileSource holds the fields of a Message that a download needs. Round is 0, and Locators nil, until that message has been found.
+type FileSource struct {
+	Attachment franking.Attachment
+	Locators   []byte `cbor:",omitempty"`
+	Round      uint64 `cbor:",omitzero"`
 }
 
 // Charge is what a File takes of the budgets for automatic downloads, until it is erased.

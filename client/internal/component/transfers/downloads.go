@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/media"
@@ -82,8 +83,8 @@ func (d *Downloads) startRead(id renditionID, plan *schedule.Plan) *schedule.Tas
 	if file == nil || current != nil && len(current.queue) == 0 {
 		return nil
 	}
-	message := d.messages.FindMessage(file.MessageID)
-	if message == nil || d.files.CheckCanDownload(d.conversations.ByID[file.ConversationID], message) != nil {
+	message := d.findSource(file)
+	if message == nil || !file.IsReportCopy && d.files.CheckCanDownload(d.conversations.ByID[file.ConversationID], message) != nil {
 		d.files.WithdrawRequests(file)
 		d.progress.emitChange(file)
 		return nil
@@ -114,6 +115,14 @@ func (d *Downloads) startRead(id renditionID, plan *schedule.Plan) *schedule.Tas
 	return task
 }
 
+// findSource returns the message that describes file, or nil. That of a report's copy has no row.
+func (d *Downloads) findSource(file *schema.File) *schema.Message {
+	if source := file.Source; source != nil {
+		return &schema.Message{Content: franking.Content{Attachment: source.Attachment}, Locators: source.Locators, Round: source.Round}
+	}
+	return d.messages.FindMessage(file.MessageID)
+}
+
 func buildPagePrefix(id renditionID) []byte {
 	return schema.TableFilePages.BuildKey(id.fileID[:], []byte{byte(id.index)})
 }
@@ -133,11 +142,11 @@ func (d *Downloads) finishRead(id renditionID, current *fetch, blockIndex int, r
 	file := d.files.Active[id.fileID]
 	if d.fetches[id] != current {
 		return
-	} else if file == nil {
+	} else if file == nil || file.Renditions[id.index].State == schema.RenditionHeld { // Another download has extended this copy.
 		delete(d.fetches, id)
 		return
 	}
-	message, state := d.messages.FindMessage(file.MessageID), &file.Renditions[id.index]
+	message, state := d.findSource(file), &file.Renditions[id.index]
 	current.pendingCount--
 	switch page := (rendition.Page{BlockIndex: blockIndex, Data: result.Data}); {
 	case message == nil: // This transaction has deleted it.
@@ -176,10 +185,10 @@ func (d *Downloads) finishFetch(file *schema.File, id renditionID, message *sche
 		d.failRendition(file, id, schema.RenditionInvalid)
 		return
 	}
+	d.copies.extendCopies(message.Content.Attachment, id.index, plaintext)
 	d.files.HoldRendition(file, id.index, plaintext)
 	d.files.SaveFile(file)
 	d.progress.emitChange(file)
-	d.copies.extendCopy(file.MessageID, id.index, plaintext)
 }
 
 func (d *Downloads) recordAbsence(file *schema.File, id renditionID, messageRound uint64) {

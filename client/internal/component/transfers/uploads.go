@@ -212,7 +212,7 @@ func (u *Uploads) RepeatLostUploads(rounds schema.RoundRange) {
 }
 
 func (u *Uploads) repeatUpload(file *schema.File) {
-	file.Upload.Restart()
+	restartUpload(file)
 	if message := u.messages.FindMessage(file.MessageID); message != nil && !file.IsReportCopy {
 		file.Upload.IsImmediate = message.State != schema.MessageFailed && message.State != schema.MessageCancelled && !message.IsDeleted()
 	}

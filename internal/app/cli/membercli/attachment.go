@@ -217,31 +217,3 @@ func (i *invocation) downloadFile(messageID string) ([]byte, error) {
 	}
 	return data, err
 }
-
-// uploadReportCopy implements --upload-now.
-func (i *invocation) uploadReportCopy(report client.Report) error {
-	if report.CopyState == client.CopyMissing {
-		return errors.New("the report is queued, but you have not downloaded its file: run 'hush message save', and then this command again")
-	}
-	if _, err := i.UploadReportCopy(report.ID); err != nil {
-		return fmt.Errorf("the report is queued, but nothing is uploaded: %w", err)
-	}
-	return i.FlushUploads(i.connectClient())
-}
-
-// copyExplanations follow the state of a report.
-var copyExplanations = map[client.CopyState]string{
-	client.CopyMissing: "\nYou have not downloaded the file, so the moderator cannot see it. 'hush message save' changes that.",
-	client.CopyWaiting: "\nYour copy of the file is uploaded in place of a cover upload, which can take days of normal use." +
-		" --upload-now is faster, but an upload just after a report makes it easier to identify you.",
-	client.CopyUploading: "\nThe servers have refused your copy of the file for now. It is sent again while this profile is online.",
-	client.CopyUploaded:  "\nYour copy of the file is uploaded.",
-}
-
-// formatReportedFile returns a line of a report's preview, or "".
-func formatReportedFile(preview client.ReportPreview) string {
-	if preview.AttachmentKind == "" {
-		return ""
-	}
-	return fmt.Sprintf("File\t%s \"%s\" of %d bytes, and your copy of it\n", preview.AttachmentKind, safetext.Escape(preview.FileName), preview.FileSize)
-}

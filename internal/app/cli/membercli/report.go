@@ -51,7 +51,7 @@ func newReportCommand() *cobra.Command {
 			flags.String("category", string(client.CategoryOther), "threat, harassment, spam or other")
 			flags.Int("version", 0, "report version `N` of each message, where 1 is the first; an edit also has an ID of its own")
 			flags.Bool("block", false, "also block the sender")
-			flags.Bool("upload-now", false, "upload your copy of a reported file at once, which makes it easier to identify you")
+			flags.Bool("upload-now", false, "send a reported file to the moderators at once, which makes it easier to identify you")
 			flags.Bool("preview", false, "show what a moderator would see, and send nothing")
 			flags.String("export", "", "write the report to `FILE`, and send nothing")
 			flags.String("proof", "", "write the signed proof of an earlier report's submission and answer to `FILE`")
@@ -97,7 +97,7 @@ func reportMessage(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	return i.printLine(views[0], "Report %s. Follow it with 'hush reports'.%s", views[0].State, copyExplanations[views[0].CopyState])
+	return i.printLine(views[0], "Report %s. Follow it with 'hush reports'.%s", views[0].State, explainCopy(views[0].Report))
 }
 
 func (i *invocation) writeEvidence(path string, encoded []byte, err error) error {
@@ -155,6 +155,7 @@ func listReports(i *invocation) error {
 		for index, report := range reports {
 			views[index] = reportView{report, newPreviewView(report.Preview)}
 		}
+		i.printCopyExplanations(views)
 		err = cli.PrintTable(i.command, views, "ID\tCATEGORY\tSTATE\tDUE\tRESOLUTION", func(report reportView) []any {
 			return []any{report.ID, report.Category, report.State, i.caller.Zone.FormatTime(report.DueAt), cmp.Or(report.Resolution, "-")}
 		})

@@ -94,11 +94,7 @@ func reportSeveralMessages(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	for _, view := range views {
-		if explanation := copyExplanations[view.CopyState]; explanation != "" {
-			i.command.PrintErrln(view.ID+":", strings.TrimSpace(explanation))
-		}
-	}
+	i.printCopyExplanations(views)
 	return cli.PrintTable(i.command, views, "ID\tCATEGORY\tSTATE",
 		func(view reportView) []any { return []any{view.ID, view.Category, view.State} })
 }

@@ -66,7 +66,7 @@ func (i invocation) saveRendition(path string, request *hushpb.GetCaseFileReques
 	case file.IsShardUnavailable:
 		return errors.New("the file store did not answer: try again, or tell the mailbox operator")
 	}
-	message := "no reporter's copy of the file is stored: it can arrive days after the report"
+	message := "no reporter's copy of the file is stored: it can arrive days after the report, and never does if no reporter has downloaded it"
 	if file.WrongCopyCount > 0 {
 		message += fmt.Sprintf(". Uploads of another file, which were refused: %d", file.WrongCopyCount)
 	}

@@ -2,6 +2,7 @@ package memberapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -51,14 +52,13 @@ func readFileCall(body io.Reader) (header fileHeader, file client.PreparedFile, 
 	return header, file, err
 }
 
-// forwardMessage sends a message's text, or its file and caption, as this member's own.
+// forwardMessage sends the version of a message that the page has shown.
 func forwardMessage(c call) (any, error) {
-	message, err := c.GetMessage(c.ID)
-	if err != nil {
-		return nil, err
+	message, err := c.ForwardMessage(client.Forward{
+		MessageID: c.ID, EditID: c.EditID, ConversationID: c.ConversationID, Preview: c.PhotoPreview, Placeholder: c.Placeholder,
+	})
+	if errors.Is(err, client.ErrMessageChanged) {
+		err = apicall.NewError("message_changed", err)
 	}
-	if message.Attachment != nil {
-		return c.ForwardFile(c.ID, c.ConversationID, message.Text)
-	}
-	return c.Send(c.ConversationID, message.Text)
+	return message, err
 }

@@ -49,6 +49,9 @@ type call struct {
 	AppURL          string               `json:"app_url"`
 	Options         []string             `json:"options"`
 	Option          int                  `json:"option"`
+	EditID          string               `json:"edit_id"`
+	PhotoPreview    []byte               `json:"photo_preview"`
+	Placeholder     []byte               `json:"placeholder"`
 	client.LinkOptions
 }
 
@@ -82,6 +85,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"saveDraft":           saveDraft,
 	"listDrafts":          listDrafts,
 	"findDeletedMessages": findDeletedMessages,
+	"findMessages":        findMessages,
 	"sendMessage":         sendMessage,
 	"retryMessage":        func(c call) (any, error) { return c.RetryMessage(c.ID) },
 	"cancelMessage":       func(c call) (any, error) { return c.CancelMessage(c.ID) },
@@ -131,7 +135,7 @@ var memberMethods = map[string]func(call) (any, error){
 
 	"previewReport":    previewReport,
 	"submitReport":     func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },
-	"uploadReportCopy": func(c call) (any, error) { return c.UploadReportCopy(c.ID) },
+	"uploadReportCopy": func(c call) (any, error) { return c.CompleteReportCopy(c.ID) },
 	"refreshReports":   withNetworkTimeout(refreshReports),
 	"getReportProof":   func(c call) (any, error) { return c.GetReportProof(c.ID) },
 	"getAppeal":        withNetworkTimeout(func(c call) (any, error) { return c.GetAppeal(c.ctx) }),
@@ -183,6 +187,19 @@ func createBackup(c call) (any, error) {
 	return backup.Bytes(), err
 }
 
+// findMessages omits the messages that no longer exist.
+func findMessages(c call) (any, error) {
+	messages := []client.Message{}
+	for _, id := range c.MessageIDs {
+		if message, err := c.GetMessage(id); err == nil {
+			messages = append(messages, message)
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return messages, nil
+}
+
 // previewReport returns the name and text as bytes, because a JSON string cannot hold invalid UTF-8.
 func previewReport(c call) (any, error) {
 	preview, err := c.PreviewReport(c.ID)
@@ -190,7 +207,12 @@ func previewReport(c call) (any, error) {
 		return nil, err
 	}
 	evidence, err := c.ExportReport(c.ID)
-	return map[string]any{"preview": preview, "name": []byte(preview.Name), "text": []byte(preview.Text), "evidence": evidence}, err
+	view := map[string]any{"preview": preview, "name": []byte(preview.Name), "text": []byte(preview.Text), "evidence": evidence}
+	// Only a version has the attachment of a deleted message.
+	if versions, _ := c.ListMessageVersions(c.ID); len(versions) > 0 && versions[0].Attachment != nil {
+		view["attachment"] = versions[0].Attachment
+	}
+	return view, err
 }
 
 func refreshReports(c call) (any, error) {
