@@ -147,43 +147,6 @@ func (h *historyReader) findFirstUnread(conversationID string) (Message, error) 
 	return Message{}, fmt.Errorf("unread message %w in conversation %.40q", ErrNotFound, conversationID)
 }
 
-// markRead is Client.MarkVisibleRead. Either message ID may be empty. It takes the profile lock itself.
-func (h *historyReader) markRead(conversationID, firstMessageID, lastMessageID string) error {
-	var span store.Span
-	var firstVisibleKey []byte
-	err := h.DB.Run(func() error {
-		conversation, err := h.conversations.GetConversation(conversationID)
-		if err != nil {
-			return err
-		}
-		if firstMessageID != "" {
-			first, err := h.messages.GetHistoryMessage(conversation.ID, firstMessageID)
-			if err != nil {
-				return err
-			}
-			firstVisibleKey = first.BuildKey()
-		}
-		span = messages.SelectUnread(conversation.ID)
-		if lastMessageID == "" {
-			return nil
-		}
-		last, err := h.messages.GetHistoryMessage(conversation.ID, lastMessageID)
-		if err == nil {
-			span.End = schema.TableUnread.BuildKey(last.BuildKey(), []byte{0})
-		}
-		return err
-	})
-	// Each batch is a transaction of its own: a missed round would show the entry that much was unread.
-	const batchSize = 500
-	for markedCount := batchSize; err == nil && markedCount == batchSize; {
-		err = h.DB.Run(func() error {
-			markedCount = h.messages.MarkSpanRead(&span, firstVisibleKey, batchSize)
-			return nil
-		})
-	}
-	return err
-}
-
 func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]HistoryEvent, error) {
 	conversation, err := h.conversations.GetConversation(conversationID)
 	if err != nil {

@@ -109,7 +109,7 @@ func (h *historyReader) markVisibleRead(conversationID, firstMessageID, lastMess
 func (h *historyReader) markSpanRead(span store.Span, isSkipped func(*schema.Message) bool) (err error) {
 	for textCount := markBatchSize; err == nil && textCount == markBatchSize; {
 		err = h.DB.Run(func() error {
-			textCount = h.messages.MarkUnreadSpan(&span, isSkipped, markBatchSize)
+			textCount = h.messages.MarkSpanRead(&span, isSkipped, markBatchSize)
 			return nil
 		})
 	}

@@ -37,9 +37,9 @@ func (t *Table) MarkTextsRead(texts []*schema.Message) {
 	}
 }
 
-// MarkUnreadSpan marks the first limit texts of span, a part of SelectUnread, as read, except those for which isSkipped holds.
+// MarkSpanRead marks the first limit texts of span, a part of SelectUnread, as read, except those for which isSkipped holds.
 // It removes those limit texts from span, and returns their number.
-func (t *Table) MarkUnreadSpan(span *store.Span, isSkipped func(*schema.Message) bool, limit int) int {
+func (t *Table) MarkSpanRead(span *store.Span, isSkipped func(*schema.Message) bool, limit int) int {
 	texts := t.ListReferencedMessages(*span, limit)
 	textCount := len(texts)
 	if textCount > 0 {
@@ -93,9 +93,4 @@ func (t *Table) findUnstartedRound(conversationID schema.ID) uint64 {
 		}
 	}
 	return round
-}
-
-// MarkSpanRead is MarkUnreadSpan for the texts from firstVisibleKey on.
-func (t *Table) MarkSpanRead(span *store.Span, firstVisibleKey []byte, limit int) int {
-	return t.MarkUnreadSpan(span, func(text *schema.Message) bool { return bytes.Compare(text.BuildKey(), firstVisibleKey) < 0 }, limit)
 }
