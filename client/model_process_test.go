@@ -59,7 +59,8 @@ func TestModelProcess(t *testing.T) {
 		t.Skip("only modelCase.runInProcess runs this test")
 	}
 	weights := modelMixes[c.Mix]
-	schedule, setup := drawModelSchedule(c.Seed, weights), modelSetup{c.Seed, weights["addContact"] == 0 || c.Seed/2%2 == 0, c.HasLiveReads}
+	schedule := drawModelSchedule(c.Seed, weights)
+	setup := modelSetup{c.Seed, weights["addContact"] == 0 || c.Seed/2%2 == 0, c.HasLiveReads, modelLifetimeMixes[c.Mix] != nil}
 	w, violation := runModelSchedule(t, setup, schedule)
 	if violation == nil {
 		fmt.Printf("digest %x\n", w.hashMailboxes())

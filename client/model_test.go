@@ -20,6 +20,7 @@ import (
 //	model_file_test.go    sends files, and checks that each shown one can be downloaded
 //	model_record_test.go  tracks which records the mailboxes hold, and so which losses a client can detect
 //	model_oracle_test.go  decides what each member must and must not see, from the exported API alone
+//	model_lifetime_test.go lets records expire and timers end, with an oracle of its own
 
 var (
 	modelSeedCount = flag.Uint64("model-seeds", 10, "number of schedules for each mix of actions in TestModel; 1 with -short")
@@ -130,6 +131,8 @@ func reportModelViolation(kind, format string, arguments ...any) {
 type modelSetup struct {
 	seed                      uint64
 	areContacts, hasLiveReads bool
+	// hasLifetimes selects the actions and the oracle of modelLifetimeMixes.
+	hasLifetimes bool
 }
 
 // enableLiveReads makes live reads fail in every way while the network is lossy, and stop during an outage.
@@ -160,6 +163,10 @@ func runModelSchedule(t *testing.T, setup modelSetup, schedule []modelAction) (w
 			panic(fmt.Sprintf("%v, after\n%s", recovered, strings.Join(w.transcript, "\n")))
 		}
 	}()
+	if setup.hasLifetimes {
+		w.runLifetimeSchedule(schedule)
+		return w, nil
+	}
 	for _, action := range schedule {
 		w.applyAction(action)
 	}

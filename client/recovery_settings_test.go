@@ -24,13 +24,17 @@ func (s *simulation) replaceProfile(lost *member, backup []backupItem) *member {
 // skipDaysWithExpiry also deletes the mailboxes whose records have all expired.
 func (s *simulation) skipDaysWithExpiry(dayCount int) {
 	s.skipTime(time.Duration(dayCount) * 24 * time.Hour)
+	s.deleteExpiredMailboxes()
+	s.runRounds(4)
+	s.runUntilIdle()
+}
+
+func (s *simulation) deleteExpiredMailboxes() {
 	for address, records := range s.mailboxes {
 		if records[len(records)-1].Round < s.members[0].env.Clock.GetFirstLiveRound(s.round) {
 			delete(s.mailboxes, address)
 		}
 	}
-	s.runRounds(4)
-	s.runUntilIdle()
 }
 
 func TestRestoreRecoversMovedLocalNames(t *testing.T) {
