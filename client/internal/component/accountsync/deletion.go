@@ -84,7 +84,7 @@ func (a *Applier) findReadRound(conversation *schema.Conversation) uint64 {
 	}
 	for _, r := range a.readers.Pending {
 		if r.OwnerID == conversation.ID {
-			round = min(round, max(r.Cursors[0].OldestRound, 1)-1)
+			round = min(round, max(r.FindOldestRound(), 1)-1)
 		}
 	}
 	return round

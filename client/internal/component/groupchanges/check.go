@@ -58,14 +58,14 @@ type Checks struct {
 	notices       *conversations.Notices
 }
 
-// RecordGap notes that the member did not follow the broadcast index from firstRound to lastRound.
+// RecordGap notes that the member did not follow the group's changes from firstRound to lastRound.
 func (c *Checks) RecordGap(conversation *schema.Conversation, firstRound, lastRound uint64) {
 	g := conversation.Group
 	g.GapRound = max(g.GapRound, lastRound)
 	c.DB.SaveRecord(conversation)
-	if firstRound < c.Clock.GetFirstLiveRound(lastRound) {
+	if firstLiveRound := c.Clock.GetFirstLiveRound(lastRound); firstRound < firstLiveRound {
 		g.MayBeStale, g.IsCheckDue, g.IsUnconfirmed, g.IsWaitNotified = true, true, true, false
-		g.IsContested = false
+		g.IsContested = g.IsContested && g.ReturnRound >= firstLiveRound // The rest of one absence can expire during its catch-up.
 		c.forks.WatchRenewals(conversation, lastRound)
 		c.conversations.SaveConversation(conversation)
 	}

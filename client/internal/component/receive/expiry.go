@@ -64,7 +64,7 @@ func (d *ExpiryDetector) DetectExpiredRecords(round uint64) {
 // reportExpiredRecords takes a reader whose horizon has expired by round.
 func (d *ExpiryDetector) reportExpiredRecords(r *readers.Reader, round uint64) {
 	switch r.Kind {
-	case schema.ChannelLog, schema.ChannelCheck, schema.ChannelWithdrawal, schema.ChannelFork: // None of these holds a message.
+	case schema.ChannelCheck, schema.ChannelWithdrawal, schema.ChannelFork: // None of these holds a message, or leads to one.
 	default:
 		d.addNotice(d.Clock.GetFirstLiveRound(round))
 	}
