@@ -50,6 +50,7 @@ func (f *roundFeed) handleDecision(signed *hushpb.Signed) (*hushpb.Decision, err
 	if decision.Committed {
 		f.status.recordCommit(decision.Round)
 	}
+	f.status.updateSyncRound((*syncTracker).recordSignedRound, decision.Round)
 	return decision, nil
 }
 
@@ -133,6 +134,7 @@ func (f *roundFeed) deliverIndex(verified *bucketIndex, index Index) error {
 		f.status.recordCommit(index.Rounds[len(index.Rounds)-1].Round)
 	}
 	*nextRound = index.LastRound + 1
+	f.status.updateSyncRound((*syncTracker).recordSignedRound, index.LastRound)
 	call := func() error { return f.dispatcher.handler.HandleIndex(index) }
 	if index.IsBroadcast {
 		f.dispatcher.enqueueCall(call)

@@ -169,8 +169,8 @@ type Status struct {
 	IsOverloaded bool
 	// IsStalled is true while the session is online and submits, and no round commits.
 	IsStalled bool
-	// SyncRound is the newest decided round at the time when the session came online. The member has
-	// all hints written before then once an Index of its bucket has reached this round.
+	// SyncRound precedes the round that was open when the session came online. The member has all hints written before then
+	// once an Index of its bucket has reached this round. While the entry lacks the newest decisions, it rises ahead of each Index.
 	SyncRound uint64
 	// WarnedUnixMs is the time of the last warning from a moderator, or 0.
 	WarnedUnixMs uint64

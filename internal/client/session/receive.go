@@ -70,6 +70,7 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 			return err
 		} else if isNew {
 			r.uplink.recordReceipt()
+			r.status.updateSyncRound((*syncTracker).recordReceipt, frame.Receipt.Round)
 			r.uplink.timing.replicaLead = time.Duration(frame.SendLeadMs) * time.Millisecond
 		}
 	}
@@ -141,15 +142,20 @@ func (r *receiver) handleWelcome(welcome *hushpb.Welcome) error {
 	}
 	// A process that was suspended has seen no time pass, and takes its reconnection for a failover.
 	maxFailoverRounds := r.member.network.CountRounds(ioTimeout+failoverTimeout) + 2*r.schedule.BackgroundRounds
+	openRound := r.member.network.RoundAt(time.Unix(0, welcome.UnixNs))
 	if r.status.isOnline() && r.feed.lastDecidedRound <= knownRound+maxFailoverRounds {
+		r.status.updateSyncRound((*syncTracker).recordOpenRound, openRound)
 		return nil
 	}
+	r.status.sync = syncTracker{decidedRound: r.feed.lastDecidedRound}
+	r.status.sync.recordSignedRound(max(r.feed.lastDecidedRound, max(r.feed.nextIndexRound, 1)-1))
+	r.status.sync.recordOpenRound(openRound)
 	if r.schedule.drawPhase(); !r.member.shared.skipsCatchUp.Load() {
 		r.schedule.startCatchUp(readMonotonic(), r.feed.nextIndexRound, r.feed.lastDecidedRound)
 	}
 	r.status.updateStatus(func(status *Status) {
 		status.State, status.Cause = StateOnline, ""
-		status.IsCatchingUp, status.SyncRound = r.schedule.catchUpRoundsLeft > 0, r.feed.lastDecidedRound
+		status.IsCatchingUp, status.SyncRound = r.schedule.catchUpRoundsLeft > 0, r.status.sync.getSyncRound()
 	})
 	r.drafter.resumeRounds()
 	return nil

@@ -15,6 +15,7 @@ type statusTracker struct {
 	dispatcher *dispatcher
 
 	current Status
+	sync    syncTracker
 	// firstUncommittedRound is 0, or the oldest round submitted since the last call of recordCommit.
 	firstUncommittedRound uint64
 	lastCommittedRound    uint64
