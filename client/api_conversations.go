@@ -34,8 +34,7 @@ func (c *Client) SetLocalName(conversationID, name string) error {
 // SetPinned pins or unpins a conversation. Pinned conversations are listed first, and catch up first.
 func (c *Client) SetPinned(conversationID string, isPinned bool) error {
 	return c.updateConversation(conversationID, func(conversation *schema.Conversation) error {
-		conversation.IsPinned = isPinned
-		c.conversations.Table.SaveConversation(conversation)
+		c.env.Account.WriteChoice(conversation.ID.BuildRegisterKey(account.KindChatPin), isPinned)
 		return nil
 	})
 }

@@ -2,8 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"slices"
+	"time"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
@@ -25,6 +29,18 @@ func (c *Client) GetProfile() Profile {
 // SetDisplayName changes the name that others see. Contacts and groups are told now.
 func (c *Client) SetDisplayName(name string) error {
 	return c.env.DB.Run(func() error { return c.sender.SetDisplayName(name) })
+}
+
+// SetLockTimeout stores the time without input after which a user interface locks its screen, or 0 for never. A move and a
+// restore keep it. The client only reports it, as [Status.LockSeconds].
+func (c *Client) SetLockTimeout(timeout time.Duration) error {
+	if timeout < 0 || timeout%time.Second != 0 || timeout > math.MaxUint32*time.Second {
+		return fmt.Errorf("%w: the lock timeout is %v, expected a whole number of seconds below 2^32", ErrInvalidArgument, timeout)
+	}
+	return c.env.DB.Run(func() error {
+		c.env.Account.WriteChoice(account.Key{Kind: account.KindLockTimeout}, uint32(timeout/time.Second))
+		return nil
+	})
 }
 
 // ListNotices returns the notices that have not been dismissed, oldest first.

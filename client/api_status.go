@@ -47,9 +47,11 @@ func (c *Client) FlushGroupRepairs(ctx context.Context) error {
 
 // FlushContactRepairs is [Client.Flush] without the texts, files and actions. That includes the requests and answers by which
 // contacts and groups recover, and automatic admissions. Reading causes those, so call it after Sync, before a short Run ends.
-// It returns at once during a suspension.
+// It also waits for a due refresh of the profile log, and returns at once during a suspension.
 func (c *Client) FlushContactRepairs(ctx context.Context) error {
-	return c.env.DB.WaitUntil(ctx, func() bool { return c.env.Profile.IsSuspended || c.status.hasOnlyMessages() })
+	return c.env.DB.WaitUntil(ctx, func() bool {
+		return c.env.Profile.IsSuspended || c.status.hasOnlyMessages() && !c.accountsync.Log.IsRefreshing()
+	})
 }
 
 // Subscribe returns a channel of the events from now on, and a function that ends the subscription.

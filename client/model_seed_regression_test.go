@@ -40,7 +40,7 @@ func TestClosedLinkReturnsNoRequestThatWasWritten(t *testing.T) {
 func TestRestoredFilesDoNotRepeatAFileWhoseUploadTheyHold(t *testing.T) {
 	t.Parallel()
 	const b, c = 1, 2
-	testutil.ExpectFailure(t, "files that were copied during an upload send its message again after a day", checkModelSchedule([]modelAction{
+	testutil.RequireNoError(t, checkModelSchedule([]modelAction{
 		{"sendFile", b, c, 6}, {kind: "run", parameter: 3}, {"copyProfile", b, c, 0}, {kind: "settleAll"}, {kind: "skip", parameter: 2},
 		{"restoreFiles", b, c, 0},
 	}, false))

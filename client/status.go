@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"hushmarket.example/hush/client/internal/account"
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/component/accountsync"
 	"hushmarket.example/hush/client/internal/component/conversations"
@@ -99,6 +100,7 @@ func (t *statusTracker) computeStatus() Status {
 		Suspension: Sanction(t.Profile.Suspension),
 	}
 	status.DataUsage, status.IsBudgetSpent = cmp.Or(t.Profile.DataUsage, DataNormal), t.Connection.Status.IsBudgetSpent
+	status.LockSeconds, _ = account.Decode[uint32](t.Account.Find(account.Key{Kind: account.KindLockTimeout}))
 	status.IsRecoveringReports = t.copies.IsSearching()
 	status.IsStorageFull = slices.ContainsFunc(t.outbox.Entries, func(entry *schema.OutboxEntry) bool { return entry.RefusedRound != 0 })
 	work := t.listUnsentWork()

@@ -96,6 +96,8 @@ type Status struct {
 	IsBudgetSpent bool `json:"is_budget_spent"`
 	// DataUsage is the profile's setting.
 	DataUsage DataUsage `json:"data_usage"`
+	// LockSeconds is the argument of [Client.SetLockTimeout].
+	LockSeconds uint32 `json:"lock_seconds,omitzero"`
 	// IsStorageFull means that the servers have refused an unsent message for lack of disk space. The client keeps trying.
 	IsStorageFull bool `json:"is_storage_full"`
 	// IsRecoveringReports means that a restored profile may still lack reports. [Client.RefreshReports] recovers them at once.

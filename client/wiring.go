@@ -36,7 +36,7 @@ func (c *Client) wireComponents() {
 	c.inbox.Wire(env, &c.conversations, &c.messages, &c.requests, &c.verifier, &c.links, &c.outbox, &c.contacts, &c.groupannounce,
 		&c.groupjoins)
 	c.accountsync.Wire(env, &c.conversations, &c.messages, &c.requests, &c.resends, &c.readers, &c.links, &c.readpolicy,
-		&c.outbox, &c.contacts, &c.groupintents, &c.inbox)
+		&c.outbox, &c.contacts, &c.groupannounce, &c.groupintents, &c.inbox)
 	c.sender.Wire(env, &c.conversations, &c.messages, &c.outbox, &c.composer, &c.contacts, &c.groupannounce, &c.groupintents,
 		&c.accountsync, &c.files)
 	c.corrector.Wire(env, &c.conversations, &c.messages, &c.outbox, &c.reports, &c.accountsync)

@@ -19,31 +19,36 @@ type Kind uint8
 // Each comment gives the Subject, and the type of the value. A series has one register for each Key.ChangeID.
 // A client applies another copy's registers in this order.
 const (
-	KindName            Kind = 1  // none: string
-	KindBlockList       Kind = 2  // none: BlockList
-	KindBlock           Kind = 3  // fingerprint: bool, a series
-	KindChatDeletion    Kind = 4  // conversation: ChatDeletion
-	KindTextDeletion    Kind = 5  // BuildTextSubject: true
-	KindContact         Kind = 6  // conversation: Contact
-	KindVerification    Kind = 7  // conversation: bool
-	KindTimer           Kind = 8  // conversation: TimerChange, a series
-	KindMembership      Kind = 9  // membership: Membership
-	KindMembershipStart Kind = 10 // membership: the keys with which it starts, a series
-	KindCheckpoint      Kind = 11 // membership: a part of its keys in a later round, a series. See SplitCheckpoint
-	KindMembershipEnd   Kind = 12 // membership: MembershipEnd
-	KindNickname        Kind = 13 // conversation: string. Only the deletion of the chat deletes it
-	KindRequest         Kind = 14 // message: bool, which is true once it is answered. ChangeID 1 marks a listed contact's
-	KindLink            Kind = 15 // link: its keys and options
-	KindRevocation      Kind = 16 // link: Revocation, a series
-	KindReadMark        Kind = 17 // an own text, or a conversation of an earlier release: Mark, a series
-	KindDeclinedMark    Kind = 18 // conversation: Mark, a series
-	KindRetainedTexts   Kind = 19 // conversation: RetainedTexts
-	KindReportSeries    Kind = 20 // none: true, a series whose ChangeID is a round
-	KindSuccessor       Kind = 21 // a group's fork channel: the ID of the next version
-	KindSequenceLead    Kind = 22 // none: true, a series whose ChangeID is the lead
-	KindAttempt         Kind = 23 // an own disappearing text that a backup holds unsent: the period of its newest write
-	KindMute            Kind = 30 // conversation: bool
-	KindReadTexts       Kind = 31 // conversation: ReadTexts, a series
+	KindName                Kind = 1  // none: string
+	KindBlockList           Kind = 2  // none: BlockList
+	KindBlock               Kind = 3  // fingerprint: bool, a series
+	KindChatDeletion        Kind = 4  // conversation: ChatDeletion
+	KindTextDeletion        Kind = 5  // BuildTextSubject: true
+	KindContact             Kind = 6  // conversation: Contact
+	KindVerification        Kind = 7  // conversation: bool
+	KindTimer               Kind = 8  // conversation: TimerChange, a series
+	KindMembership          Kind = 9  // membership: Membership
+	KindMembershipStart     Kind = 10 // membership: the keys with which it starts, a series
+	KindCheckpoint          Kind = 11 // membership: a part of its keys in a later round, a series. See SplitCheckpoint
+	KindMembershipEnd       Kind = 12 // membership: MembershipEnd
+	KindNickname            Kind = 13 // conversation: string. Only the deletion of the chat deletes it
+	KindRequest             Kind = 14 // message: bool, which is true once it is answered. ChangeID 1 marks a listed contact's
+	KindLink                Kind = 15 // link: its keys and options
+	KindRevocation          Kind = 16 // link: Revocation, a series
+	KindReadMark            Kind = 17 // an own text, or a conversation of an earlier release: Mark, a series
+	KindDeclinedMark        Kind = 18 // conversation: Mark, a series
+	KindRetainedTexts       Kind = 19 // conversation: RetainedTexts
+	KindReportSeries        Kind = 20 // none: true, a series whose ChangeID is a round
+	KindSuccessor           Kind = 21 // a group's fork channel: the ID of the next version
+	KindSequenceLead        Kind = 22 // none: true, a series whose ChangeID is the lead
+	KindAttempt             Kind = 23 // an own disappearing text that a backup holds unsent: the period of its newest write
+	KindCoverage            Kind = 24 // none: Coverage
+	KindDeletionForEveryone Kind = 25 // BuildTextSubject: the round that stored the deletion
+	KindPeerTimer           Kind = 26 // conversation: PeerTimer
+	KindLockTimeout         Kind = 27 // none: seconds
+	KindChatPin             Kind = 28 // conversation: bool
+	KindMute                Kind = 30 // conversation: bool
+	KindReadTexts           Kind = 31 // conversation: ReadTexts, a series
 )
 
 // Key names a register. ChangeID is 0 unless Kind is a series.

@@ -7,27 +7,69 @@ import (
 
 // A mailbox keeps a log entry for 30 days. So the registers that a backup of any age needs are logged again daily.
 
-// MaxPermanentDeletionCount bounds the deleted texts, the deleted chats and the ended memberships that are logged daily.
-// It applies to each of the three. The older ones expire as other registers do.
+// MaxPermanentDeletionCount bounds the records of each of boundedKinds that are logged daily. The older ones expire as other
+// registers do, and Coverage says so.
 const MaxPermanentDeletionCount = 256
+
+var boundedKinds = []Kind{KindChatDeletion, KindTextDeletion, KindDeletionForEveryone, KindMembershipEnd}
+
+// Coverage tells a restore whether the log still holds all that a backup of any age needs.
+type Coverage struct {
+	_ struct{} `cbor:",toarray"`
+	// Every permanent register has been logged in OldestRound or later.
+	OldestRound uint64
+	// DroppedTimestamp is that of the newest deletion that has exceeded MaxPermanentDeletionCount, or 0.
+	DroppedTimestamp Timestamp
+}
+
+// PeerTimer is a contact's newest choice of a timer, made in Round by the payload with Sequence.
+type PeerTimer struct {
+	_               struct{} `cbor:",toarray"`
+	Seconds         uint32
+	Round, Sequence uint64
+	// IsStale means that the profile may have missed a later choice.
+	IsStale bool
+}
+
+// ComputeCoverage takes the current round, in or after which the unlogged records will be stored.
+func (s *State) ComputeCoverage(round uint64) Coverage {
+	coverage := Coverage{OldestRound: round}
+	for _, record := range s.listPermanent() {
+		if record.LoggedRound != 0 && record.Key.Kind != KindCoverage {
+			coverage.OldestRound = min(coverage.OldestRound, cmp.Or(record.FirstLoggedRound, record.LoggedRound))
+		}
+	}
+	for _, kind := range boundedKinds {
+		if records := s.listLasting(kind); len(records) > MaxPermanentDeletionCount {
+			coverage.DroppedTimestamp = max(coverage.DroppedTimestamp, records[len(records)-MaxPermanentDeletionCount-1].Timestamp)
+		}
+	}
+	return coverage
+}
+
+// listLasting returns the records of kind that a backup of any age needs, oldest first.
+func (s *State) listLasting(kind Kind) []*Record {
+	return slices.DeleteFunc(s.ListKind(kind), func(record *Record) bool {
+		switch key := record.Key; kind {
+		case KindChatDeletion, KindPeerTimer: // The profile must forget a deleted group's ID. MembershipEnd stands for that deletion.
+			return s.Find(Key{Kind: KindContact, Subject: key.Subject}) == nil
+		case KindMembership:
+			_, hasEnded := Decode[MembershipEnd](s.Find(Key{Kind: KindMembershipEnd, Subject: key.Subject}))
+			return hasEnded
+		}
+		return record.IsDeleted()
+	})
+}
 
 // listPermanent returns the records that the log must always hold.
 func (s *State) listPermanent() (permanent []*Record) {
 	for _, kind := range []Kind{
-		KindName, KindBlockList, KindBlock, KindChatDeletion, KindTextDeletion, KindContact, KindVerification, KindTimer,
-		KindMembership, KindMembershipStart, KindMembershipEnd, KindNickname, KindSequenceLead, KindMute,
+		KindName, KindCoverage, KindLockTimeout, KindBlockList, KindBlock, KindContact, KindVerification, KindTimer, KindPeerTimer,
+		KindMembership, KindMembershipStart, KindMembershipEnd, KindNickname, KindSequenceLead, KindMute, KindChatPin,
+		KindChatDeletion, KindTextDeletion, KindDeletionForEveryone,
 	} {
-		records := slices.DeleteFunc(s.ListKind(kind), func(record *Record) bool {
-			switch key := record.Key; kind {
-			case KindChatDeletion: // The profile must forget a deleted group's ID. MembershipEnd stands for that deletion.
-				return s.Find(Key{Kind: KindContact, Subject: key.Subject}) == nil
-			case KindMembership:
-				_, hasEnded := Decode[MembershipEnd](s.Find(Key{Kind: KindMembershipEnd, Subject: key.Subject}))
-				return hasEnded
-			}
-			return record.IsDeleted()
-		})
-		if kind == KindChatDeletion || kind == KindTextDeletion || kind == KindMembershipEnd {
+		records := s.listLasting(kind)
+		if slices.Contains(boundedKinds, kind) {
 			records = records[max(len(records)-MaxPermanentDeletionCount, 0):]
 		}
 		permanent = append(permanent, records...)
@@ -35,14 +77,14 @@ func (s *State) listPermanent() (permanent []*Record) {
 	return append(permanent, s.listPermanentReadTexts()...)
 }
 
-// ListRefreshes returns all logged permanent records if one was last logged before dueRound. The name is first, and
-// so the first to expire. The others follow by LoggedRound, so that short runs reach all of them in turn.
+// ListRefreshes returns all logged permanent records if one was last logged before dueRound. They are ordered by
+// LoggedRound, so that short runs reach all of them in turn.
 func (s *State) ListRefreshes(dueRound uint64) []*Record {
 	records := slices.DeleteFunc(s.listPermanent(), func(record *Record) bool { return record.LoggedRound == 0 || record.IsUnapplied })
 	if !slices.ContainsFunc(records, func(record *Record) bool { return record.LoggedRound < dueRound }) {
 		return nil
 	}
-	slices.SortStableFunc(records[1:], func(a, b *Record) int { return cmp.Compare(a.LoggedRound, b.LoggedRound) })
+	slices.SortStableFunc(records, func(a, b *Record) int { return cmp.Compare(a.LoggedRound, b.LoggedRound) })
 	return records
 }
 
@@ -52,8 +94,10 @@ func (s *State) EvictChat(conversationID ID, timestamp Timestamp) {
 	if record := s.Find(NewKey(KindNickname, conversationID[:])); record != nil && !record.IsDeleted() && record.Timestamp <= timestamp {
 		s.Evict(record.Key)
 	}
-	if record := s.Find(NewKey(KindMute, conversationID[:])); record != nil && record.Timestamp <= timestamp {
-		s.Evict(record.Key)
+	for _, kind := range []Kind{KindMute, KindChatPin} {
+		if record := s.Find(NewKey(kind, conversationID[:])); record != nil && record.Timestamp <= timestamp {
+			s.Evict(record.Key)
+		}
 	}
 	if s.Find(NewKey(KindContact, conversationID[:])) != nil {
 		return
@@ -63,7 +107,7 @@ func (s *State) EvictChat(conversationID ID, timestamp Timestamp) {
 			s.Evict(record.Key)
 		}
 	}
-	for _, record := range s.ListKind(KindTextDeletion) {
+	for _, record := range append(s.ListKind(KindTextDeletion), s.ListKind(KindDeletionForEveryone)...) {
 		if _, isOfChat := ParseTextSubject(record.Key, conversationID); isOfChat && record.Timestamp <= timestamp {
 			s.Evict(record.Key)
 		}

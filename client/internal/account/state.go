@@ -14,6 +14,8 @@ type Record struct {
 	Register
 	// LoggedRound stored the newest log entry that holds the register, or is 0.
 	LoggedRound uint64
+	// FirstLoggedRound stored the earliest fragment of that entry. It is 0 if that is unknown.
+	FirstLoggedRound uint64 `cbor:",omitzero"`
 	// IsForeign means that another copy wrote the register. IsUnapplied is then set until the profile reflects it.
 	IsForeign, IsUnapplied bool
 	// Origin is zero for a register that was imported, or read from the log.
@@ -78,7 +80,7 @@ func (s *State) Merge(incoming Record) (record *Record, hasChanged bool) {
 	if own := s.Find(incoming.Key); own != nil {
 		joined := joinRegisters(own.Register, incoming.Register)
 		if joined.isEqual(own.Register) {
-			s.MarkLogged(incoming.Register, incoming.LoggedRound)
+			s.MarkLogged(incoming.Register, incoming.FirstLoggedRound, incoming.LoggedRound)
 			return own, false
 		}
 		incoming.Register = joined
@@ -161,19 +163,19 @@ func (s *State) Adopt(record *Record) {
 	s.markDirty(record.Key, record.LoggedRound == 0)
 }
 
-// MarkLogged takes a register of an entry that round stored.
-func (s *State) MarkLogged(register Register, round uint64) {
-	if record := s.Find(register.Key); record != nil && record.isEqual(register) && round > record.LoggedRound {
-		record.LoggedRound = round
+// MarkLogged takes a register of an entry whose fragments were stored from firstRound to lastRound.
+func (s *State) MarkLogged(register Register, firstRound, lastRound uint64) {
+	if record := s.Find(register.Key); record != nil && record.isEqual(register) && lastRound > record.LoggedRound {
+		record.FirstLoggedRound, record.LoggedRound = firstRound, lastRound
 		s.markDirty(record.Key, false)
 	}
 }
 
-// MarkLost follows the loss of the entries from firstRound to lastRound, whose registers must be logged again.
+// MarkLost follows the loss of the fragments from firstRound to lastRound, whose registers must be logged again.
 func (s *State) MarkLost(firstRound, lastRound uint64) {
 	for _, record := range s.ListRecords() {
-		if firstRound <= record.LoggedRound && record.LoggedRound <= lastRound {
-			record.LoggedRound = 0
+		if firstRound <= record.LoggedRound && cmp.Or(record.FirstLoggedRound, record.LoggedRound) <= lastRound {
+			record.FirstLoggedRound, record.LoggedRound = 0, 0
 			s.markDirty(record.Key, true)
 		}
 	}

@@ -58,6 +58,8 @@ type OutboxEntry struct {
 	HasContactState bool   `cbor:",omitzero"`
 	// QuotesResealedText means that the envelope has the former ID of the text that it replies to.
 	QuotesResealedText bool `cbor:",omitzero"`
+	// ReplacedID is that of the envelope that this one replaces, and that an older copy of the profile may hold unsent.
+	ReplacedID ID `cbor:",omitzero"`
 	// MinSequence is set if the envelope is dated too early. See MarkMisdatedEntries.
 	MinSequence uint64 `cbor:",omitzero"`
 	// IsOrdered is the result of payloads.IsOrderedPayload.

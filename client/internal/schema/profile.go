@@ -55,6 +55,10 @@ type Profile struct {
 	// LogKey starts as zeros in a profile that is older than the profile log, and otherwise at random.
 	LogKey account.LogKey
 	HasLog bool
+	// EvictedKeysRound logged the newest start or checkpoint of a membership that this copy has evicted. It is 0 if that is unknown.
+	EvictedKeysRound uint64 `cbor:",omitzero"`
+	// LostKeysTimestamp follows each membership's register whose start or checkpoint the servers may have lost.
+	LostKeysTimestamp account.Timestamp `cbor:",omitzero"`
 	// FileID is the store.GetFileID of the last opening. IsCopied holds from its change until the log has been read.
 	FileID   string `cbor:",omitzero"`
 	IsCopied bool   `cbor:",omitzero"`
@@ -128,7 +132,7 @@ type Replay struct {
 	FirstRound uint64
 	// NoticeRound is the newest round that the replay's notice covers.
 	NoticeRound uint64 `cbor:",omitzero"`
-	// HasReadName is set once an entry of another copy has held the display name. See account.State.ListRefreshes.
+	// HasReadName is set once an entry of another copy has held the display name, which earlier releases refreshed first.
 	HasReadName bool `cbor:",omitzero"`
 	// IsMove means that the profile stopped at its backup, and lacks nothing unless the log shows another copy.
 	// The outbox and the intents are then kept, and wait for the log.

@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/clock"
 	"hushmarket.example/hush/client/internal/component/contacts"
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/component/inbox"
 	"hushmarket.example/hush/client/internal/component/links"
@@ -42,6 +43,7 @@ type Applier struct {
 	timeline      *conversations.Timeline
 	authors       *conversations.Authors
 	groupOrder    *readpolicy.GroupOrder
+	pins          *groupannounce.Pins
 
 	// awaitedRounds holds the round through which each group must be read before ApplyForeignRegisters can continue.
 	// It is nil until this run first calls that.
@@ -87,6 +89,8 @@ func (a *Applier) applyRegister(record *account.Record) (isApplied bool) {
 		if conversation := a.conversations.ByID[id]; conversation != nil {
 			a.conversations.EmitConversation(conversation)
 		}
+	case account.KindChatPin:
+		a.applyChatPin(record)
 	case account.KindRequest:
 		a.applyRequest(id)
 	case account.KindLink, account.KindRevocation:
@@ -128,6 +132,10 @@ func (a *Applier) ApplyForeignRegisters(firstRound uint64) {
 	}
 	a.contacts.DismissDeclinedTexts()
 	a.applyNicknames()
+	for _, record := range a.Account.ListKind(account.KindChatPin) { // A group may have waited for its history.
+		a.applyChatPin(record)
+	}
+	a.messages.EraseTextsOfExpiredDeletions(a.eraseText)
 	a.recordKeptContacts()
 }
 
@@ -187,6 +195,15 @@ func (a *Applier) RedateAccount(correction *networktime.Correction) {
 			link.CreatedMs = createdMs
 			a.links.RecordLink(link)
 		}
+	}
+}
+
+func (a *Applier) applyChatPin(record *account.Record) {
+	isPinned, _ := account.Decode[bool](record)
+	if conversation := a.conversations.ByID[account.ParseID(record.Key)]; conversation != nil && !conversation.IsHidden() &&
+		conversation.IsPinned != isPinned {
+		conversation.IsPinned = isPinned
+		a.conversations.SaveConversation(conversation)
 	}
 }
 

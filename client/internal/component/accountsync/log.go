@@ -67,6 +67,9 @@ type logWrite struct {
 	// unsent holds the fragments that are neither stored nor in flight.
 	unsent        []channel.Fragment
 	inFlightCount int
+	// The stored fragments are from firstRound to lastRound. isAbandoned means that the servers may have lost one.
+	firstRound, lastRound uint64
+	isAbandoned           bool
 }
 
 // EnableProfileLog is called for a profile that is on disk or in a backup. No other profile can have a copy.
@@ -82,8 +85,25 @@ func (l *Log) EnableProfileLog() error {
 	return nil
 }
 
-// RepeatRunEntry follows a loss, which may include the only entry that tells an older copy of this run.
-func (l *Log) RepeatRunEntry() { l.needsEntry, l.StoredRound = true, 0 }
+// RecoverLostEntries follows the loss of the records of rounds. It has every register of those rounds logged again, and
+// a checkpoint replace the keys of a group that this copy has evicted since.
+func (l *Log) RecoverLostEntries(rounds schema.RoundRange) {
+	for _, write := range append(l.refreshes, l.write) {
+		if write != nil {
+			write.isAbandoned = true
+		}
+	}
+	l.write, l.refreshes, l.refreshRound, l.checkpointRound = nil, nil, 0, 0
+	l.repeatRunEntry()
+	l.Account.MarkLost(rounds.FirstRound, rounds.LastRound)
+	if evictedRound := l.Profile.EvictedKeysRound; l.Profile.HasLog && (evictedRound == 0 || evictedRound >= rounds.FirstRound) {
+		l.Profile.LostKeysTimestamp = l.Account.NextTimestamp(0)
+		l.DB.SaveRecord(&l.Profile)
+	}
+}
+
+// repeatRunEntry follows a loss, which may include the only entry that tells an older copy of this run.
+func (l *Log) repeatRunEntry() { l.needsEntry, l.StoredRound = true, 0 }
 
 // mayHaveLostRunEntry reports whether a text may be written in round, after an interruption whose indexes are unread.
 func (l *Log) mayHaveLostRunEntry(round uint64) bool {
@@ -106,7 +126,7 @@ func (l *Log) AppendLogFlow(flows []schedule.Flow, round uint64) []schedule.Flow
 		l.DB.SaveRecord(&l.Profile)
 	}
 	if l.mayHaveLostRunEntry(round) {
-		l.RepeatRunEntry()
+		l.repeatRunEntry()
 	}
 	if l.write == nil && (l.needsEntry || l.Account.HasUnlogged(false)) {
 		l.write, _ = l.buildLogWrite(round, slices.DeleteFunc(l.Account.ListUnlogged(), isCheckpoint))
@@ -117,7 +137,7 @@ func (l *Log) AppendLogFlow(flows []schedule.Flow, round uint64) []schedule.Flow
 		return flows
 	}
 	isAwaited := slices.ContainsFunc(l.outbox.Entries, func(entry *schema.OutboxEntry) bool {
-		return l.isUnlogged(l.conversations.ByID[entry.ConversationID])
+		return l.isUnlogged(l.conversations.ByID[entry.ConversationID]) || l.isReplacementUnlogged(entry)
 	})
 	return append(flows, schedule.Flow{
 		IsBulk: l.Profile.Replay == nil && l.StoredRound != 0 && !isAwaited, ServedRound: &l.servedRound,
@@ -126,40 +146,6 @@ func (l *Log) AppendLogFlow(flows []schedule.Flow, round uint64) []schedule.Flow
 		},
 	})
 }
-
-// appendRefreshFlow starts in the first round of a run, and waits for no other entry, so that a short run completes it too.
-func (l *Log) appendRefreshFlow(flows []schedule.Flow, round uint64) []schedule.Flow {
-	if round >= l.checkpointRound && !l.MayBeOutdated() && l.applier.hasReadGroups(l.FirstRound) {
-		l.checkpointRound = round + l.Network.CountRounds(LogActivityInterval)
-		if l.applier.recordCheckpoints() {
-			l.checkpointRound = round + l.Network.CountRoundsCeil(checkpointRetryInterval)
-		}
-	}
-	lacksOnlyCheckpoints := l.Account.HasUnlogged(true) && !l.Account.HasUnlogged(false)
-	if len(l.refreshes) == 0 && (round >= l.refreshRound || lacksOnlyCheckpoints) && l.Profile.Replay == nil {
-		l.refreshRound = round + l.Network.CountRounds(LogActivityInterval)
-		due := l.Account.ListRefreshes(round - min(round, l.Network.CountRounds(logRefreshInterval)))
-		due = append(due, slices.DeleteFunc(l.Account.ListUnlogged(), func(record *account.Record) bool { return !isCheckpoint(record) })...)
-		for len(due) > 0 {
-			var write *logWrite
-			write, due = l.buildLogWrite(round, due)
-			l.refreshes = append(l.refreshes, write)
-		}
-	}
-	if len(l.refreshes) == 0 {
-		return flows
-	}
-	return append(flows, schedule.Flow{IsBulk: true, ServedRound: &l.refreshServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
-		for _, write := range l.refreshes {
-			if task := l.startLogWrite(plan, write); task != nil {
-				return task
-			}
-		}
-		return nil
-	}})
-}
-
-func isCheckpoint(record *account.Record) bool { return record.Key.Kind == account.KindCheckpoint }
 
 // buildLogWrite returns an entry with a prefix of records, and the other records.
 func (l *Log) buildLogWrite(round uint64, records []*account.Record) (*logWrite, []*account.Record) {
@@ -189,16 +175,25 @@ func (l *Log) startLogWrite(plan *schedule.Plan, write *logWrite) *schedule.Task
 		write.inFlightCount--
 		if result.Kind != onion.ResultStored {
 			write.unsent = append(write.unsent, fragment)
-		} else if write.inFlightCount+len(write.unsent) == 0 {
-			if write == l.write {
-				l.write, l.StoredRound = nil, result.Round
-			}
-			l.refreshes = slices.DeleteFunc(l.refreshes, func(other *logWrite) bool { return other == write })
-			for _, register := range write.registers {
-				l.Account.MarkLogged(register, result.Round)
-			}
+			return
+		}
+		write.firstRound, write.lastRound = min(cmp.Or(write.firstRound, result.Round), result.Round), max(write.lastRound, result.Round)
+		if write.inFlightCount+len(write.unsent) == 0 && !write.isAbandoned {
+			l.finishLogWrite(write)
 		}
 	}}
+}
+
+func (l *Log) finishLogWrite(write *logWrite) {
+	for _, register := range write.registers {
+		l.Account.MarkLogged(register, write.firstRound, write.lastRound)
+	}
+	if write == l.write {
+		l.write, l.StoredRound = nil, write.lastRound
+		return
+	}
+	l.refreshes = slices.DeleteFunc(l.refreshes, func(other *logWrite) bool { return other == write })
+	l.recordCoverage()
 }
 
 // isUnlogged reports whether the log lacks the conversation's keys or timer, or a sequence lead, so that its envelopes must wait.

@@ -8,7 +8,10 @@ import (
 
 // MustHoldEntry reports whether entry must wait until the log has been written or read.
 func (l *Log) MustHoldEntry(conversation *schema.Conversation, entry *schema.OutboxEntry) bool {
-	if _, isUnlogged := l.findUnloggedAttempt(entry, l.Clock.FilledRound); isUnlogged {
+	if _, isUnlogged := l.findUnloggedAttempt(entry, l.Clock.FilledRound); isUnlogged || l.isReplacementUnlogged(entry) {
+		return true
+	}
+	if entry.WasHeld && l.Profile.IsKnownOutdated() { // The log may show that another copy has replaced it.
 		return true
 	}
 	if l.isUnlogged(conversation) || l.mayReplaceName(conversation, entry) || l.mayMoveNickname(conversation) && entry.IsUnattemptedText() {
@@ -65,4 +68,29 @@ func (l *Log) RecordAttempts(round uint64) {
 			l.Account.RecordFact(entry.MessageID.BuildRegisterKey(account.KindAttempt), period)
 		}
 	}
+}
+
+// RecordReplacement tells older copies of the profile never to send the envelope with replacedID. The entry of
+// replacement waits until that is logged, or a restore could deliver both.
+func (l *Log) RecordReplacement(conversationID, replacedID, replacementID schema.ID) {
+	l.Account.RecordFact(buildTextDeletionKey(conversationID, replacedID), true)
+	for _, entry := range l.outbox.Entries {
+		if entry.MessageID == replacementID {
+			entry.ReplacedID = replacedID
+			l.DB.SaveRecord(entry)
+		}
+	}
+}
+
+func (l *Log) isReplacementUnlogged(entry *schema.OutboxEntry) bool {
+	return !entry.ReplacedID.IsZero() && l.Account.IsUnlogged(buildTextDeletionKey(entry.ConversationID, entry.ReplacedID))
+}
+
+func buildTextDeletionKey(conversationID, messageID schema.ID) account.Key {
+	return account.NewKey(account.KindTextDeletion, account.BuildTextSubject(conversationID, messageID))
+}
+
+// WasSealedBeforeOpening takes one of this member's messages.
+func (l *Log) WasSealedBeforeOpening(message *schema.Message) bool {
+	return message.Sequence <= l.applier.openedSequences[message.ConversationID]
 }

@@ -26,7 +26,7 @@ func isCurrentMembership(conversation *schema.Conversation, id schema.ID) bool {
 	return schema.HasMembership(conversation) && schema.GetMembershipID(conversation) == id
 }
 
-// recordChangedGroups ends each transaction. It records the groups that the transaction has saved, and
+// recordChangedGroups ends each transaction. It records the chats that the transaction has saved, and
 // evicts the keys with which a membership began once they are logged and used, as the group erases its own.
 func (a *Applier) recordChangedGroups() {
 	if !a.Profile.HasLog {
@@ -34,6 +34,7 @@ func (a *Applier) recordChangedGroups() {
 	}
 	for _, id := range a.Events.ListChangedConversations() {
 		a.recordGroup(id)
+		a.recordPeerTimer(a.conversations.ByID[id])
 	}
 	for _, start := range append(a.Account.ListKind(account.KindMembershipStart), a.Account.ListKind(account.KindCheckpoint)...) {
 		membership, _ := a.Account.FindMembership(account.ParseID(start.Key))
@@ -41,6 +42,8 @@ func (a *Applier) recordChangedGroups() {
 		isPending := isCurrentMembership(conversation, account.ParseID(start.Key)) && conversation.State == schema.ConversationPending
 		if start.LoggedRound != 0 && !start.IsUnapplied && (!isPending || isCheckpoint(start)) {
 			a.Account.Evict(start.Key)
+			a.Profile.EvictedKeysRound = max(a.Profile.EvictedKeysRound, start.LoggedRound)
+			a.DB.SaveRecord(&a.Profile)
 		}
 	}
 }
@@ -126,18 +129,25 @@ func (a *Applier) awaitGroup(groupID schema.ID, round uint64) bool {
 // hasReadGroups reports whether the indexes up to round have been applied to the groups.
 func (a *Applier) hasReadGroups(round uint64) bool { return a.Clock.BroadcastRound >= round }
 
-// recordCheckpoints logs the keys of each group whose start or last checkpoint is older than checkpointInterval.
+// listDueCheckpoints returns the register of each current membership whose start or last checkpoint is older than
+// checkpointInterval, or may be lost.
+func (a *Applier) listDueCheckpoints() []*account.Record {
+	dueTimestamp := max(account.NewTimestamp(a.Network.OpenTime(a.Clock.BroadcastRound).Add(-checkpointInterval)), a.Profile.LostKeysTimestamp)
+	return slices.DeleteFunc(a.Account.ListKind(account.KindMembership), func(record *account.Record) bool {
+		membership, _ := account.Decode[account.Membership](record)
+		id, conversation := schema.ID(account.ParseID(record.Key)), a.conversations.ByID[membership.GroupID]
+		return record.Timestamp >= dueTimestamp || !isCurrentMembership(conversation, id) || conversation.State != schema.ConversationActive ||
+			a.Account.IsUnapplied(id.BuildRegisterKey(account.KindMembershipEnd))
+	})
+}
+
+// recordCheckpoints logs the keys of each group of listDueCheckpoints.
 // It reports whether such a group's version is not yet known, as in the first rounds after an absence.
 func (a *Applier) recordCheckpoints() (isIncomplete bool) {
 	round := a.Clock.BroadcastRound
-	dueTimestamp := account.NewTimestamp(a.Network.OpenTime(round).Add(-checkpointInterval))
-	for _, record := range a.Account.ListKind(account.KindMembership) {
+	for _, record := range a.listDueCheckpoints() {
 		membership, _ := account.Decode[account.Membership](record)
 		id, conversation := schema.ID(account.ParseID(record.Key)), a.conversations.ByID[membership.GroupID]
-		if record.Timestamp >= dueTimestamp || !isCurrentMembership(conversation, id) || conversation.State != schema.ConversationActive ||
-			a.Account.IsUnapplied(id.BuildRegisterKey(account.KindMembershipEnd)) {
-			continue
-		}
 		if !a.canExportCheckpoint(conversation) {
 			isIncomplete = true
 			continue
@@ -178,6 +188,7 @@ func (a *Applier) applyMembership(id schema.ID) (isApplied bool) {
 			a.importMembership(groupID, start)
 		} else if hasStart { // The changes before a checkpoint may have expired.
 			a.authors.StoreRemovalTags(conversation, start.Snapshot)
+			a.pins.ImportPins(conversation, start.Pins)
 		}
 	case !hasStart && !hasEnded:
 		if record.IsUnapplied {

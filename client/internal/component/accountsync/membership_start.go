@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
@@ -26,6 +27,8 @@ type membershipStart struct {
 	Name        *loggedName `cbor:",omitempty"`
 	// IsProven tells, for each entry of the snapshot's roster, whether that member has proved its keys.
 	IsProven []bool `cbor:",omitempty"`
+	// Pins holds the texts of the description and the pinned posts.
+	Pins []groupannounce.LoggedPin `cbor:",omitempty"`
 }
 
 // loggedName is another admin's name for the group, with the evidence without which it could not be shown (I1).
@@ -50,6 +53,7 @@ func (a *Applier) exportMembership(conversation *schema.Conversation, round uint
 	start := membershipStart{AuthorSeed: g.AuthorSeed, KeySuffix: g.SettingKeySuffix, Round: round}
 	if g.State != nil {
 		start.Snapshot = a.authors.EncodeSnapshot(conversation, g.State)
+		start.Pins = a.pins.ExportPins(conversation)
 		if conversation.DisplayNameID.IsZero() {
 			start.DisplayName = conversation.DisplayName
 		} else if name := a.messages.FindMessage(conversation.DisplayNameID); name != nil {
@@ -100,6 +104,7 @@ func (a *Applier) importMembership(groupID schema.ID, start membershipStart) {
 		a.readers.AddConversation(conversation)
 		a.authors.StoreRemovalTags(conversation, start.Snapshot)
 		a.versions.SetGroupState(conversation, state, start.Round)
+		a.pins.ImportPins(conversation, start.Pins)
 		if name := start.Name; name != nil {
 			name.Message.Evidence = name.Evidence
 			a.messages.InsertGroupName(conversation, &name.Message, messages.GroupNameOrder{Round: name.Round, IsRepeated: true})

@@ -130,6 +130,7 @@ func (a *Applier) recordFacts() {
 		if conversation.Contact != nil && a.Account.Find(id.BuildRegisterKey(account.KindContact)) == nil {
 			a.conversations.RecordContact(conversation)
 		}
+		a.importPeerTimer(conversation)
 		a.recordGroup(id)
 	}
 	for _, record := range a.Account.ListKind(account.KindMembership) {

@@ -3,6 +3,7 @@ package accountsync
 import (
 	"hushmarket.example/hush/client/internal/component/contacts"
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/groupannounce"
 	"hushmarket.example/hush/client/internal/component/groupintents"
 	"hushmarket.example/hush/client/internal/component/inbox"
 	"hushmarket.example/hush/client/internal/component/links"
@@ -25,13 +26,14 @@ type Components struct {
 func (c *Components) Wire(
 	env *environment.Environment, conversations *conversations.Components, messages *messages.Table, requests *requests.Table,
 	resends *resends.Table, readers *readers.Components, links *links.Table, readpolicy *readpolicy.Components, outbox *outbox.Outbox,
-	contacts *contacts.Components, groupintents *groupintents.Components, inbox *inbox.Inbox,
+	contacts *contacts.Components, groupannounce *groupannounce.Components, groupintents *groupintents.Components, inbox *inbox.Inbox,
 ) {
 	c.Applier = Applier{
 		Environment: env, conversations: &conversations.Table, messages: messages, requests: requests, readers: &readers.Table, links: links,
 		outbox: outbox, contacts: &contacts.Sync, blocks: &contacts.Blocks, notices: &conversations.Notices, inbox: inbox,
 		outcomes: &groupintents.Outcomes, versions: &groupintents.Versions, intents: &groupintents.Intents,
 		timeline: &conversations.Timeline, authors: &conversations.Authors, groupOrder: &readpolicy.GroupOrder, resends: resends,
+		pins: &groupannounce.Pins,
 	}
 	env.Account.ApplyRegister = c.Applier.applyRegister
 	c.Log = Log{Environment: env, conversations: &conversations.Table, readers: &readers.Table, outbox: outbox, applier: &c.Applier}

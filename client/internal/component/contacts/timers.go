@@ -118,3 +118,12 @@ func (s *Sync) ApplyOwnTimers(conversation *schema.Conversation, changes []accou
 		contact.OwnTimerSeconds, contact.OwnTimerRound = change.Seconds, change.FirstRound
 	}
 }
+
+// RestorePeerTimer applies the contact's choice as another copy of the profile has logged it.
+func (s *Sync) RestorePeerTimer(conversation *schema.Conversation, logged account.PeerTimer) {
+	if contact := conversation.Contact; logged.Sequence > contact.TimerSequence {
+		wasStale := contact.IsPeerTimerStale
+		s.applyPeerTimer(conversation, logged.Seconds, logged.Round, logged.Sequence)
+		contact.IsPeerTimerStale = wasStale || logged.IsStale
+	}
+}

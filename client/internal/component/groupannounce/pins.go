@@ -27,7 +27,7 @@ import (
 
 // pinRecord is what a member holds of one pin's text.
 type pinRecord struct {
-	// MessageID is that of the newest copy by another member.
+	// MessageID is that of the newest copy by another member, or of an own post that a restored profile lacks.
 	MessageID schema.ID `cbor:",omitzero"`
 	// Deferred is the newest copy that a block hides, and DeferredEvidence its evidence.
 	Deferred         *schema.Message `cbor:",omitzero"`
@@ -163,10 +163,11 @@ func (p *Pins) findStoredVersion(message *schema.Message) *schema.Message {
 
 // ReceiveCopy takes copied, the verified copy of pin. A replaced copy with another text stays reportable.
 func (p *Pins) ReceiveCopy(conversation *schema.Conversation, pin group.Pin, copied *schema.Message) {
-	if pin.Author == p.Profile.MemberKey {
-		if pin.IsDescription { // Another copy of the profile may have set it.
-			p.StoreDescription(conversation, pin, copied.Content.Text, copied.TimeMs)
-		}
+	switch isOwn := pin.Author == p.Profile.MemberKey; {
+	case isOwn && pin.IsDescription: // Another copy of the profile may have set it.
+		p.StoreDescription(conversation, pin, copied.Content.Text, copied.TimeMs)
+		return
+	case isOwn && p.FindPost(conversation, pin) != nil: // Otherwise a restored profile makes its copies from this one.
 		return
 	}
 	record := p.loadRecord(conversation, pin)
@@ -234,11 +235,14 @@ func (p *Pins) ResetNewPins(conversation *schema.Conversation, previous *group.S
 	}
 }
 
-// resetRecord keeps only this member's description or deletion.
+// resetRecord keeps only this member's own text, or its deletion.
 func (p *Pins) resetRecord(conversation *schema.Conversation, pin group.Pin) {
 	record := p.loadRecord(conversation, pin)
-	p.DB.PutValue(buildPinKey(conversation, pin),
-		pinRecord{Description: record.Description, DescriptionMs: record.DescriptionMs, IsErased: record.IsErased})
+	kept := pinRecord{Description: record.Description, DescriptionMs: record.DescriptionMs, IsErased: record.IsErased}
+	if pin.Author == p.Profile.MemberKey {
+		kept.MessageID = record.MessageID
+	}
+	p.DB.PutValue(buildPinKey(conversation, pin), kept)
 }
 
 func (p *Pins) listOwnPins(conversation *schema.Conversation) (pins []group.Pin) {
@@ -274,7 +278,12 @@ func (p *Pins) buildCopyPayload(conversation *schema.Conversation, pin group.Pin
 	payload := payloads.NewContentPayload(content)
 	payload.Control, payload.Locators = &hushpb.Payload_PinId{PinId: pin.ID[:]}, locators
 	payload.PinRound = cmp.Or(message.Round, p.Network.RoundAt(time.UnixMilli(message.TimeMs-1)))
-	if edit := p.findStoredVersion(message); edit != message {
+	if message.Content.Kind == franking.KindPinnedText { // The Round of a copy is not that of its post.
+		payload.PinRound = p.Network.RoundAt(time.UnixMilli(message.TimeMs - 1))
+	}
+	if message.EditedMs != 0 {
+		payload.PinEditRound = p.Network.RoundAt(time.UnixMilli(message.EditedMs - 1))
+	} else if edit := p.findStoredVersion(message); edit != message {
 		payload.PinEditRound = edit.Round
 	}
 	return payload

@@ -50,6 +50,7 @@ func (t *Table) reviewAction(action *schema.Message, eraseText func(*schema.Mess
 		if !target.State.IsFinal() || t.CanReport(target) || slices.ContainsFunc(t.ListActions(target, update.ActionKinds...), t.CanReport) {
 			return false
 		}
+		t.recordDeletionForEveryone(action, target, true) // An earlier release recorded none.
 		eraseText(target)
 	case action.Content.Kind != franking.KindEdit: // Earlier versions stay with their text.
 		t.eraseReplacedActions(action)

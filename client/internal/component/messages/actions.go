@@ -76,9 +76,10 @@ func (t *Table) changeTarget(action *schema.Message, change func(update.Update, 
 		change(action.BuildActionUpdate(), new(projection.Annotations), t.Profile.MemberKey)
 		return
 	}
-	previousEditID := target.GetEditID()
+	previousEditID, wasDeleted := target.GetEditID(), target.IsDeleted()
 	isCorrection := t.isCorrection(action, target)
 	change(action.BuildActionUpdate(), &target.Annotations, t.Profile.MemberKey)
+	t.recordDeletionForEveryone(action, target, wasDeleted)
 	if action.Author == t.Profile.MemberKey {
 		target.UnsentActionID = t.findUnsentAction(target)
 	}

@@ -160,7 +160,8 @@ func (p *Recovery) noteOtherCopy(runID schema.ID, round uint64) {
 // finishReplay applies the log, which ends in round, and asks each contact for the texts that this copy may lack.
 func (p *Recovery) finishReplay(round uint64) {
 	firstRound := p.Profile.Replay.FirstRound
-	if p.Clock.IsExpired(firstRound) && !p.Profile.Replay.HasReadName {
+	mayLackSettings := p.log.MayLackExpiredSettings()
+	if mayLackSettings {
 		p.notices.AddNotice(schema.NoticeSettingsExpired, schema.ID{}, p.Network.CloseTime(firstRound))
 	}
 	// The hints up to IndexRound were matched without the readers that the log adds.
@@ -181,6 +182,8 @@ func (p *Recovery) finishReplay(round uint64) {
 	previousName, previousNicknames := p.Profile.Name, p.listOutboxNicknames()
 	p.orderOutbox()
 	p.applier.ApplyForeignRegisters(firstRound)
+	p.applier.RestorePeerTimers(!mayLackSettings)
+	p.resealUntimedTexts()
 	p.holdRenamedTexts(previousNicknames)
 	for _, conversation := range schema.ScanByID(p.conversations.ByID) {
 		// This copy may have queued its earlier name before it read the log.
@@ -269,8 +272,11 @@ func (p *Recovery) ReceiveLogEntry(envelope *schema.ReceivedEnvelope) bool {
 	if p.log.FirstRound == 0 {
 		p.orderAfterEntry(entry)
 	}
+	firstRound := slices.Min(append([]uint64{round}, envelope.FragmentRounds...))
 	for _, register := range entry.Registers {
-		p.Account.Merge(account.Record{Register: register, LoggedRound: max(round, 1), IsForeign: true, IsUnapplied: true})
+		p.Account.Merge(account.Record{
+			Register: register, FirstLoggedRound: firstRound, LoggedRound: max(round, 1), IsForeign: true, IsUnapplied: true,
+		})
 		if register.Key.Kind == account.KindContact { // It may lose to this copy's register, and then is not applied.
 			p.contacts.MarkLoggedByOtherCopy(schema.ID(account.ParseID(register.Key)))
 		}

@@ -30,3 +30,15 @@ func (p *Recovery) queryHeldTexts(conversation *schema.Conversation) {
 		p.outbox.AppendEntry(entry)
 	}
 }
+
+// resealUntimedTexts follows a replay. It has each direct text sealed again that this copy wrote without a timer that it now knows of.
+func (p *Recovery) resealUntimedTexts() {
+	for _, entry := range p.outbox.Entries {
+		contact, message := p.conversations.ByID[entry.ConversationID].Contact, p.outbox.FindEntryMessage(entry)
+		if contact != nil && message != nil && !message.IsAction() && entry.IsUnattemptedText() && p.Profile.Branch.IsAfterCopy(entry.Origin) &&
+			contact.GetAgreedTimer() != 0 && message.TimerSeconds != contact.GetAgreedTimer() {
+			entry.MinSequence = max(entry.MinSequence, message.Sequence)
+			p.DB.SaveRecord(entry)
+		}
+	}
+}

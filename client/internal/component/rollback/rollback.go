@@ -128,8 +128,7 @@ func (d *Detector) recoverLostRecords(firstRound, lastRound uint64) {
 		d.outbox.RequeueResponses(conversation, schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})
 	}
 	d.groupChecks.RecoverGroups(schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})
-	d.log.RepeatRunEntry()
-	d.Account.MarkLost(firstRound, lastRound)
+	d.log.RecoverLostEntries(schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})
 	d.reports.RecoverReports(lastRound)
 	d.copies.RetransmitLostBackups(schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})
 	d.uploads.RepeatLostUploads(schema.RoundRange{FirstRound: firstRound, LastRound: lastRound})

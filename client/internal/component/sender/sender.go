@@ -59,11 +59,30 @@ func (s *Sender) RetryMessage(messageID string) (*schema.Message, error) {
 	if failed.State != schema.MessageFailed && failed.State != schema.MessageCancelled {
 		return nil, fmt.Errorf("%w: the message is %s, not failed", schema.ErrNotAllowed, failed.State)
 	}
+	if err := s.checkCanReplace(failed); err != nil {
+		return nil, err
+	}
 	return s.replaceText(failed)
 }
 
-// replaceText sends the content of failed as a new text.
+// checkCanReplace refuses a text that another copy of the profile may have sent again, until the log has shown whether it has.
+func (s *Sender) checkCanReplace(failed *schema.Message) error {
+	if s.Profile.IsKnownOutdated() && s.log.WasSealedBeforeOpening(failed) {
+		return fmt.Errorf("%w: this restored profile must first go online, because the message may have been sent since", schema.ErrNotAllowed)
+	}
+	return nil
+}
+
+// replaceText sends the content of failed as a new text or action.
 func (s *Sender) replaceText(failed *schema.Message) (*schema.Message, error) {
+	message, err := s.repeatContent(failed)
+	if err == nil {
+		s.log.RecordReplacement(failed.ConversationID, failed.ID, message.ID)
+	}
+	return message, err
+}
+
+func (s *Sender) repeatContent(failed *schema.Message) (*schema.Message, error) {
 	if failed.IsAction() {
 		return s.repeatAction(failed)
 	}
@@ -140,7 +159,14 @@ func (s *Sender) sendHeldMessage(message *schema.Message) (*schema.Message, erro
 	if entry := s.messages.TakeHeldEntry(message); entry != nil {
 		if conversation := s.conversations.ByID[message.ConversationID]; conversation.Group != nil &&
 			(entry.HasOutdatedName || !conversation.IsPostValid(entry)) {
-			return s.replaceText(message)
+			replacement, err := (*schema.Message)(nil), s.checkCanReplace(message)
+			if err == nil {
+				replacement, err = s.replaceText(message)
+			}
+			if err != nil && message.State == schema.MessageHeld {
+				s.outbox.PutHeldEntry(entry)
+			}
+			return replacement, err
 		}
 		entry.WasHeld, entry.IsRetransmission, entry.OriginalID, entry.OriginalRound = true, false, schema.ID{}, 0
 		s.RequeueEntry(entry)
