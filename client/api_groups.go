@@ -21,16 +21,18 @@ func (c *Client) CreateGroup(name string) (Conversation, error) {
 // an optional note. localName is optional too. The conversation is pending until that admin accepts.
 // Earlier requests stay valid. A member who may have missed a change stays active, and gets the current key.
 func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
-	return c.evaluateConversation(func() (*schema.Conversation, error) {
-		conversation, err := c.groupjoins.Joins.JoinGroup(link, localName, note)
-		if err == nil {
-			c.conversations.Notices.RemoveNotice(NoticeRequestUnproven, conversation.ID)
-			c.conversations.Table.SetOptionalNickname(conversation, localName)
-			requests := c.outbox.ListEntries(conversation, schema.RouteRequest)
-			requests[len(requests)-1].Introduction = &schema.Introduction{Link: link, QueuedMs: c.env.Clock.GetNetworkTime().UnixMilli()}
-		}
-		return conversation, err
-	})
+	return c.evaluateConversation(func() (*schema.Conversation, error) { return c.requestGroup(link, localName, note) })
+}
+
+func (c *Client) requestGroup(link, localName, note string) (*schema.Conversation, error) {
+	conversation, err := c.groupjoins.Joins.JoinGroup(link, localName, note)
+	if err == nil {
+		c.conversations.Notices.RemoveNotice(NoticeRequestUnproven, conversation.ID)
+		c.conversations.Table.SetOptionalNickname(conversation, localName)
+		requests := c.outbox.ListEntries(conversation, schema.RouteRequest)
+		requests[len(requests)-1].Introduction = &schema.Introduction{Link: link, QueuedMs: c.env.Clock.GetNetworkTime().UnixMilli()}
+	}
+	return conversation, err
 }
 
 // WithdrawGroupRequest tells each admin whom this member has asked that it no longer wants to join, and deletes the pending

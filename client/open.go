@@ -32,6 +32,12 @@ var genesisKey, publicStateKey = schema.TableDocuments.BuildKey([]byte("genesis"
 // ctx ends. A call that follows such a timeout with the same passphrase uses the same member key,
 // even after calls with other passphrases.
 func Join(ctx context.Context, options Options, inviteCode, name string) (*Client, error) {
+	return JoinWithGroup(ctx, options, inviteCode, name, "")
+}
+
+// JoinWithGroup is [Join] and [Client.JoinGroup] in one transaction, so no interruption spends the invite and loses the request.
+// If groupLink is empty or refused, the profile has no conversation, and JoinGroup returns the cause.
+func JoinWithGroup(ctx context.Context, options Options, inviteCode, name, groupLink string) (*Client, error) {
 	name, err := schema.NormalizeName(name)
 	if err != nil {
 		return nil, err
@@ -47,13 +53,23 @@ func Join(ctx context.Context, options Options, inviteCode, name string) (*Clien
 		if err != nil {
 			return err
 		}
-		return c.storeMembership(membership, shared)
+		return c.storeMembership(membership, shared, func() {
+			if groupLink != "" {
+				_, _ = c.requestGroup(groupLink, "", "")
+			}
+		})
 	})
 }
 
 // storeMembership marks its error with errInviteRedeemed, because only this profile's member key can use the invite again.
-func (c *Client) storeMembership(membership session.Membership, shared *session.Shared) error {
-	if err := c.env.DB.Run(func() error { return c.completeProfile(membership, shared) }); err != nil {
+func (c *Client) storeMembership(membership session.Membership, shared *session.Shared, firstChanges ...func()) error {
+	if err := c.env.DB.Run(func() error {
+		err := c.completeProfile(membership, shared)
+		for index := 0; index < len(firstChanges) && err == nil; index++ {
+			firstChanges[index]()
+		}
+		return err
+	}); err != nil {
 		return fmt.Errorf("%w: %w", errInviteRedeemed, err)
 	}
 	return nil

@@ -49,8 +49,10 @@ func findLinkedGroup(text string) (string, error) {
 func requestLinkedGroup(command *cobra.Command, member *client.Client, groupLink string) {
 	call := &invocation{Client: member, command: command}
 	err := call.runOneShot(func(i *invocation) error {
-		if _, err := i.JoinGroup(groupLink, "", ""); err != nil {
-			return err
+		if conversations, _ := i.ListConversations(); len(conversations) == 0 { // The join's request was refused, and this returns why.
+			if _, err := i.JoinGroup(groupLink, "", ""); err != nil {
+				return err
+			}
 		}
 		return i.sendQueued(i.Flush)
 	})

@@ -41,7 +41,7 @@ var noticeTexts = map[client.NoticeKind]string{
 		"Ask an admin for a new link.",
 	client.NoticeTextsReturned: "The restore recovered disappearing messages as unread. You may have read them while offline. " +
 		"They disappear once you read them again.",
-	client.NoticeSettingsExpired: "This profile was last online too long ago to recover your name, contacts and blocks from after this time. " +
+	client.NoticeSettingsExpired: "Some changes to your name, contacts, blocks and settings from after this time could not be recovered, and deleted messages may have returned. " +
 		"Check them, and add missing contacts again: until then, their messages do not reach you.",
 	client.NoticeOutdated:  "Another copy of this profile was in use, or this one was restored from copied files. Hush recovers what it can. Use only one copy. " + stolenProfileHint,
 	client.NoticeOtherCopy: "Another copy of this profile is in use. Stop one of the two, and do not use it again. " + stolenProfileHint,
@@ -139,7 +139,7 @@ func newJoinCommand() *cobra.Command {
 				ctx, cancel := context.WithTimeout(command.Context(), getTimeout(command))
 				defer cancel()
 				defer cli.ExplainWait(command.ErrOrStderr(), func() string { return "the network has not answered" })()
-				member, err := client.Join(ctx, options, code, name)
+				member, err := client.JoinWithGroup(ctx, options, code, name, groupLink)
 				if err == nil && groupLink != "" {
 					requestLinkedGroup(command, member, groupLink)
 				} else if errors.Is(err, client.ErrExists) {

@@ -100,6 +100,7 @@ func TestNewcomerJoinsByOneLinkOnAnIPhone(t *testing.T) {
 	newcomer.checkPhoneScreen("first-backup")
 	newcomer.clickControls("Save a backup")
 	backup := testutil.RequireValue(os.ReadFile(newcomer.waitForDownload("*.backup")))
+	newcomer.submitDialog("I have the file")
 	newcomer.waitUntil("hasText('main h2', 'Waiting for an admin') && sessionStorage.length === 0")
 	newcomer.checkPhoneScreen("waiting")
 	acceptNewcomer(admin, newcomer)

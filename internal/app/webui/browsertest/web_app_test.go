@@ -206,6 +206,7 @@ func (p *phone) checkEviction() {
 	p.fillNewPassphrase()
 	p.submitDialog("Save")
 	backupPath := p.waitForDownload("*.backup")
+	p.submitDialog("I have the file")
 	origin := evaluateScript[string](p.tab, "location.origin")
 	callCommand(p.tab, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: origin, StorageTypes: "all"})
 	p.waitForText(".banners", "The browser has deleted")

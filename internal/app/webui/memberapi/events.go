@@ -39,7 +39,7 @@ func (a *API) FollowEvents(ctx context.Context, send func(EventBatch) error) {
 	batch := EventBatch{Events: []client.Event{{Kind: client.EventStatus, Status: new(member.GetStatus())}}, HasDraftChange: true}
 	for {
 		lockChanged := a.page.screenLock.signal.Changed()
-		if batch.IsLocked = a.page.screenLock.isLocked(); batch.IsLocked {
+		if batch.IsLocked = a.isScreenLocked(member); batch.IsLocked {
 			batch.Events = redactEvents(member, batch.Events)
 		}
 		if send(batch) != nil {

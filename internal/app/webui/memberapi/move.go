@@ -2,10 +2,13 @@ package memberapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/webui/apicall"
 )
 
 // RunMember calls run with each client that the page opens. It returns when ctx ends before one is open, or when run returns
@@ -56,9 +59,19 @@ func (a *API) readMovedBackup(context.Context, io.Reader) (any, error) {
 }
 
 // eraseProfile needs no passphrase: it is for a member who has forgotten it, or has finished a move.
-func (a *API) eraseProfile(context.Context, io.Reader) (any, error) {
+// A body that names the phase which its tab shows is refused in any other, since another tab may have restored the profile.
+func (a *API) eraseProfile(_ context.Context, body io.Reader) (any, error) {
+	var shown struct {
+		Phase string `json:"phase"`
+	}
+	if err := apicall.ReadArguments(body, func(encoded []byte) error { return json.Unmarshal(encoded, &shown) }); err != nil {
+		return nil, err
+	}
 	a.openMutex.Lock()
 	defer a.openMutex.Unlock()
+	if phase := a.getPhase(); shown.Phase != "" && shown.Phase != phase {
+		return nil, fmt.Errorf("%w: the profile's phase is %s, and the page shows %s", client.ErrNotAllowed, phase, shown.Phase)
+	}
 	a.isErasing.Store(true)
 	defer a.isErasing.Store(false)
 	if member := a.member.Swap(nil); member != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"hushmarket.example/hush/client"
@@ -31,12 +32,8 @@ type preferences struct {
 	IsMuted  bool   `json:"is_muted"`
 	// NeedsBackup is set from a join on a phone until the first backup.
 	NeedsBackup bool `json:"needs_backup,omitzero"`
-	// LockSeconds is the time without input after which the screen locks, or 0.
+	// LockSeconds is client.Status.LockSeconds. The file holds only the value of an earlier release, until the profile is next opened.
 	LockSeconds uint32 `json:"lock_seconds,omitzero"`
-}
-
-func (p preferences) getLockTimeout() time.Duration {
-	return time.Duration(p.LockSeconds) * time.Second
 }
 
 type credentials struct {
@@ -53,7 +50,11 @@ func (a *API) WaitMember(ctx context.Context) *client.Client {
 }
 
 func (a *API) setMember(member *client.Client) {
-	a.page.screenLock.setTimeout(a.loadPreferences().getLockTimeout())
+	if stored := a.loadPreferences(); stored.LockSeconds != 0 && member.SetLockTimeout(toDuration(stored.LockSeconds)) == nil {
+		stored.LockSeconds = 0
+		_ = a.storePreferences(stored) // The next opening repeats the migration otherwise.
+	}
+	a.isScreenLocked(member) // It starts the timeout.
 	a.page.screenLock.setLocked(false)
 	a.member.Store(member)
 	a.openSignal.Broadcast()
@@ -75,7 +76,11 @@ func (a *API) getPhase() string {
 }
 
 func (a *API) getSession(context.Context, io.Reader) (any, error) {
-	return map[string]any{"phase": a.getPhase(), "home": a.home, "preferences": a.loadPreferences()}, nil
+	current := a.loadPreferences()
+	if member := a.member.Load(); member != nil {
+		current.LockSeconds = member.GetStatus().LockSeconds
+	}
+	return map[string]any{"phase": a.getPhase(), "home": a.home, "preferences": current}, nil
 }
 
 func (a *API) loadPreferences() (stored preferences) {
@@ -86,16 +91,33 @@ func (a *API) loadPreferences() (stored preferences) {
 }
 
 func (a *API) setPreferences(_ context.Context, updated preferences) (any, error) {
-	if a.getPhase() != "open" { // The language can change without the passphrase, and the lock cannot.
-		updated.LockSeconds = a.loadPreferences().LockSeconds
+	defer a.page.profileSignal.Broadcast()
+	// The language can change without the passphrase, and the lock cannot.
+	if member, err := a.getUnlockedMember(); err == nil && updated.LockSeconds != member.GetStatus().LockSeconds {
+		if err := member.SetLockTimeout(toDuration(updated.LockSeconds)); err != nil {
+			return nil, err
+		}
+		a.isScreenLocked(member) // It starts the new timeout.
 	}
+	updated.LockSeconds = a.loadPreferences().LockSeconds
+	return nil, a.storePreferences(updated)
+}
+
+func (a *API) storePreferences(updated preferences) error {
 	encoded, err := json.Marshal(updated)
 	if err = errors.Join(err, os.MkdirAll(a.home, 0o700)); err != nil {
-		return nil, err
+		return err
 	}
-	defer a.page.profileSignal.Broadcast()
-	a.page.screenLock.setTimeout(updated.getLockTimeout())
-	return nil, durable.WriteFile(filepath.Join(a.home, preferencesFileName), encoded)
+	return durable.WriteFile(filepath.Join(a.home, preferencesFileName), encoded)
+}
+
+func (a *API) setNeedsBackup(needsBackup bool) error {
+	stored := a.loadPreferences()
+	if stored.NeedsBackup == needsBackup {
+		return nil
+	}
+	stored.NeedsBackup = needsBackup
+	return a.storePreferences(stored)
 }
 
 func (a *API) openProfile(passphrase string, open func(client.Options) (*client.Client, error)) error {
@@ -140,7 +162,13 @@ func (a *API) joinNetwork(ctx context.Context, given credentials) (any, error) {
 	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
 	defer cancel()
 	return link.GroupLink, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
-		return client.Join(ctx, options, given.InviteCode, given.Name)
+		// The reminder precedes the profile, so that a reload cannot leave only the latter.
+		if !client.HasProfile(a.home) && (link.GroupLink != "" || runtime.GOOS == "js") {
+			if err := a.setNeedsBackup(true); err != nil {
+				return nil, err
+			}
+		}
+		return client.JoinWithGroup(ctx, options, given.InviteCode, given.Name, link.GroupLink)
 	})
 }
 
@@ -154,6 +182,10 @@ func (a *API) restoreProfile(_ context.Context, body io.Reader) (any, error) {
 		return nil, err
 	}
 	return nil, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
-		return client.Restore(options, backup, given.Passphrase)
+		member, err := client.Restore(options, backup, given.Passphrase)
+		if err == nil {
+			_ = a.setNeedsBackup(false) // A failed join may have set it. If it stays, the member only sees a reminder.
+		}
+		return member, err
 	})
 }

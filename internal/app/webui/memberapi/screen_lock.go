@@ -48,8 +48,10 @@ func (l *screenLock) recordActivity() {
 func (l *screenLock) setTimeout(timeout time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.checkTimeout()
-	l.timeout, l.activityTime = timeout, time.Now().Round(0)
+	if timeout != l.timeout {
+		l.checkTimeout()
+		l.timeout, l.activityTime = timeout, time.Now().Round(0)
+	}
 }
 
 func (l *screenLock) setLocked(isLocked bool) {
@@ -59,12 +61,20 @@ func (l *screenLock) setLocked(isLocked bool) {
 	l.hasLocked, l.activityTime = isLocked, time.Now().Round(0)
 }
 
+func toDuration(seconds uint32) time.Duration { return time.Duration(seconds) * time.Second }
+
+// isScreenLocked takes the timeout from the profile, in which a restore can recover it at any time.
+func (a *API) isScreenLocked(member *client.Client) bool {
+	a.page.screenLock.setTimeout(toDuration(member.GetStatus().LockSeconds))
+	return a.page.screenLock.isLocked()
+}
+
 func (a *API) getUnlockedMember() (*client.Client, error) {
 	member := a.member.Load()
 	switch {
 	case member == nil:
 		return nil, errNotOpen
-	case a.page.screenLock.isLocked():
+	case a.isScreenLocked(member):
 		return nil, errScreenLocked
 	default:
 		return member, nil

@@ -12,7 +12,7 @@ import { postJSON } from '../shared/rpc.js';
 /**
  * @typedef {{
  *   state: 'connecting' | 'online' | 'offline' | 'suspended', is_catching_up: boolean, pending_index_rounds: number,
- *   unsent_text_count?: number, outbox_size: number,
+ *   unsent_text_count?: number, unsent_control_count?: number, lock_seconds?: number, outbox_size: number,
  *   completed_read_count: number, pending_read_count: number, is_background: boolean, is_boosted: boolean, is_overloaded: boolean,
  *   data_usage: string, is_budget_spent: boolean, is_storage_full: boolean, is_stalled: boolean, is_suspended: boolean, suspension?: Sanction,
  *   is_recovering_reports?: boolean,
@@ -93,7 +93,7 @@ import { postJSON } from '../shared/rpc.js';
  *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'set_timer' | 'rename' | 'leave' | 'set_description' | 'pin' |
  *     'set_link', is_enabled?: boolean,
  *   state: 'pending' | 'applied' | 'failed',
- *   cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'withdrawn' | 'too_many_pins' | 'too_many_links' |
+ *   cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full' | 'suspended' | 'restored' | 'withdrawn' | 'too_many_pins' | 'too_many_links' |
  *     'declined' | 'removed',
  * }} GroupChange
  */
@@ -140,7 +140,7 @@ import { postJSON } from '../shared/rpc.js';
  *   unlock: [{passphrase: string}, null],
  *   changePassphrase: [{passphrase: string, new_passphrase: string}, null],
  *   moveProfile: [{passphrase: string}, null],
- *   eraseProfile: [{}, null],
+ *   eraseProfile: [{phase?: Session['phase']}, null],
  *   recordActivity: [{}, null],
  *   lockScreen: [{}, null],
  *   confirmRestore: [{}, null],

@@ -21,10 +21,18 @@ export function downloadBackup(backup) {
   downloadFile(`hush-${new Date().toISOString().slice(0, 10)}.backup`, backup);
 }
 
-/** @param {Blob} backup */
+/**
+ * A page cannot see whether the browser has saved a download. So only the member's answer ends the reminder.
+ * @param {Blob} backup
+ * @returns {Promise<boolean>} Whether the member has confirmed that the file exists.
+ */
 async function saveBackup(backup) {
   downloadBackup(backup);
-  if (state.session?.preferences.needs_backup) await savePreferences({ needs_backup: false });
+  if (!state.session?.preferences.needs_backup) return false;
+  return Boolean(await openFormDialog(strings.checkBackupTitle,
+    { submitLabel: strings.haveBackup, onSubmit: () => savePreferences({ needs_backup: false }).then(() => true) },
+    h('p', {}, strings.checkBackupHint),
+    h('div', {}, renderButton(strings.downloadAgain, () => downloadBackup(backup), { class: 'link-button' }))));
 }
 
 export async function openBackupDialog() {
@@ -41,7 +49,7 @@ export function renderFirstBackup(passphrase) {
     focusElement('main h1');
   };
   const saveFirstBackup = async () => {
-    await saveBackup(await createBackup(passphrase));
+    if (!(await saveBackup(await createBackup(passphrase)))) return;
     finishStep();
     showToast(strings.firstBackupSaved);
   };

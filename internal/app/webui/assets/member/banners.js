@@ -3,7 +3,7 @@
 import { confirmAction, renderBanner, renderButton } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime, sharedStrings } from '../shared/locale.js';
-import { openDialog } from '../shared/page.js';
+import { openDialog, renderPage } from '../shared/page.js';
 import { platform } from '../shared/platform.js';
 import { isClientInPage } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
@@ -18,6 +18,7 @@ import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 import { phoneWidthQuery } from './touch.js';
+import { dismissLostSends, getLostSendCount } from './unsaved_sends.js';
 /** @import { TransportCode } from '../shared/transport.js' */
 /** @import { Notice, Sanction, Status } from './api.js' */
 
@@ -25,6 +26,7 @@ export function renderBanners() {
   return h('div', { class: 'banners', role: 'status', 'aria-atomic': 'false' },
     state.disconnection ? renderDisconnection(state.disconnection)
       : state.status && [renderUnsent(state.status), renderStatusBanner(state.status), renderReinstatement()],
+    state.isLoaded && renderLostSends(),
     Boolean(state.disconnection) && renderOtherUnsentTexts(),
     phoneWidthQuery.matches && state.view !== 'home' ? renderNoticeSummary() : renderNotices(),
     state.isLoaded && state.view === 'home' && renderReminders());
@@ -38,13 +40,18 @@ function renderDisconnection(code) {
 }
 
 /** @param {Status} status The web app sends nothing once the member leaves it. */
-function renderUnsent({ unsent_text_count = 0, is_suspended }) {
-  if (!isClientInPage || !state.isOutboxDelayed || is_suspended) return null;
-  const { conversations, reports } = state.overview;
-  if (unsent_text_count > 0) return renderBanner('neutral', strings.unsentTexts(unsent_text_count));
-  const hasOtherWork = reports.some((report) => report.state === 'queued') ||
-    conversations.some((conversation) => conversation.state === 'pending' || conversation.pending_change_count);
-  return hasOtherWork && renderBanner('neutral', strings.unsentOthers);
+function renderUnsent({ unsent_text_count }) {
+  return isClientInPage && state.isOutboxDelayed &&
+    renderBanner('neutral', unsent_text_count ? strings.unsentTexts(unsent_text_count) : strings.unsentOthers);
+}
+
+function renderLostSends() {
+  const count = getLostSendCount();
+  const dismissBanner = () => {
+    dismissLostSends();
+    renderPage();
+  };
+  return count > 0 && renderBanner('warning', strings.lostSends(count), renderButton(strings.dismiss, dismissBanner, { class: 'button small' }));
 }
 
 function renderNotices() {

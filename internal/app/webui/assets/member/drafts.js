@@ -4,7 +4,8 @@
 import { renderPage } from '../shared/page.js';
 import { CallError, coalesceCalls, isClientInPage, waitMilliseconds } from '../shared/rpc.js';
 import { callMethod } from './api.js';
-import { getDraft, state } from './state.js';
+import { getDraft, hasUnsentWork, state } from './state.js';
+import { recordPendingSendCount } from './unsaved_sends.js';
 /** @import { Draft, PendingSend } from './state.js' */
 
 /** Each save is a write to the disk. */
@@ -120,7 +121,7 @@ export const loadDrafts = coalesceCalls(() => enqueueTask(async () => {
 export function submitDraft(conversationId) {
   /** @type {PendingSend} */
   const pending = { ...getDraft(conversationId), conversationId, number: ++sendCount };
-  state.pendingSends.push(pending);
+  recordPendingSendCount(state.pendingSends.push(pending));
   updateDraft(conversationId, { text: '', replyTo: undefined });
   const timer = setTimeout(() => {
     pending.isDelayed = true;
@@ -139,6 +140,7 @@ export function submitDraft(conversationId) {
     } finally {
       clearTimeout(timer);
       state.pendingSends = state.pendingSends.filter((other) => other !== pending);
+      recordPendingSendCount(state.pendingSends.length);
       void saveDrafts();
       renderPage();
     }
@@ -165,6 +167,6 @@ async function sendUntilAnswered({ conversationId: conversation_id, text, replyT
 addEventListener('beforeunload', (event) => {
   void saveDraftsNow();
   const isSaveOverdue = unsavedIds.size > 0 && (state.disconnection || performance.now() - saveProgressTime > saveTimeoutMs);
-  const stopsSending = isClientInPage && !state.disconnection && Boolean(state.status?.unsent_text_count);
-  if (isSaveOverdue || stopsSending || state.pendingSends.some(({ isDelayed }) => isDelayed)) event.preventDefault();
+  const stopsSending = isClientInPage && !state.disconnection && hasUnsentWork();
+  if (isSaveOverdue || stopsSending || state.pendingSends.length > 0) event.preventDefault();
 });

@@ -9,7 +9,7 @@ import { loadDrafts, saveDrafts } from './drafts.js';
 import { showOpenedLink } from './home.js';
 import { summarizeMessage } from './message_summary.js';
 import { describeMember, getSenderName, showsSenderId } from './names.js';
-import { findConversation, state } from './state.js';
+import { findConversation, hasUnsentWork, state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute, unloadState, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
 import { touchQuery } from './touch.js';
@@ -21,6 +21,7 @@ const stopTimeoutMs = 2000;
 /** Most messages leave sooner, and cause no warning. */
 const unsentDelayMs = 1000;
 const idleRefreshIntervalMs = 15_000;
+const movedPollIntervalMs = 2000;
 /** @type {Record<string, OverviewList[]>} The lists that an event changes, besides the conversation that it names. */
 const listsByEventKind = {
   message_received: ['requests'], conversation: ['requests'], links: ['links'], notices: ['notices'], report: ['reports'],
@@ -60,6 +61,8 @@ function applySession(session) {
 export function watchIdleTime() {
   const refreshVisiblePage = () => state.isLoaded && !state.disconnection && !document.hidden && refreshState().catch(ignoreCallError);
   setInterval(refreshVisiblePage, idleRefreshIntervalMs);
+  // Another tab can cancel or finish a move, and no event stream runs meanwhile.
+  setInterval(() => state.session?.phase === 'moved' && !document.hidden && loadSession().catch(ignoreCallError), movedPollIntervalMs);
   document.addEventListener('visibilitychange', refreshVisiblePage);
 }
 
@@ -123,7 +126,8 @@ function ignoreCallError(error) {
 function applyStatus(status) {
   state.isReinstated = !status.is_suspended && (state.isReinstated || Boolean(state.status?.is_suspended));
   state.status = status;
-  if (status.outbox_size > 0) {
+  if (state.session) state.session.preferences.lock_seconds = status.lock_seconds; // A restore can recover it later.
+  if (hasUnsentWork()) {
     unsentTimer ||= setTimeout(() => {
       state.isOutboxDelayed = true;
       renderPage();

@@ -8,7 +8,7 @@ import { downloadBackup } from './backup.js';
 import { saveDrafts } from './drafts.js';
 import { loadSession } from './events.js';
 import { passphraseAttributes } from './fields.js';
-import { state } from './state.js';
+import { hasUnsentWork, state } from './state.js';
 import { strings } from './strings/index.js';
 
 /** Only a reload frees the worker's memory, which has held the keys. */
@@ -25,10 +25,7 @@ export async function openMoveDialog() {
       .then(leaveProfile),
   },
   h('p', {}, strings.moveHint),
-  () => {
-    const unsentCount = state.status?.unsent_text_count ?? 0;
-    return unsentCount > 0 && renderBanner('warning', strings.moveUnsent(unsentCount));
-  },
+  () => hasUnsentWork() && renderBanner('warning', strings.moveUnsent),
   renderField(strings.passphrase, passphraseAttributes));
 }
 
@@ -41,7 +38,8 @@ async function readMovedBackup() {
  * @param {string} consequence
  */
 export function renderEraseButton(label, consequence) {
-  const eraseProfile = () => callMethod('eraseProfile', {}).then(leaveProfile);
+  const phase = state.session?.phase;
+  const eraseProfile = () => callMethod('eraseProfile', { phase }).then(leaveProfile);
   return renderButton(label, () => confirmAction(label, consequence, eraseProfile), { class: 'button danger' });
 }
 

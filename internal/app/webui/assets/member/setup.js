@@ -14,7 +14,7 @@ import { renderEraseButton, renderMoved } from './move.js';
 import { getOpenedLink, takeOpenedLink } from './opened_link.js';
 import { renderCodeField } from './scanner.js';
 import { state } from './state.js';
-import { openConversation, savePreferences } from './store.js';
+import { openConversation } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Session } from './api.js' */
@@ -61,13 +61,11 @@ export function renderSetup(session) {
 async function joinNetwork(invite_code, name, passphrase) {
   const link = await callMethod('join', { invite_code, name, passphrase });
   if (invite_code === getOpenedLink()) takeOpenedLink();
-  // The profile exists, so a refused request must not keep the member on this form.
-  const group = link && await callMethod('sendRequest', { link, name: '', text: '' }).catch((/** @type {CallError} */ error) => error);
-  if (link || isClientInPage) {
-    state.newPassphrase = passphrase;
-    await savePreferences({ needs_backup: true });
-  }
+  if (link || isClientInPage) state.newPassphrase = passphrase;
   await loadSession();
+  // The join has queued the request unless that was refused. The repetition gets the cause, and must not keep the member on this form.
+  const group = link && (state.overview.conversations[0] ??
+    await callMethod('sendRequest', { link, name: '', text: '' }).catch((/** @type {CallError} */ error) => error));
   if (group instanceof CallError) showToast(describeError(group), 'toast danger');
   else if (group) await openConversation(group.id);
 }

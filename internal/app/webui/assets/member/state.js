@@ -31,7 +31,7 @@ export const state = {
   newPassphrase: '',
   /** Whether a suspension has ended since the page loaded, until the member has seen that. */
   isReinstated: false,
-  /** Whether the outbox has not been empty for a while. */
+  /** Whether hasUnsentWork has held for a while. */
   isOutboxDelayed: false,
   isLoaded: false,
   overview: createEmptyOverview(),
@@ -45,6 +45,12 @@ export const state = {
   /** It is null until the first search for a query ends. */
   searchResults: /** @type {SearchResults | null} */ (null),
 };
+
+/** Reports whether another member or a moderator waits for something that leaves only while the client runs. */
+export function hasUnsentWork() {
+  const { unsent_text_count = 0, unsent_control_count = 0, is_suspended } = state.status ?? {};
+  return unsent_text_count + unsent_control_count > 0 && !is_suspended;
+}
 
 /** @param {string | undefined} id */
 export function findConversation(id) {
