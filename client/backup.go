@@ -92,8 +92,13 @@ func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) e
 
 // IsOwnBackup reports whether backup is one of this member's profile, under passphrase.
 func (c *Client) IsOwnBackup(backup io.Reader, passphrase string) bool {
+	return IsBackupOf(c.GetProfile().Member, backup, passphrase)
+}
+
+// IsBackupOf is [Client.IsOwnBackup] for the member with a fingerprint, and needs no open profile.
+func IsBackupOf(member string, backup io.Reader, passphrase string) bool {
 	file, err := readBackupFile(backup, passphrase)
-	return err == nil && franking.FormatFingerprint(file.profile.MemberKey) == c.GetProfile().Member
+	return err == nil && franking.FormatFingerprint(file.profile.MemberKey) == member
 }
 
 // Restore creates a profile from a backup. Stop using the profile that the backup came from. If the

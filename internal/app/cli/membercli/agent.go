@@ -31,6 +31,8 @@ type agentRequest struct {
 	Caller    caller
 	// CanAcknowledge means that the caller answers agentResponse.NeedsAcknowledgement.
 	CanAcknowledge bool
+	// CanWriteFiles means that the caller writes agentResponse.File.
+	CanWriteFiles bool
 }
 
 // forwardedKey is the context key of a forwardedCall.
@@ -92,7 +94,7 @@ func answerCommand(ctx context.Context, connection net.Conn, member *client.Clie
 	if gob.NewDecoder(connection).Decode(&request) != nil {
 		return
 	}
-	stream := &responseStream{encoder: gob.NewEncoder(connection)}
+	stream := &responseStream{encoder: gob.NewEncoder(connection), canWriteFiles: request.CanWriteFiles}
 	if request.CanAcknowledge {
 		stream.acknowledgements = make(chan struct{}, 1)
 	}
@@ -124,9 +126,16 @@ func forwardCommand(home string, call *invocation) (isAnswered bool, err error) 
 	deadline := time.Now().Add(getTimeout(call.command)).Add(agentGracePeriod)
 	timer := time.AfterFunc(time.Until(deadline), func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
+	// A slow disk, or a slow reader such as a pager, does not use up the timeout.
+	pauseTimer := func() (resume func()) {
+		if !timer.Stop() {
+			return func() {}
+		}
+		return func() { timer.Reset(max(time.Until(deadline), agentGracePeriod)) }
+	}
 	output := writerFunc(func(data []byte) (int, error) {
-		if len(data) > 0 && timer.Stop() { // A slow reader, such as a pager, does not use up the timeout.
-			defer func() { timer.Reset(max(time.Until(deadline), agentGracePeriod)) }()
+		if len(data) > 0 {
+			defer pauseTimer()()
 		}
 		return call.command.OutOrStdout().Write(data)
 	})
@@ -143,10 +152,15 @@ func forwardCommand(home string, call *invocation) (isAnswered bool, err error) 
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	arguments := strings.Fields(call.command.CommandPath())[1:]
 	call.command.Flags().Visit(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
-	request := agentRequest{Arguments: append(append(arguments, "--"), call.arguments...), Caller: call.caller, CanAcknowledge: true}
+	request := agentRequest{
+		Arguments: append(append(arguments, "--"), call.arguments...), Caller: call.caller, CanAcknowledge: true, CanWriteFiles: true,
+	}
 	request.Caller.Zone = cli.NewZone(time.Now())
 	if err := gob.NewEncoder(connection).Encode(request); err != nil {
 		return true, explainUnanswered(err)
 	}
-	return true, copyResponses(connection, output, call.command.ErrOrStderr())
+	return true, copyResponses(connection, output, call.command.ErrOrStderr(), func(file outputFile, data []byte) error {
+		defer pauseTimer()()
+		return call.writeOutput(file, data)
+	})
 }

@@ -24,7 +24,7 @@ func TestFlushOutputFailsUnlessTheCallerHasWritten(t *testing.T) {
 		}()
 		go func() {
 			defer callerEnd.Close()
-			_ = copyResponses(callerEnd, writerFunc(func(data []byte) (int, error) { return len(data), writeErr }), io.Discard)
+			_ = copyResponses(callerEnd, writerFunc(func(data []byte) (int, error) { return len(data), writeErr }), io.Discard, nil)
 		}()
 		if err := flushOutput(ctx); (err == nil) != (writeErr == nil) {
 			t.Errorf("flushOutput returned %v after the caller's write returned %v", err, writeErr)

@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 )
+
+// filePartSize bounds the copy that gob makes of a file.
+const filePartSize = 1 << 20
 
 // agentResponse is one part of a forwarded command's result. Output precedes ErrorOutput.
 type agentResponse struct {
@@ -17,6 +21,9 @@ type agentResponse struct {
 	Error   string
 	// NeedsAcknowledgement asks the caller for one byte once it has written Output.
 	NeedsAcknowledgement bool
+	// FileData is the next part of a file. File follows the last part, and asks the caller to write them.
+	FileData []byte
+	File     *outputFile
 }
 
 // responseStream sends a forwarded command's standard error as it is written. It buffers standard output,
@@ -27,6 +34,7 @@ type responseStream struct {
 	output  []byte
 	// acknowledgements is nil if the caller, of an earlier release, sends none.
 	acknowledgements chan struct{}
+	canWriteFiles    bool
 }
 
 // writerFunc adapts a function to io.Writer.
@@ -46,6 +54,18 @@ func (s *responseStream) writeErrorOutput(data []byte) (int, error) {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+func (s *responseStream) sendFile(file outputFile, data []byte) error {
+	if !s.canWriteFiles {
+		return errors.New("upgrade required: this command is from an earlier release than the running client")
+	}
+	for part := range slices.Chunk(data, filePartSize) {
+		if err := s.sendResponse(agentResponse{FileData: part}); err != nil {
+			return err
+		}
+	}
+	return s.sendResponse(agentResponse{File: &file})
 }
 
 // sendResponse sends response with the buffered standard output.
@@ -87,7 +107,8 @@ func flushOutput(ctx context.Context) error {
 }
 
 // copyResponses writes each response from connection as it arrives, and returns the command's error.
-func copyResponses(connection io.ReadWriter, output, errorOutput io.Writer) error {
+func copyResponses(connection io.ReadWriter, output, errorOutput io.Writer, writeFile func(outputFile, []byte) error) error {
+	var fileData []byte
 	for decoder := gob.NewDecoder(connection); ; {
 		var response agentResponse
 		if err := decoder.Decode(&response); err != nil {
@@ -97,6 +118,11 @@ func copyResponses(connection io.ReadWriter, output, errorOutput io.Writer) erro
 			return err
 		}
 		_, _ = errorOutput.Write(response.ErrorOutput) // A command that is not forwarded also ignores this error.
+		if fileData = append(fileData, response.FileData...); response.File != nil {
+			if err := writeFile(*response.File, fileData); err != nil {
+				return err
+			}
+		}
 		if response.NeedsAcknowledgement {
 			if _, err := connection.Write([]byte{0}); err != nil {
 				return explainUnanswered(err)

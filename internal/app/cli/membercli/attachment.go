@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,8 +14,6 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/client/photo"
-	"hushmarket.example/hush/internal/app/cli"
-	"hushmarket.example/hush/internal/app/safetext"
 )
 
 const (
@@ -141,7 +138,8 @@ func newSaveAction() action {
 			timeout.DefValue = saveTimeout.String()
 			_ = timeout.Value.Set(timeout.DefValue) // It is a duration.
 		},
-		run: saveAttachment,
+		checkPaths: (*invocation).checkSavePath,
+		run:        saveAttachment,
 	}
 }
 
@@ -152,10 +150,6 @@ func saveAttachment(i *invocation) error {
 	} else if message.Attachment == nil {
 		return errors.New("the message has no file")
 	}
-	paths, err := i.listSavePaths(i.arguments[1], message)
-	if err != nil {
-		return err
-	}
 	data, err := i.ReadFile(message.ID)
 	if errors.Is(err, client.ErrNotFound) {
 		data, err = i.downloadFile(message.ID)
@@ -163,41 +157,7 @@ func saveAttachment(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	var path string
-	for _, path = range paths {
-		if err = cli.SaveFile(path, data, "this message's file"); !errors.Is(err, cli.ErrOutputExists) {
-			break
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return i.printLine(map[string]any{"path": path, "size": len(data)}, "Saved %s, unencrypted.", safetext.Escape(path))
-}
-
-// listSavePaths returns the paths for the file of message, in order of preference. It refuses a bad argument before the download.
-func (i *invocation) listSavePaths(argument string, message client.Message) ([]string, error) {
-	if argument == "-" {
-		return nil, errors.New("a file is not written to standard output: give a file name or a directory")
-	}
-	path := i.resolvePath(argument)
-	if !isDirectory(path) {
-		if parent, _ := filepath.Split(path); !isDirectory(parent) {
-			return nil, fmt.Errorf("%s is not a directory", parent)
-		}
-		return []string{path}, nil
-	}
-	if client.HasProfile(path) { // Some names have a meaning there.
-		return nil, fmt.Errorf("%s holds a profile: choose another directory", path)
-	}
-	path = filepath.Join(path, message.Attachment.Name) // Every photo has the same name.
-	extension := filepath.Ext(path)
-	return []string{path, strings.TrimSuffix(path, extension) + "-" + message.ID + extension}, nil
-}
-
-func isDirectory(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.IsDir()
+	return i.saveOutput(outputFile{Kind: outputAttachment, Name: message.Attachment.Name, MessageID: message.ID}, data)
 }
 
 func (i *invocation) downloadFile(messageID string) ([]byte, error) {

@@ -51,7 +51,9 @@ type action struct {
 	readInput func(*cobra.Command, []string) (string, error)
 	// readFiles is readInput for a file to send.
 	readFiles func(*cobra.Command) ([]client.PreparedFile, error)
-	run       func(*invocation) error
+	// checkPaths runs in the user's own process too, before the profile is opened.
+	checkPaths func(*invocation) error
+	run        func(*invocation) error
 }
 
 func (a action) buildCommand() *cobra.Command {
@@ -102,6 +104,11 @@ func (a action) executeCommand(command *cobra.Command, arguments []string) (err 
 	}
 	if call.caller.WorkingDirectory, err = os.Getwd(); err != nil {
 		return err
+	}
+	if a.checkPaths != nil {
+		if err := a.checkPaths(call); err != nil {
+			return err
+		}
 	}
 	if a.readInput != nil {
 		if call.caller.Input, err = a.readInput(command, arguments); err != nil {

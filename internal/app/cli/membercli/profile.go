@@ -271,9 +271,7 @@ func writeBackup(i *invocation) error {
 	if err := i.WriteBackup(&backup, i.caller.Input); err != nil {
 		return err
 	}
-	isOwnBackup := func(existing io.Reader) bool { return i.IsOwnBackup(existing, i.caller.Input) }
-	err := cli.WriteOutputFile(i.resolvePath(i.arguments[0]), backup.Bytes(), "a backup of this profile under this passphrase", isOwnBackup)
-	return i.confirmChange(err, "Backup written.")
+	return i.saveOutput(outputFile{Kind: outputBackup, Member: i.GetProfile().Member}, backup.Bytes())
 }
 
 func restoreBackup(command *cobra.Command, arguments []string) error {

@@ -1,12 +1,10 @@
 package membercli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -16,7 +14,6 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/cli"
-	"hushmarket.example/hush/internal/app/reportfile"
 	"hushmarket.example/hush/internal/app/safetext"
 )
 
@@ -74,7 +71,10 @@ func reportMessage(i *invocation) error {
 	}
 	if i.command.Flags().Changed("export") {
 		encoded, err := i.ExportReportFile(messageID)
-		return i.writeEvidence(i.getString("export"), encoded, err)
+		if err != nil {
+			return err
+		}
+		return i.saveOutput(outputFile{Kind: outputExport}, encoded)
 	}
 	if i.command.Flags().Changed("proof") {
 		proof, err := i.GetReportProof(messageID)
@@ -82,7 +82,10 @@ func reportMessage(i *invocation) error {
 			return err
 		}
 		encoded, err := json.Marshal(proof)
-		return i.writeEvidence(i.getString("proof"), encoded, err)
+		if err != nil {
+			return err
+		}
+		return i.saveOutput(outputFile{Kind: outputProof}, encoded)
 	}
 	preview, err := i.previewReport(messageID)
 	if err != nil {
@@ -98,19 +101,6 @@ func reportMessage(i *invocation) error {
 		return err
 	}
 	return i.printLine(views[0], "Report %s. Follow it with 'hush reports'.%s", views[0].State, explainCopy(views[0].Report))
-}
-
-func (i *invocation) writeEvidence(path string, encoded []byte, err error) error {
-	if err != nil {
-		return err
-	}
-	isSameReport := func(existing io.Reader) bool { return reportfile.HaveSameReport(existing, bytes.NewReader(encoded)) }
-	description := "an export or a proof of this message"
-	if i.command.Flags().Changed("export") {
-		description = "an export of this message"
-	}
-	err = cli.WriteOutputFile(i.resolvePath(path), encoded, description, isSameReport)
-	return i.confirmChange(err, "Written. The file holds the message's text, unencrypted.")
 }
 
 func newReportsCommand() *cobra.Command {
