@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
@@ -30,4 +31,12 @@ func TestPinCopyOmitsAHeldEdit(t *testing.T) {
 	testutil.RequireValue(author.RetryMessage(edit.ID))
 	s.runUntilIdle()
 	s.expectPins(id, "cancelled", admin, newcomer)
+}
+
+func TestEditOfACaptionHasTheLimitOfACaption(t *testing.T) {
+	s, alice, _, id := newFilePair(t)
+	sent := alice.sendFile(id, PreparedFile{Data: []byte("lease")}, "caption")
+	s.runUntilIdle()
+	expectError(t, getError(alice.EditMessage(sent.ID, strings.Repeat("x", MaxCaptionSize+1))), ErrLimitExceeded)
+	testutil.RequireValue(alice.EditMessage(sent.ID, strings.Repeat("x", MaxCaptionSize)))
 }

@@ -74,6 +74,8 @@ func (s *Sender) checkAction(conversation *schema.Conversation, action, target *
 		cause = "you can edit only your own messages"
 	case kind == franking.KindEdit && target.Content.Kind != franking.KindText:
 		cause = fmt.Sprintf("a %s cannot be edited", target.Content.Kind)
+	case kind == franking.KindEdit && !target.Content.Attachment.IsZero():
+		return checkCaptionSize(action.Content.Text)
 	case action.FindRequiredRole() == group.RoleAdmin && (conversation.Group == nil || !s.Profile.IsAdmin(conversation)):
 		cause = "only its author or a group's admin can delete a message for everyone"
 	default:

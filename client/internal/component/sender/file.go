@@ -41,12 +41,9 @@ func (s *Sender) replaceFile(failed *schema.Message) (*schema.Message, error) {
 }
 
 func (s *Sender) newFileMessage(conversation *schema.Conversation, content franking.Content, replyTo schema.ID) (*schema.Message, error) {
-	switch err := cmp.Or(s.Profile.CheckCanSend(conversation), s.outbox.CheckSpace()); {
+	switch err := cmp.Or(s.Profile.CheckCanSend(conversation), s.outbox.CheckSpace(), checkCaptionSize(content.Text)); {
 	case err != nil:
 		return nil, err
-	case len(content.Text) > franking.MaxCaptionSize:
-		return nil, fmt.Errorf("%w: the caption has %d bytes, and the limit is %d",
-			schema.ErrLimitExceeded, len(content.Text), franking.MaxCaptionSize)
 	case conversation.State != schema.ConversationActive: // The entry may own the link, and would match the file with its upload.
 		return nil, fmt.Errorf("%w: a file can be sent only after your request is accepted", schema.ErrNotAllowed)
 	}
@@ -54,4 +51,11 @@ func (s *Sender) newFileMessage(conversation *schema.Conversation, content frank
 		Author: s.Profile.MemberKey, Content: content, State: schema.MessageQueued, ReplyTo: replyTo,
 		TimeMs: s.Clock.GetNetworkTime().UnixMilli(),
 	}, nil
+}
+
+func checkCaptionSize(caption string) error {
+	if len(caption) > franking.MaxCaptionSize {
+		return fmt.Errorf("%w: the caption has %d bytes, and the limit is %d", schema.ErrLimitExceeded, len(caption), franking.MaxCaptionSize)
+	}
+	return nil
 }
