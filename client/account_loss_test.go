@@ -219,3 +219,25 @@ func TestRestoredAdminSendsItsPinsToANewMember(t *testing.T) {
 		s.expectReportable(carol, id)
 	})
 }
+
+func TestRestoreKeepsTheOrderOfChatsAndWhatWasRead(t *testing.T) {
+	s, alice, bob, firstID := newContactPair(t)
+	s.sendDelivered(alice, firstID, "unread in the backup")
+	backup, carol := bob.takeBackup(), s.addMember("Carol")
+	groupID, secondID := s.createGroup(alice, bob), s.connectContacts(bob, carol)
+	for _, id := range []string{secondID, groupID, firstID} {
+		author := map[bool]*member{false: alice, true: carol}[id == secondID]
+		s.sendDelivered(author, id, "read")
+		testutil.PanicOnError(bob.MarkRead(id, ""))
+		s.sendDelivered(author, id, "unread")
+	}
+	s.restartMember(bob)
+	s.runRounds(8)
+	describeChats := func(m *member) (description string) {
+		for _, chat := range testutil.RequireValue(m.ListConversations()) {
+			description += fmt.Sprintln(chat.ID, chat.UnreadCount)
+		}
+		return description
+	}
+	expectEqual(t, "chats", describeChats(s.replaceProfile(bob, backup)), describeChats(bob))
+}

@@ -47,6 +47,7 @@ const (
 	KindPeerTimer           Kind = 26 // conversation: PeerTimer
 	KindLockTimeout         Kind = 27 // none: seconds
 	KindChatPin             Kind = 28 // conversation: bool
+	KindReadPosition        Kind = 29 // conversation: the round through which every text was read
 	KindMute                Kind = 30 // conversation: bool
 	KindReadTexts           Kind = 31 // conversation: ReadTexts, a series
 )

@@ -94,7 +94,7 @@ func (s *State) EvictChat(conversationID ID, timestamp Timestamp) {
 	if record := s.Find(NewKey(KindNickname, conversationID[:])); record != nil && !record.IsDeleted() && record.Timestamp <= timestamp {
 		s.Evict(record.Key)
 	}
-	for _, kind := range []Kind{KindMute, KindChatPin} {
+	for _, kind := range []Kind{KindMute, KindChatPin, KindReadPosition} {
 		if record := s.Find(NewKey(kind, conversationID[:])); record != nil && record.Timestamp <= timestamp {
 			s.Evict(record.Key)
 		}

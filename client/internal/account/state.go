@@ -181,10 +181,10 @@ func (s *State) MarkLost(firstRound, lastRound uint64) {
 	}
 }
 
-// HasUnlogged reports whether the log lacks a register. Checkpoints count only if withCheckpoints.
+// HasUnlogged reports whether the log lacks a register. Checkpoints count only if withCheckpoints, and read positions never.
 func (s *State) HasUnlogged(withCheckpoints bool) bool {
 	for key := range s.unlogged {
-		if withCheckpoints || key.Kind != KindCheckpoint {
+		if key.Kind != KindReadPosition && (withCheckpoints || key.Kind != KindCheckpoint) {
 			return true
 		}
 	}

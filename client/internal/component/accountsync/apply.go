@@ -2,6 +2,7 @@ package accountsync
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/account"
@@ -91,6 +92,8 @@ func (a *Applier) applyRegister(record *account.Record) (isApplied bool) {
 		}
 	case account.KindChatPin:
 		a.applyChatPin(record)
+	case account.KindReadPosition:
+		a.messages.ApplyReadPosition(id)
 	case account.KindRequest:
 		a.applyRequest(id)
 	case account.KindLink, account.KindRevocation:
@@ -115,6 +118,7 @@ func (a *Applier) applyRegister(record *account.Record) (isApplied bool) {
 func (a *Applier) ApplyForeignRegisters(firstRound uint64) {
 	a.awaitedRounds, a.Account.IsReplaying = map[schema.ID]uint64{}, true
 	defer func() { a.Account.IsReplaying = false }()
+	knownConversations := maps.Clone(a.conversations.ByID)
 	for _, record := range a.listUnappliedRecords() {
 		id := schema.ID(account.ParseID(record.Key))
 		wasLinkRead := a.links.ByID[id] != nil
@@ -128,6 +132,11 @@ func (a *Applier) ApplyForeignRegisters(firstRound uint64) {
 		conversation := a.conversations.ByID[id]
 		if record.Key.Kind == account.KindContact && conversation != nil && conversation.Contact != nil {
 			a.probeContact(conversation, firstRound)
+		}
+	}
+	for id, conversation := range schema.ScanByID(a.conversations.ByID) {
+		if knownConversations[id] == nil {
+			a.dateRecoveredChat(conversation)
 		}
 	}
 	a.contacts.DismissDeclinedTexts()
@@ -196,6 +205,17 @@ func (a *Applier) RedateAccount(correction *networktime.Correction) {
 			a.links.RecordLink(link)
 		}
 	}
+}
+
+// dateRecoveredChat dates a chat by its beginning, and not by the restore. Its texts then order the list of chats.
+func (a *Applier) dateRecoveredChat(conversation *schema.Conversation) {
+	if record := a.Account.Find(conversation.ID.BuildRegisterKey(account.KindContact)); record != nil && record.Timestamp.IsTimed() {
+		conversation.UpdatedMs = record.Timestamp.Time().UnixMilli()
+	} else if memberships := a.Account.ListMemberships(conversation.ID); len(memberships) > 0 {
+		membership, _ := account.Decode[account.Membership](memberships[0])
+		conversation.UpdatedMs = a.Network.OpenTime(membership.Round).UnixMilli()
+	}
+	a.conversations.SaveConversation(conversation)
 }
 
 func (a *Applier) applyChatPin(record *account.Record) {

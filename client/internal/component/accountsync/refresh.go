@@ -19,6 +19,10 @@ func (l *Log) appendRefreshFlow(flows []schedule.Flow, round uint64) []schedule.
 	}
 	lacksOnlyCheckpoints := l.Account.HasUnlogged(true) && !l.Account.HasUnlogged(false)
 	if len(l.refreshes) == 0 && (round >= l.refreshRound || lacksOnlyCheckpoints) && l.Profile.Replay == nil {
+		// A read position otherwise waits for the next entry. That of a run's start already has them.
+		l.needsEntry = l.needsEntry || l.write == nil && slices.ContainsFunc(l.Account.ListUnlogged(), func(record *account.Record) bool {
+			return record.Key.Kind == account.KindReadPosition
+		})
 		l.refreshRound = round + l.Network.CountRounds(LogActivityInterval)
 		due := l.Account.ListRefreshes(round - min(round, l.Network.CountRounds(logRefreshInterval)))
 		if len(due) > 0 { // Whichever entries a short run completes, the first tells a restore what the log holds.

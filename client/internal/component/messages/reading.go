@@ -35,6 +35,9 @@ func (t *Table) MarkTextsRead(texts []*schema.Message) {
 	for chunk := range slices.Chunk(disappearing, maxReadTextCount) {
 		t.recordReadTexts(chunk)
 	}
+	if len(texts) > 0 {
+		t.recordReadPosition(t.conversations.ByID[texts[0].ConversationID])
+	}
 }
 
 // MarkSpanRead marks the first limit texts of span, a part of SelectUnread, as read, except those for which isSkipped holds.

@@ -63,7 +63,7 @@ func (t *Table) showText(conversation *schema.Conversation, message *schema.Mess
 		t.authors.PutAuthor(conversation.ID, message.Author, author)
 	}
 	kind, isIncoming := schema.EventMessageState, message.Author != t.Profile.MemberKey
-	if message.IsUnread = isIncoming; isIncoming {
+	if message.IsUnread = isIncoming && !t.wasReadByOtherCopy(conversation.ID, message); isIncoming {
 		kind = schema.EventMessageReceived
 	}
 	conversation.UpdatedMs = max(conversation.UpdatedMs, message.TimeMs)

@@ -68,6 +68,8 @@ type API struct {
 	member     atomic.Pointer[client.Client]
 	openSignal notify.Signal
 	isErasing  atomic.Bool
+	// preferencesMutex guards their file, which a browser cannot replace while it is being read.
+	preferencesMutex sync.Mutex
 }
 
 // New returns the API of the profile in the directory home. If member is nil, the page offers to

@@ -84,6 +84,8 @@ func (a *API) getSession(context.Context, io.Reader) (any, error) {
 }
 
 func (a *API) loadPreferences() (stored preferences) {
+	a.preferencesMutex.Lock()
+	defer a.preferencesMutex.Unlock()
 	if encoded, err := os.ReadFile(filepath.Join(a.home, preferencesFileName)); err == nil {
 		_ = json.Unmarshal(encoded, &stored) // A missing or corrupt file means the defaults.
 	}
@@ -108,6 +110,8 @@ func (a *API) storePreferences(updated preferences) error {
 	if err = errors.Join(err, os.MkdirAll(a.home, 0o700)); err != nil {
 		return err
 	}
+	a.preferencesMutex.Lock()
+	defer a.preferencesMutex.Unlock()
 	return durable.WriteFile(filepath.Join(a.home, preferencesFileName), encoded)
 }
 

@@ -17,6 +17,9 @@ export function reportActivity() {
   void callMethod('recordActivity', {}).catch(() => {}); // The event stream reports a lock or a lost connection.
 }
 
+// Listening to a voice note is activity, and a lock would discard an unsent one. The event does not bubble.
+addEventListener('timeupdate', reportActivity, { capture: true, passive: true });
+
 /**
  * A hidden page is covered until the client has said whether it is locked, so a return shows nothing first.
  * @param {() => Promise<unknown>} loadSession
