@@ -21,7 +21,7 @@ type call struct {
 
 	// ID names the object in the method's name.
 	ID              string               `json:"id"`
-	FirstID         string               `json:"first_id"`
+	Shown           []client.Message     `json:"shown"`
 	ConversationID  string               `json:"conversation_id"`
 	Member          string               `json:"member"`
 	Name            string               `json:"name"`
@@ -90,7 +90,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"retryMessage":        func(c call) (any, error) { return c.RetryMessage(c.ID) },
 	"cancelMessage":       func(c call) (any, error) { return c.CancelMessage(c.ID) },
 	"deleteMessage":       func(c call) (any, error) { return nil, c.DeleteMessage(c.ID) },
-	"markRead":            func(c call) (any, error) { return nil, c.MarkVisibleRead(c.ConversationID, c.FirstID, c.ID) },
+	"markRead":            markRead,
 	"expandMessage":       func(c call) (any, error) { return c.ExpandMessage(c.ID) },
 	"forwardMessage":      forwardMessage,
 
@@ -221,4 +221,12 @@ func refreshReports(c call) (any, error) {
 		return map[string]bool{"is_complete": false}, nil
 	}
 	return map[string]bool{"is_complete": true}, err
+}
+
+// markRead marks the messages on the screen, and those before c.ID whose reading starts no timer.
+func markRead(c call) (any, error) {
+	if err := c.MarkShownRead(c.ConversationID, c.Shown); err != nil {
+		return nil, err
+	}
+	return nil, c.MarkEarlierRead(c.ConversationID, c.ID)
 }

@@ -175,7 +175,7 @@ import { postJSON } from '../shared/rpc.js';
  *   forwardMessage: [InConversation & ById, Message],
  *   requestFile: [ById, null],
  *   setOpenConversation: [InConversation, null],
- *   markRead: [InConversation & ById & {first_id?: string}, null],
+ *   markRead: [InConversation & ById & {shown: Pick<Message, 'id' | 'edit_id'>[]}, null],
  *   editMessage: [ById & {text: string}, Message],
  *   deleteForEveryone: [ById, Message],
  *   listMessageVersions: [ById, Message[]],

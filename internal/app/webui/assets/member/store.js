@@ -183,28 +183,20 @@ export const applyChange = async (method, parameters) => {
   return result;
 };
 
-/** Marking starts disappearing-message timers, so it needs a message on the screen of an active member. */
+/** Marking starts disappearing-message timers, so it names the versions that are on the screen of an active member. */
 export const markVisibleRead = coalesceCalls(async () => {
   const { chat } = state;
   const conversation = findConversation(chat?.id);
   if (!chat || !conversation?.unread_count || !isMemberActive()) return;
   const { messages } = chat.history;
   const visibleIds = listVisibleMessageIds(), lastVisibleId = visibleIds.at(-1);
-  const firstVisibleIndex = messages.findIndex(({ id }) => id === visibleIds[0]);
-  // A late disappearing text can be inserted above the screen, before texts that are read. Marking would start its timer.
-  const firstTimedIndex = messages.findIndex(({ is_unread, timer_seconds }) => is_unread && timer_seconds);
-  const lastReadIndex = messages.findLastIndex(({ direction, is_unread }) => direction === 'in' && !is_unread);
-  // The timer of one above the loaded window is unknown.
-  const hasUnloadedLateText = lastReadIndex >= 0 && messages.every(({ id }) => id !== conversation.first_unread_id);
-  const hasLateText = hasUnloadedLateText || (firstTimedIndex >= 0 && firstTimedIndex < Math.min(lastReadIndex, firstVisibleIndex));
-  // An edit above the screen waits for the member, unless the chat is muted.
-  const skipsUnseen = hasLateText || (conversation.has_unread_edit && !conversation.is_muted);
-  const firstUnreadIndex = messages.findIndex(({ is_unread, timer_seconds, has_unread_edit }, index) =>
-    is_unread && !(skipsUnseen && (timer_seconds || has_unread_edit) && index < firstVisibleIndex));
-  if (lastVisibleId && firstUnreadIndex >= 0 && firstUnreadIndex <= messages.findIndex(({ id }) => id === lastVisibleId)) {
-    // It fails if that message has just disappeared. The next refresh then repeats it.
-    await callMethod('markRead',
-      { conversation_id: chat.id, id: lastVisibleId, first_id: skipsUnseen ? visibleIds[0] : '' }).catch(() => {});
+  const shown = messages.filter(({ id, is_unread }) => is_unread && visibleIds.includes(id)).map(({ id, edit_id }) => ({ id, edit_id }));
+  // A message above the screen is marked too, unless it disappears, or has an edit in a chat that is not muted.
+  const hasSkippedMessage = messages.slice(0, Math.max(messages.findIndex(({ id }) => id === lastVisibleId), 0))
+    .some(({ is_unread, timer_seconds, has_unread_edit }) => is_unread && (has_unread_edit ? conversation.is_muted : !timer_seconds));
+  if (lastVisibleId && (shown.length > 0 || hasSkippedMessage)) {
+    // It fails if the last message has just disappeared. The next refresh then repeats it.
+    await callMethod('markRead', { conversation_id: chat.id, id: lastVisibleId, shown }).catch(() => {});
   }
 }, 250);
 
