@@ -68,6 +68,8 @@ type GroupChange struct {
 	Member string `json:"member,omitempty"`
 	// MessageID is the post of a ChangePin.
 	MessageID string `json:"message_id,omitempty"`
+	// LinkID is the shared link of a ChangeSetLink.
+	LinkID string `json:"link_id,omitempty"`
 	// IsEnabled is the argument of ChangeSetAdmin, ChangeSetAnnouncementOnly, ChangePin and ChangeSetLink.
 	IsEnabled bool             `json:"is_enabled,omitempty"`
 	State     GroupChangeState `json:"state"`

@@ -25,6 +25,7 @@ type GroupChange struct {
 	Kind      GroupChangeKind  `cbor:"kind"`
 	Member    string           `cbor:"member,omitempty"`
 	MessageID string           `cbor:"message_id,omitempty"`
+	LinkID    string           `cbor:"link_id,omitempty"`
 	IsEnabled bool             `cbor:"is_enabled,omitempty"`
 	State     GroupChangeState `cbor:"state"`
 	Cause     FailureCause     `cbor:"cause,omitempty"`

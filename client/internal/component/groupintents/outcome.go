@@ -36,7 +36,7 @@ func describeChange(i schema.Intent) schema.GroupChange {
 		change.MessageID, change.IsEnabled = schema.ID(i.PinEdit.Pin.ID).String(), i.PinEdit.IsPinned
 	}
 	if i.Kind == schema.IntentSetLink {
-		change.IsEnabled = !i.Link.IsClosed
+		change.LinkID, change.IsEnabled = schema.DeriveEpochID(i.Link.Seeds[0]).String(), !i.Link.IsClosed
 	}
 	return change
 }

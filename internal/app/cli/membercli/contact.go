@@ -50,7 +50,7 @@ func newContactCommand() *cobra.Command {
 			use: "accept ID", short: "Accept a contact request", example: "contact accept \"$REQUEST_ID\" --name tenant --wait", addFlags: addLocalNameFlags,
 			run: withRecoveredName(func(i *invocation) error {
 				conversation, err := i.AcceptRequest(i.arguments[0], i.getString("name"))
-				return confirmConversation(i, conversation, err, "Accepted")
+				return confirmAcceptance(i, conversation, err)
 			}),
 		},
 		newDeclineAction("contact"),
@@ -93,15 +93,23 @@ func newContactCommand() *cobra.Command {
 }
 
 func newDeclineAction(parentName string) action {
-	decline := action{
+	return action{
 		use: "decline ID", short: "Decline a request, which stays reportable; the requester is not told", example: parentName + " decline \"$REQUEST_ID\"",
-		run: func(i *invocation) error { return i.confirmChange(i.DeclineRequest(i.arguments[0]), "Declined.") },
+		addFlags: addWaitFlag, run: declineRequest,
 	}
-	if parentName == "group" { // The other admins of a shared link are told.
-		decline.addFlags = addWaitFlag
-		decline.run = func(i *invocation) error { return i.confirmSent(i.DeclineRequest(i.arguments[0]), "Declined.") }
+}
+
+// declineRequest goes online for a request to a group, because the other admins of a shared link are told.
+func declineRequest(i *invocation) error {
+	if err := i.DeclineRequest(i.arguments[0]); err != nil {
+		return err
 	}
-	return decline
+	if request, err := i.GetMessage(i.arguments[0]); err == nil {
+		if conversation, err := i.FindConversation(request.ConversationID); err == nil && conversation.IsGroup {
+			return i.confirmSent(nil, "Declined.")
+		}
+	}
+	return i.confirmChange(nil, "Declined.")
 }
 
 // resolveMember returns the fingerprint of the named contact, or else its argument.

@@ -85,6 +85,11 @@ func (i *invocation) confirmGroupChange(queueChange func() error, group client.C
 
 func acceptGroupRequest(i *invocation) error {
 	group, err := i.AcceptRequest(i.arguments[0], "")
+	return confirmAcceptance(i, group, err)
+}
+
+// confirmAcceptance takes the result of AcceptRequest. For a request to a group, it reports the outcome of the addition.
+func confirmAcceptance(i *invocation, group client.Conversation, err error) error {
 	if err != nil || !group.IsGroup {
 		return confirmConversation(i, group, err, "Accepted")
 	}
@@ -186,7 +191,26 @@ func revokeLink(i *invocation) error {
 		if err := i.RevokeLink(id); err != nil {
 			return err
 		}
-		return i.confirmChange(i.sendQueued(i.Flush), "Revoked.")
+		return i.confirmRevocation(links[index])
 	}
 	return i.confirmChange(i.RevokeLink(i.arguments[0]), "Revoked.")
+}
+
+// confirmRevocation reports the outcome of the queued revocation of a shared link.
+func (i *invocation) confirmRevocation(link client.Link) error {
+	if err := i.sendQueued(i.Flush); err != nil {
+		return err
+	}
+	changes, err := i.ListGroupChanges(link.GroupID)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(changes, func(change client.GroupChange) bool { return change.LinkID == link.ID })
+	switch {
+	case index >= 0 && changes[index].State == client.ChangeFailed:
+		return errors.New(formatFailure(changes[index], ""))
+	case index < 0 || changes[index].State == client.ChangePending:
+		return i.printLine(map[string]any{"ok": true, "state": client.ChangePending}, pendingChangeText)
+	}
+	return i.printLine(map[string]any{"ok": true, "state": client.ChangeApplied}, "Revoked.")
 }
