@@ -138,7 +138,7 @@ func (c *Checker) finishMessage(message *message) {
 		for index, delivery := range message.deliveries {
 			c.checkDelivery(message, message.recipients[index], delivery)
 		}
-	case slices.ContainsFunc(message.deliveries, func(d delivery) bool { return d.isRead }) && !c.isRolledBack(message):
+	case slices.ContainsFunc(message.deliveries, func(d delivery) bool { return d.isRead }):
 		c.addViolation("false_failure", "message %d is %s, but was read", message.number, message.finalState)
 	case c.isWithdrawn(message):
 	default:
