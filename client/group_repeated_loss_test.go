@@ -169,13 +169,7 @@ func TestRetransmittedPostHasOnePosition(t *testing.T) {
 	s.runOnly(witness)
 	s.runOnly(s.members...)
 	s.expectTexts(witness, id, "lost", "later")
-	texts := absent.listTexts(id)
-	expectEqual(t, "the absent member's post count", len(texts), 2)
-	var orderErr error
-	if texts[0] != "lost" {
-		orderErr = fmt.Errorf("the absent member has the history %q", texts)
-	}
-	testutil.ExpectFailure(t, "a member who reads only a post's retransmission orders it by that round", orderErr)
+	s.expectTexts(absent, id, "lost", "later")
 }
 
 // The witness has queued its check when the second restore erases the retransmission that had to precede that.

@@ -34,12 +34,12 @@ func TestBacklogOfRetransmissionsMovesALinearNumberOfRows(t *testing.T) {
 	s.runUntilIdle()
 	author.isOffline = true
 	s.acceptLossWithIndexGap(backupRound)
-	earlier := s.exchangeTexts(id, "other ", 10, other)
+	later := s.exchangeTexts(id, "other ", 10, other)
 	author.isOffline, author.slotCount = false, 1
 	s.runUntilIdle()
 	s.returnOnLowData(reader, time.Hour, 1)
 	s.runUntilIdle()
-	s.expectTexts(reader, id, append(earlier, retransmitted...)...)
+	s.expectTexts(reader, id, append(retransmitted, later...)...)
 	if backend.moveCount > textCount {
 		t.Errorf("%d texts moved %d rows, expected at most one each", textCount, backend.moveCount)
 	}

@@ -211,6 +211,8 @@ func (w *modelWorld) applyAction(action modelAction) {
 
 	case "poll", "edit", "deleteForEveryone", "react", "vote", "setGroupTimer", "toggleMute", "markRead":
 		w.applyModificationAction(action, actor, chatID)
+	case "rejoin":
+		w.rejoinGroup(actor, target, action.parameter)
 	case "describe":
 		w.describeGroup(actor, action.parameter)
 	case "joinShared":

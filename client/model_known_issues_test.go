@@ -42,9 +42,7 @@ func TestMemberWhoReadsARenewalFirstTakesTheOriginalsTag(t *testing.T) {
 		{"leave", c, a, 0}, {"answerRequests", b, a, 1}, {"post", b, a, 0}, {"toggleOffline", d, a, 0}, {kind: "skip", parameter: 2},
 		{"oneShot", b, a, 0}, {"join", d, b, 5}, {kind: "absence"},
 	}
-	var checkErr error
-	for attempt := 0; attempt < 50 && checkErr == nil; attempt++ { // The clients' random choices cause that order in two of three runs.
-		checkErr = checkModelSchedule(schedule, false)
+	for range 4 { // The clients' random choices fetch the renewal first in two of three runs.
+		testutil.RequireNoError(t, checkModelSchedule(schedule, false))
 	}
-	testutil.ExpectFailure(t, "a member who reads a post's renewal first keeps that copy", checkErr)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -21,6 +22,9 @@ func init() {
 	} {
 		addModelMix("modifications"+name, base, modifications, settings)
 	}
+	addModelMix("modificationsRejoins", "groups", modifications, settings, map[string]int{"rejoin": 8, "leave": 1, "remove": 2, "skip": 2})
+	addModelMix("modificationsGroupRestores", "groupRestores", modifications, settings,
+		map[string]int{"copyServers": 3, "rollBackServers": 2, "acceptLoss": 1, "rejoin": 3})
 	addModelMix("allFeatures", "memberRestores", modifications, settings, map[string]int{"togglePin": 10, "joinShared": 4, "sendFile": 10})
 }
 
@@ -40,6 +44,13 @@ type modelModifications struct {
 	originalTexts  map[string]string
 	isMuted        map[*member]bool
 	hasEverBlocked map[modelPair]bool
+	losses         []*modelLoss
+}
+
+// modelLoss is a range of rounds that the servers have lost. settledRound is the first since in which all members were settled, or 0.
+type modelLoss struct {
+	schema.RoundRange
+	settledRound uint64
 }
 
 // restoreOriginalText makes shown comparable with the modelMessage that it is a version of.
@@ -122,7 +133,7 @@ func (o *modelOracle) listAllowedValues(viewer, actor *member, target Message, k
 		}
 		action, _ := actor.GetMessage(modification.id) // The actor may have replaced it, or lost it in a restore.
 		modification.isVoid = modification.isVoid || action.State == MessageFailed && !o.hasLostData(actor)
-		if action.State == MessageDelivered && !o.mayLackModification(viewer, actor, target, kind) {
+		if action.State == MessageDelivered && !o.mayLackModification(viewer, actor, target, action, kind) {
 			values = nil
 		}
 		if !modification.isVoid {
@@ -132,11 +143,32 @@ func (o *modelOracle) listAllowedValues(viewer, actor *member, target Message, k
 	return values
 }
 
-// mayLackModification reports whether the schedule excuses viewer from showing a delivered modification of kind by actor.
-func (o *modelOracle) mayLackModification(viewer, actor *member, target Message, kind string) bool {
+// isModelIncomplete reports whether viewer is told that it may lack actions on post.
+func isModelIncomplete(viewer *member, post Message) bool {
+	return post.LacksActions || post.IsDeleted && findModelConversation(viewer, post.ConversationID).State != ConversationActive
+}
+
+// findLastRound returns a round that no fragment of the first transmission of a delivered action follows.
+func (o *modelOracle) findLastRound(action Message) uint64 {
+	if len(action.Text) < 100 {
+		return action.Round
+	}
+	return o.network.round
+}
+
+// mayLackModification reports whether viewer need not show action, a delivered modification of kind by actor: it has blocked actor, it
+// is told that target is incomplete, or the servers have lost action and the membership of actor has ended.
+func (o *modelOracle) mayLackModification(viewer, actor *member, target, action Message, kind string) bool {
 	hasBlocked := o.modifications.hasEverBlocked[modelPair{viewer, actor}]
 	if target.ConversationID == o.groupID {
-		return hasBlocked && (kind == "edit" || kind == "react") || o.hasChanged[viewer] || o.hasRolledBack && o.hasEnded[actor]
+		isRevoked := o.hasEnded[actor] && slices.ContainsFunc(o.modifications.losses, func(lost *modelLoss) bool {
+			lastRound := lost.LastRound
+			if kind == "react" || kind == "vote" { // Its author may have lacked a lost change.
+				lastRound = cmp.Or(lost.settledRound, action.Round)
+			}
+			return action.Round <= lastRound && lost.FirstRound <= o.findLastRound(action)
+		})
+		return hasBlocked && (kind == "edit" || kind == "react") || isModelIncomplete(viewer, target) || isRevoked
 	}
 	gaps, _ := viewer.ListGaps(target.ConversationID)
 	return hasBlocked || o.modifications.hasEverBlocked[modelPair{actor, viewer}] ||
@@ -145,6 +177,9 @@ func (o *modelOracle) mayLackModification(viewer, actor *member, target Message,
 
 // checkModifications requires that every member is online and settled.
 func (o *modelOracle) checkModifications() {
+	for _, lost := range o.modifications.losses {
+		lost.settledRound = cmp.Or(lost.settledRound, o.network.round)
+	}
 	for _, viewer := range o.network.members {
 		for _, conversation := range testutil.RequireValue(viewer.ListConversations()) {
 			var unreadCount, mentionCount int
@@ -156,8 +191,9 @@ func (o *modelOracle) checkModifications() {
 				}
 				o.checkModifiedMessage(viewer, shown)
 				o.checkPostTimer(viewer, shown)
-				o.checkTotalsAgree(viewer, shown)
+				o.checkActionsAgree(viewer, shown)
 			}
+			o.checkOrder(viewer, conversation)
 			if unreadCount != conversation.UnreadCount || mentionCount != conversation.UnreadMentionCount {
 				reportModelViolation("wrong_count", "%s has %d unread messages and %d mentions, and counts %d and %d", getModelName(viewer),
 					unreadCount, mentionCount, conversation.UnreadCount, conversation.UnreadMentionCount)
@@ -209,33 +245,99 @@ func (o *modelOracle) checkModifiedMessage(viewer *member, shown Message) {
 				index+1, label, voteCounts[index+1])
 		}
 	}
-	if shown.LacksResponses && findModelConversation(viewer, shown.ConversationID).State == ConversationActive {
+	if shown.LacksActions && shown.ConversationID == o.groupID && !o.hasChanged[viewer] && !o.hasLostData(viewer) {
+		reportModelViolation("false_warning", "%s has always been a member, and is told that it lacks actions on %s", getModelName(viewer), label)
+	}
+	if shown.LacksResponses && !shown.LacksActions && findModelConversation(viewer, shown.ConversationID).State == ConversationActive {
 		reportModelViolation("incomplete_total", "%s has read everything, and its total of %s is incomplete", getModelName(viewer), label)
 	}
 }
 
-// checkTotalsAgree requires that the members who have never left or joined count the same votes, whatever the servers have lost.
-func (o *modelOracle) checkTotalsAgree(viewer *member, shown Message) {
-	if shown.Poll == nil || shown.ConversationID != o.groupID || o.hasChanged[viewer] {
+// listCompleteCopies returns post as each member shows it who has it as delivered, and is not told that it is incomplete.
+func (o *modelOracle) listCompleteCopies(post Message) map[*member]Message {
+	copies := map[*member]Message{}
+	for _, m := range o.network.members {
+		if copied, _ := m.GetMessage(post.ID); copied.State == MessageDelivered && copied.ConversationID == o.groupID &&
+			!isModelIncomplete(m, copied) {
+			copies[m] = copied
+		}
+	}
+	return copies
+}
+
+// checkActionsAgree requires that members show the same text and count the same votes, whatever the servers have lost. An action that
+// its author has yet to retry counts for that author, and for those who read it before a loss.
+func (o *modelOracle) checkActionsAgree(viewer *member, shown Message) {
+	copies := o.listCompleteCopies(shown)
+	if _, isComplete := copies[viewer]; !isComplete || slices.ContainsFunc(o.modifications.byTarget[shown.ID], func(m *modelModification) bool {
+		return o.hasRestored[m.actor] || o.modifications.hasEverBlocked[modelPair{viewer, m.actor}]
+	}) {
 		return
 	}
 	for _, other := range o.network.members {
-		if poll, _ := other.GetMessage(shown.ID); poll.Poll != nil && !o.hasChanged[other] && !o.hasRestored[other] &&
-			!o.hasRestored[viewer] && !slices.Equal(poll.Poll.Options, shown.Poll.Options) {
-			reportModelViolation("split_total", "%s counts %v for %s, and %s counts %v", getModelName(viewer), shown.Poll.Options, shown.Text,
-				getModelName(other), poll.Poll.Options)
+		copied, isComplete := copies[other]
+		if !isComplete || copied.UnsentAction != nil || shown.UnsentAction != nil ||
+			slices.ContainsFunc(o.network.members, func(m *member) bool { return o.modifications.hasEverBlocked[modelPair{other, m}] }) {
+			continue
+		}
+		if copied.Text != shown.Text || !slices.Equal(cmp.Or(copied.Poll, &Poll{}).Options, cmp.Or(shown.Poll, &Poll{}).Options) {
+			reportModelViolation("split_actions", "%s shows %.8q with %v, and %s shows %.8q with %v", getModelName(viewer), shown.Text,
+				shown.Poll, getModelName(other), copied.Text, copied.Poll)
 		}
 	}
 }
 
-// checkPostTimer requires that a post has its author's timer, unless it has been written twice.
+// checkPostTimer requires that a delivered post has its author's timer, however often it has been written.
 func (o *modelOracle) checkPostTimer(viewer *member, shown Message) {
 	for _, author := range o.network.members {
 		own, _ := author.GetMessage(shown.ID)
-		if shown.ConversationID == o.groupID && own.Direction == Outgoing && own.State == MessageDelivered && own.Round == shown.Round &&
-			own.TimerSeconds != shown.TimerSeconds && !o.hasRolledBack {
+		if shown.ConversationID == o.groupID && own.Direction == Outgoing && own.State == MessageDelivered &&
+			own.TimerSeconds != shown.TimerSeconds && !(o.hasRolledBack && o.hasRestored[author]) {
 			reportModelViolation("split_timer", "%s has a timer of %d s for %.4s, and its author has %d s", getModelName(viewer),
 				shown.TimerSeconds, shown.Text, own.TimerSeconds)
 		}
 	}
+}
+
+// checkOrder requires that the members who have never left show the group's delivered posts in one order, and that a member who has
+// joined shows those of its membership so.
+func (o *modelOracle) checkOrder(viewer *member, conversation Conversation) {
+	if conversation.ID != o.groupID {
+		return
+	}
+	for _, other := range o.network.members {
+		listShared := func(m, peer *member) (labels []string) {
+			for _, post := range o.listOriginals(m, o.groupID) {
+				index := slices.IndexFunc(o.messages, func(message *modelMessage) bool { return message.text == post.Text })
+				copies := o.listCompleteCopies(post)
+				if index >= 0 && copies[m].ID != "" && copies[peer].ID != "" && o.isOrderPromised(o.messages[index], m, peer) {
+					labels = append(labels, o.messages[index].label)
+				}
+			}
+			return labels
+		}
+		if expected, actual := listShared(other, viewer), listShared(viewer, other); !slices.Equal(actual, expected) {
+			reportModelViolation("split_order", "%s shows %v, and %s shows %v", getModelName(viewer), actual, getModelName(other), expected)
+		}
+	}
+}
+
+// isOrderPromised reports whether both viewers have every post of the author of message, whose later posts can move it. A restored
+// author no longer knows the round of a post that the servers have lost.
+func (o *modelOracle) isOrderPromised(message *modelMessage, viewers ...*member) bool {
+	return !o.hasRestored[message.author] && !slices.ContainsFunc(o.messages, func(other *modelMessage) bool {
+		return other.author == message.author && other.conversationID == o.groupID &&
+			slices.Index(o.messages, other) >= slices.Index(o.messages, message) && (other.state == MessageHeld ||
+			other.state == MessageDelivered && slices.ContainsFunc(viewers, func(m *member) bool { return getError(m.GetMessage(other.id)) != nil }))
+	})
+}
+
+// rejoinGroup has joiner leave, and ask admin again after the others have had a few rounds to act.
+func (w *modelWorld) rejoinGroup(joiner, admin *member, parameter int) {
+	w.applyAction(modelAction{"leave", slices.Index(w.members, joiner), slices.Index(w.members, admin), 0})
+	w.settleMembers()
+	w.modifyMessage(admin, w.oracle.groupID, []string{"edit", "vote", "react", "deleteForEveryone"}[parameter%4], parameter/4)
+	w.requestMembership(joiner, admin, false, 1)
+	w.settleMembers()
+	w.answerRequests(admin, true)
 }

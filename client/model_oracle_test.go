@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -122,7 +123,7 @@ func newModelOracle(network *simulation) *modelOracle {
 		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, mayBeAhead: map[*member]bool{}, mayLackLead: map[*member]bool{},
 		hasEnded: map[*member]bool{},
 		modifications: modelModifications{
-			map[string][]*modelModification{}, map[string]string{}, map[*member]bool{}, map[modelPair]bool{},
+			map[string][]*modelModification{}, map[string]string{}, map[*member]bool{}, map[modelPair]bool{}, nil,
 		},
 	}
 }
@@ -321,6 +322,8 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int, copiedMes
 
 func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 	o.hasRolledBack = true
+	o.modifications.losses = append(o.modifications.losses,
+		&modelLoss{RoundRange: schema.RoundRange{FirstRound: lastKeptRound + 1, LastRound: o.network.round}})
 	for _, message := range o.messages {
 		message.isExposed = true
 		for index, round := range message.storedRounds {

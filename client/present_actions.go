@@ -35,7 +35,8 @@ func (p *presenter) applyActions(message *Message, stored *schema.Message) {
 	if !message.IsDeleted {
 		message.MentionsMe = stored.IsMention
 		message.Reactions = presentReactions(stored.Annotations)
-		message.LacksResponses = (message.Poll != nil || message.Reactions != nil) && p.lacksResponses(conversation)
+		message.LacksActions = p.messages.LacksActions(conversation, stored)
+		message.LacksResponses = (message.Poll != nil || message.Reactions != nil) && (message.LacksActions || p.lacksResponses(conversation))
 	}
 	if id := stored.UnsentActionID; !id.IsZero() {
 		if action := p.messages.FindMessage(id); action != nil {

@@ -220,6 +220,9 @@ type Message struct {
 	Poll *Poll `json:"poll,omitempty"`
 	// Reactions is in descending order of count.
 	Reactions []ReactionCount `json:"reactions,omitempty"`
+	// LacksActions means that others may have edits, deletions, reactions or votes for this message that this member cannot read,
+	// such as those of a time outside the group. Waiting does not end it, unless their authors write them again.
+	LacksActions bool `json:"lacks_actions,omitempty"`
 	// LacksResponses means that the totals of Poll and Reactions are incomplete. See [Conversation.LacksResponses].
 	LacksResponses bool `json:"lacks_responses,omitempty"`
 	// UnsentAction is this member's newest action on the message, unless that is delivered.

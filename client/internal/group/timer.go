@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // The bounds of a timer that is not 0. They are those of a direct chat.
@@ -15,6 +17,16 @@ const (
 func isTimerValid(seconds uint32) bool {
 	timer := time.Duration(seconds) * time.Second
 	return timer == 0 || MinTimer <= timer && timer <= MaxTimer
+}
+
+// MaxEarlierTimerCount bounds the timers that a snapshot lists for earlier versions.
+const MaxEarlierTimerCount = 8
+
+// ParseEarlierTimers returns the valid timers that an encoded snapshot lists for earlier versions.
+func ParseEarlierTimers(encoded []byte) []uint32 {
+	snapshot, _ := hushpb.Unmarshal[hushpb.GroupSnapshot](encoded)
+	timers := slices.DeleteFunc(snapshot.GetEarlierTimerSeconds(), func(seconds uint32) bool { return !isTimerValid(seconds) })
+	return timers[:min(len(timers), MaxEarlierTimerCount)]
 }
 
 // FindPostTimer returns the timer of a post on the channel of written, in a round whose version was current.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/projection"
@@ -98,4 +99,17 @@ func (l Log) RecordMembership(member [32]byte, round uint64, isRemoved bool) {
 func (l Log) WasRemoved(member [32]byte, round uint64) bool {
 	prefix := l.buildMembershipPrefix(member)
 	return slices.Equal(l.findStep(prefix, slices.Concat(prefix, encodeUint64(round))).value, []byte{1})
+}
+
+// FindAdditionRound returns the round of the last change that added member, or 0.
+func (l Log) FindAdditionRound(member [32]byte) uint64 {
+	prefix := l.buildMembershipPrefix(member)
+	found := l.findStep(prefix, store.SelectPrefix(prefix).End)
+	for slices.Equal(found.value, []byte{1}) {
+		found = l.findStep(prefix, found.start)
+	}
+	if found.start == nil {
+		return 0
+	}
+	return binary.BigEndian.Uint64(found.start[len(prefix):])
 }

@@ -1,6 +1,9 @@
 package schema
 
-import "hushmarket.example/hush/client/internal/account"
+import (
+	"hushmarket.example/hush/client/internal/account"
+	"hushmarket.example/hush/franking"
+)
 
 // ConversationDismissed is the state of a deleted contact or a declined request. No method returns it.
 // The value is part of the disk format.
@@ -21,6 +24,10 @@ type Conversation struct {
 	FailedIDs []ID `cbor:",omitempty"`
 	// OpenedRound is the round of the request or snapshot that made this member read the conversation, or 0.
 	OpenedRound uint64 `cbor:",omitzero"`
+	// MissedActionRound is the newest round whose actions this member may never get, or 0.
+	MissedActionRound uint64 `cbor:",omitzero"`
+	// RefusedActions holds the actions that arrived too late to be reported, until their authors have repeated or replaced them.
+	RefusedActions []RefusedAction `cbor:",omitempty"`
 	// Exactly one of Contact and Group is set.
 	Contact *Contact
 	Group   *Group
@@ -77,4 +84,12 @@ func (r *Conversation) IsRemovalContestable() bool {
 // IsHistoryAnswer reports whether entry, which belongs to r, is for an answer's own channel.
 func (r *Conversation) IsHistoryAnswer(entry *OutboxEntry) bool {
 	return entry.Route.Kind == RouteContact && entry.Route.Key != r.Contact.SendingKey
+}
+
+// RefusedAction identifies an action that this member does not count.
+type RefusedAction struct {
+	Author          [32]byte
+	Kind            franking.ContentKind
+	TargetID        ID
+	Sequence, Round uint64
 }

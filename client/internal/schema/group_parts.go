@@ -111,6 +111,8 @@ type openRequestRecord struct {
 }
 
 type renewalRecord struct {
+	// EarlierTimers holds the timers that the newest snapshot lists for the versions before it, in seconds.
+	EarlierTimers []uint32 `cbor:",omitempty"`
 	// CopyRound is at least the round of the newest transmission that this member has written for a RenewalRequest.
 	CopyRound uint64 `cbor:",omitzero"`
 	// HasDueRetransmissions means that such a retransmission was not written, or may have been lost or refused.

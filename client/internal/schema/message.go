@@ -63,8 +63,10 @@ type Message struct {
 	// Target and Option are those of an action's update. The Target of a pin's copy is that pin.
 	Target update.Reference `cbor:",omitzero"`
 	Option uint8            `cbor:",omitzero"`
-	// IsRevoked is set on a former member's response that other members may lack or refuse. It stays reportable, and does not count.
+	// IsRevoked is set on a former member's action that other members may lack or refuse. It stays reportable, and does not count.
 	IsRevoked bool `cbor:",omitzero"`
+	// VersionID is the result of DeriveKeyID for the version on whose channel an incoming response was written.
+	VersionID ID `cbor:",omitzero"`
 	// EditedMs is set on a pin's copy whose post has been edited. The TimeMs of a copy is that of its post.
 	EditedMs int64 `cbor:",omitzero"`
 	// Annotations caches the effect of the actions on a text. UnsentActionID is that of client.Message.UnsentAction.

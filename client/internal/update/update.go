@@ -87,7 +87,7 @@ type Update struct {
 	IsSilent bool `cbor:",omitzero"`
 	// Option is the number of a vote's option, from 1. 0 withdraws the previous vote.
 	Option uint8 `cbor:",omitzero"`
-	// IsVoid marks this member's action that has failed or was cancelled, and a former member's response that a loss has revoked.
+	// IsVoid marks this member's action that has failed or was cancelled, and a former member's action that a loss has revoked.
 	IsVoid bool `cbor:",omitzero"`
 }
 

@@ -122,6 +122,8 @@ type Payload struct {
 	// With pin_id: the rounds of the post or the description and of its last edit, by its author's word. 0 is none.
 	PinRound     uint64 `protobuf:"varint,93,opt,name=pin_round,json=pinRound,proto3" json:"pin_round,omitempty"`
 	PinEditRound uint64 `protobuf:"varint,94,opt,name=pin_edit_round,json=pinEditRound,proto3" json:"pin_edit_round,omitempty"`
+	// Alone, or with resent_post: the origins of posts that the author writes again.
+	Origins []*PostOrigin `protobuf:"bytes,95,rep,name=origins,proto3" json:"origins,omitempty"`
 	// Types that are valid to be assigned to Control:
 	//
 	//	*Payload_ContactRequest
@@ -314,6 +316,13 @@ func (x *Payload) GetPinEditRound() uint64 {
 		return x.PinEditRound
 	}
 	return 0
+}
+
+func (x *Payload) GetOrigins() []*PostOrigin {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
 }
 
 func (x *Payload) GetControl() isPayload_Control {
@@ -592,6 +601,68 @@ func (*Payload_MissedPosts) isPayload_Control() {}
 
 func (*Payload_PinId) isPayload_Control() {}
 
+// PostOrigin is the round that first completed the post with id, and the timer that it got then.
+// A retransmission has the bytes of its original, and so states neither.
+type PostOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	TimerSeconds  uint32                 `protobuf:"varint,3,opt,name=timer_seconds,json=timerSeconds,proto3" json:"timer_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostOrigin) Reset() {
+	*x = PostOrigin{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostOrigin) ProtoMessage() {}
+
+func (x *PostOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostOrigin.ProtoReflect.Descriptor instead.
+func (*PostOrigin) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PostOrigin) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *PostOrigin) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *PostOrigin) GetTimerSeconds() uint32 {
+	if x != nil {
+		return x.TimerSeconds
+	}
+	return 0
+}
+
 // MissedPosts asks a group's members for renewals of their texts.
 type MissedPosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -605,7 +676,7 @@ type MissedPosts struct {
 
 func (x *MissedPosts) Reset() {
 	*x = MissedPosts{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +688,7 @@ func (x *MissedPosts) String() string {
 func (*MissedPosts) ProtoMessage() {}
 
 func (x *MissedPosts) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +701,7 @@ func (x *MissedPosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPosts.ProtoReflect.Descriptor instead.
 func (*MissedPosts) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MissedPosts) GetLastRound() uint64 {
@@ -662,7 +733,7 @@ type ContactRequest struct {
 
 func (x *ContactRequest) Reset() {
 	*x = ContactRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +745,7 @@ func (x *ContactRequest) String() string {
 func (*ContactRequest) ProtoMessage() {}
 
 func (x *ContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +758,7 @@ func (x *ContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactRequest.ProtoReflect.Descriptor instead.
 func (*ContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ContactRequest) GetMemberKey() []byte {
@@ -736,7 +807,7 @@ type ContactState struct {
 
 func (x *ContactState) Reset() {
 	*x = ContactState{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +819,7 @@ func (x *ContactState) String() string {
 func (*ContactState) ProtoMessage() {}
 
 func (x *ContactState) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +832,7 @@ func (x *ContactState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactState.ProtoReflect.Descriptor instead.
 func (*ContactState) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ContactState) GetTimerSeconds() uint32 {
@@ -822,7 +893,7 @@ type GroupRequest struct {
 
 func (x *GroupRequest) Reset() {
 	*x = GroupRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +905,7 @@ func (x *GroupRequest) String() string {
 func (*GroupRequest) ProtoMessage() {}
 
 func (x *GroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +918,7 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
 func (*GroupRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupRequest) GetMemberKey() []byte {
@@ -933,7 +1004,7 @@ type GroupWelcome struct {
 
 func (x *GroupWelcome) Reset() {
 	*x = GroupWelcome{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1016,7 @@ func (x *GroupWelcome) String() string {
 func (*GroupWelcome) ProtoMessage() {}
 
 func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1029,7 @@ func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupWelcome.ProtoReflect.Descriptor instead.
 func (*GroupWelcome) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupWelcome) GetSnapshotKey() []byte {
@@ -1011,7 +1082,7 @@ type GroupApprovals struct {
 
 func (x *GroupApprovals) Reset() {
 	*x = GroupApprovals{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1094,7 @@ func (x *GroupApprovals) String() string {
 func (*GroupApprovals) ProtoMessage() {}
 
 func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1107,7 @@ func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupApprovals.ProtoReflect.Descriptor instead.
 func (*GroupApprovals) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupApprovals) GetRound() uint64 {
@@ -1083,14 +1154,16 @@ type GroupSnapshot struct {
 	// If set, it replaces the key of the change channel in the addresses of that.
 	AddressKey []byte `protobuf:"bytes,23,opt,name=address_key,json=addressKey,proto3" json:"address_key,omitempty"`
 	// The time after which a post disappears once it has been read, or 0.
-	TimerSeconds  uint32 `protobuf:"varint,30,opt,name=timer_seconds,json=timerSeconds,proto3" json:"timer_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimerSeconds uint32 `protobuf:"varint,30,opt,name=timer_seconds,json=timerSeconds,proto3" json:"timer_seconds,omitempty"`
+	// The distinct timers of the earlier versions that the snapshot's author retains. A post that races with the addition may have one.
+	EarlierTimerSeconds []uint32 `protobuf:"varint,31,rep,packed,name=earlier_timer_seconds,json=earlierTimerSeconds,proto3" json:"earlier_timer_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1175,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1188,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupSnapshot) GetVersion() uint64 {
@@ -1202,6 +1275,13 @@ func (x *GroupSnapshot) GetTimerSeconds() uint32 {
 	return 0
 }
 
+func (x *GroupSnapshot) GetEarlierTimerSeconds() []uint32 {
+	if x != nil {
+		return x.EarlierTimerSeconds
+	}
+	return nil
+}
+
 // SharedLinks holds the links whose requests every admin of a group reads.
 type SharedLinks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1212,7 +1292,7 @@ type SharedLinks struct {
 
 func (x *SharedLinks) Reset() {
 	*x = SharedLinks{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1304,7 @@ func (x *SharedLinks) String() string {
 func (*SharedLinks) ProtoMessage() {}
 
 func (x *SharedLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1317,7 @@ func (x *SharedLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLinks.ProtoReflect.Descriptor instead.
 func (*SharedLinks) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SharedLinks) GetLinks() []*SharedLink {
@@ -1262,7 +1342,7 @@ type SharedLink struct {
 
 func (x *SharedLink) Reset() {
 	*x = SharedLink{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1354,7 @@ func (x *SharedLink) String() string {
 func (*SharedLink) ProtoMessage() {}
 
 func (x *SharedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1367,7 @@ func (x *SharedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLink.ProtoReflect.Descriptor instead.
 func (*SharedLink) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SharedLink) GetSeeds() []byte {
@@ -1341,7 +1421,7 @@ type Subgroup struct {
 
 func (x *Subgroup) Reset() {
 	*x = Subgroup{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[10]
+	mi := &file_hush_v1_conversation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1433,7 @@ func (x *Subgroup) String() string {
 func (*Subgroup) ProtoMessage() {}
 
 func (x *Subgroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[10]
+	mi := &file_hush_v1_conversation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1446,7 @@ func (x *Subgroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subgroup.ProtoReflect.Descriptor instead.
 func (*Subgroup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Subgroup) GetPublicKey() []byte {
@@ -1434,7 +1514,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[11]
+	mi := &file_hush_v1_conversation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1526,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[11]
+	mi := &file_hush_v1_conversation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1539,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -1578,7 +1658,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xbc\v\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xeb\v\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12)\n" +
 	"\x10deflated_content\x18< \x01(\fR\x0fdeflatedContent\x12\x1a\n" +
@@ -1602,7 +1682,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12#\n" +
 	"\ranswering_key\x18[ \x01(\fR\fansweringKey\x12\x1b\n" +
 	"\tpin_round\x18] \x01(\x04R\bpinRound\x12$\n" +
-	"\x0epin_edit_round\x18^ \x01(\x04R\fpinEditRound\x12B\n" +
+	"\x0epin_edit_round\x18^ \x01(\x04R\fpinEditRound\x12-\n" +
+	"\aorigins\x18_ \x03(\v2\x13.hush.v1.PostOriginR\aorigins\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
 	"\rtimer_seconds\x18\x06 \x01(\rH\x00R\ftimerSeconds\x12<\n" +
 	"\rgroup_request\x18\a \x01(\v2\x15.hush.v1.GroupRequestH\x00R\fgroupRequest\x12<\n" +
@@ -1624,6 +1705,11 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPosts\x12\x17\n" +
 	"\x06pin_id\x18Z \x01(\fH\x00R\x05pinIdB\t\n" +
 	"\acontrolJ\x04\b\r\x10\x0eJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1cJ\x04\b'\x10(\"W\n" +
+	"\n" +
+	"PostOrigin\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12#\n" +
+	"\rtimer_seconds\x18\x03 \x01(\rR\ftimerSeconds\"W\n" +
 	"\vMissedPosts\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12#\n" +
@@ -1668,7 +1754,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\fR\aentries\x12#\n" +
-	"\ranswering_key\x18\x03 \x01(\fR\fansweringKey\"\x94\x03\n" +
+	"\ranswering_key\x18\x03 \x01(\fR\fansweringKey\"\xc8\x03\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
@@ -1683,7 +1769,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x0fhas_stale_links\x18\x16 \x01(\bR\rhasStaleLinks\x12\x1f\n" +
 	"\vaddress_key\x18\x17 \x01(\fR\n" +
 	"addressKey\x12#\n" +
-	"\rtimer_seconds\x18\x1e \x01(\rR\ftimerSeconds\"8\n" +
+	"\rtimer_seconds\x18\x1e \x01(\rR\ftimerSeconds\x122\n" +
+	"\x15earlier_timer_seconds\x18\x1f \x03(\rR\x13earlierTimerSeconds\"8\n" +
 	"\vSharedLinks\x12)\n" +
 	"\x05links\x18\x01 \x03(\v2\x13.hush.v1.SharedLinkR\x05links\"\xb4\x01\n" +
 	"\n" +
@@ -1744,38 +1831,40 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
 	(*Payload)(nil),        // 1: hush.v1.Payload
-	(*MissedPosts)(nil),    // 2: hush.v1.MissedPosts
-	(*ContactRequest)(nil), // 3: hush.v1.ContactRequest
-	(*ContactState)(nil),   // 4: hush.v1.ContactState
-	(*GroupRequest)(nil),   // 5: hush.v1.GroupRequest
-	(*GroupWelcome)(nil),   // 6: hush.v1.GroupWelcome
-	(*GroupApprovals)(nil), // 7: hush.v1.GroupApprovals
-	(*GroupSnapshot)(nil),  // 8: hush.v1.GroupSnapshot
-	(*SharedLinks)(nil),    // 9: hush.v1.SharedLinks
-	(*SharedLink)(nil),     // 10: hush.v1.SharedLink
-	(*Subgroup)(nil),       // 11: hush.v1.Subgroup
-	(*GroupChange)(nil),    // 12: hush.v1.GroupChange
+	(*PostOrigin)(nil),     // 2: hush.v1.PostOrigin
+	(*MissedPosts)(nil),    // 3: hush.v1.MissedPosts
+	(*ContactRequest)(nil), // 4: hush.v1.ContactRequest
+	(*ContactState)(nil),   // 5: hush.v1.ContactState
+	(*GroupRequest)(nil),   // 6: hush.v1.GroupRequest
+	(*GroupWelcome)(nil),   // 7: hush.v1.GroupWelcome
+	(*GroupApprovals)(nil), // 8: hush.v1.GroupApprovals
+	(*GroupSnapshot)(nil),  // 9: hush.v1.GroupSnapshot
+	(*SharedLinks)(nil),    // 10: hush.v1.SharedLinks
+	(*SharedLink)(nil),     // 11: hush.v1.SharedLink
+	(*Subgroup)(nil),       // 12: hush.v1.Subgroup
+	(*GroupChange)(nil),    // 13: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
-	3,  // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
-	5,  // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
-	6,  // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	12, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
-	4,  // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
-	0,  // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
-	2,  // 6: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
-	11, // 7: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
-	10, // 8: hush.v1.SharedLinks.links:type_name -> hush.v1.SharedLink
-	11, // 9: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 0: hush.v1.Payload.origins:type_name -> hush.v1.PostOrigin
+	4,  // 1: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
+	6,  // 2: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
+	7,  // 3: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
+	13, // 4: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	5,  // 5: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
+	0,  // 6: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
+	3,  // 7: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
+	12, // 8: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
+	11, // 9: hush.v1.SharedLinks.links:type_name -> hush.v1.SharedLink
+	12, // 10: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -1802,14 +1891,14 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_MissedPosts)(nil),
 		(*Payload_PinId)(nil),
 	}
-	file_hush_v1_conversation_proto_msgTypes[11].OneofWrappers = []any{}
+	file_hush_v1_conversation_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

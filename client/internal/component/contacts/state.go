@@ -95,10 +95,10 @@ func (s *Sync) resynchronizeContact(conversation *schema.Conversation) {
 }
 
 func (s *Sync) applyContactState(conversation *schema.Conversation, state *hushpb.ContactState, sequence, round uint64) {
-	s.applyPeerTimer(conversation, state.TimerSeconds, state.TimerRound, sequence)
+	s.applyPeerTimer(conversation, state.TimerSeconds, s.boundTimerRound(conversation, state.TimerRound, sequence), sequence)
 	// A contact who asks again after the activation has lost a conversation that may have shown the texts.
 	if conversation.State != schema.ConversationActive || state.FirstRound <= conversation.Contact.ActivatedRound {
-		s.failUnshownTexts(conversation, conversation.Contact.FirstRound, state.FirstShownRound)
+		s.failUnshownTexts(conversation, conversation.Contact.FirstRound, boundFirstShownRound(conversation, state.FirstShownRound))
 	}
 	for _, handshake := range conversation.Contact.EarlierHandshakes {
 		if state.FirstRound != 0 && state.FirstRound <= handshake.LastRound {
@@ -116,6 +116,24 @@ func (s *Sync) applyContactState(conversation *schema.Conversation, state *hushp
 	if isReplyDue {
 		s.answerContact(conversation)
 	}
+}
+
+// boundFirstShownRound limits a contact's claim to the texts that this member stored before it had read the acceptance.
+func boundFirstShownRound(conversation *schema.Conversation, round uint64) uint64 {
+	if activatedRound := conversation.Contact.ActivatedRound; conversation.State == schema.ConversationActive && activatedRound != 0 {
+		return min(round, activatedRound+1)
+	}
+	return round
+}
+
+// boundTimerRound limits the round that a ContactState with sequence claims for its timer. A change has a payload of its own, so a
+// state dates one earlier than itself only for a member who may have missed that.
+func (s *Sync) boundTimerRound(conversation *schema.Conversation, round, sequence uint64) uint64 {
+	if conversation.State != schema.ConversationActive || conversation.Contact.IsPeerTimerStale || round <= s.Profile.RestoredRound ||
+		len(s.timeline.ListGaps(conversation)) > 0 {
+		return round
+	}
+	return max(round, projection.GetSequenceRound(sequence))
 }
 
 // failUnshownTexts fails the texts that this member wrote while pending, and that were too old to be shown on acceptance.

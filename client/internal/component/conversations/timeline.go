@@ -101,8 +101,24 @@ func (t *Timeline) ListAdditionTimes(conversation *schema.Conversation) (times [
 	return times
 }
 
-// AddGap merges the gaps of one kind that start in the same ten minutes, which bounds their number.
+// RecordMissedActions notes that this member may never get the conversation's actions of round, or of an earlier one.
+func (t *Table) RecordMissedActions(conversation *schema.Conversation, round uint64) {
+	if round > conversation.MissedActionRound {
+		conversation.MissedActionRound = round
+		t.SaveConversation(conversation)
+	}
+}
+
+// AddGap is PutGap for a time whose records are unknown, and so may hold actions on any earlier text.
 func (t *Timeline) AddGap(conversation *schema.Conversation, gap schema.Gap) {
+	if conversation.Group != nil || gap.Kind == schema.GapLost { // A contact returns what the other gaps cover.
+		t.conversations.RecordMissedActions(conversation, gap.LastRound)
+	}
+	t.PutGap(conversation, gap)
+}
+
+// PutGap merges the gaps of one kind that start in the same ten minutes, which bounds their number.
+func (t *Timeline) PutGap(conversation *schema.Conversation, gap schema.Gap) {
 	period := channel.FindPeriod(t.Network, gap.FirstRound, false)
 	key := schema.TableGaps.BuildKey(conversation.ID[:], schema.EncodeUint64(period.FirstRound), []byte(gap.Kind))
 	if previous := (schema.Gap{}); t.DB.LoadValue(key, &previous) {

@@ -26,8 +26,18 @@ type Eraser struct {
 	notices       *conversations.Notices
 }
 
-// DeleteContent deletes the conversation's messages, names, notices and requests.
+// DeleteContent deletes the conversation's messages, names, notices and requests. It keeps the actions that have overtaken their
+// targets, because the conversation's channels are still read, and those records are not read again.
 func (e *Eraser) DeleteContent(conversation *schema.Conversation) {
+	var earlyActions []*schema.Message
+	if slices.ContainsFunc(e.readers.Pending, func(r *readers.Reader) bool { return r.OwnerID == conversation.ID && r.HasTexts() }) {
+		earlyActions = e.messages.ListEarlyActions(conversation)
+	}
+	e.deleteAllContent(conversation)
+	e.messages.ReinsertActions(conversation, earlyActions)
+}
+
+func (e *Eraser) deleteAllContent(conversation *schema.Conversation) {
 	id := conversation.ID
 	e.resends.DeleteResend(id)
 	e.notices.RemoveChatNotices(id)
@@ -49,7 +59,7 @@ func (e *Eraser) DeleteContent(conversation *schema.Conversation) {
 
 func (e *Eraser) DeleteConversation(conversation *schema.Conversation) {
 	id := conversation.ID
-	e.DeleteContent(conversation)
+	e.deleteAllContent(conversation)
 	e.outbox.RemoveEntries(e.outbox.ListEntries(conversation)...)
 	e.readers.SetWatches(id)
 	e.conversations.RemoveConversation(conversation)

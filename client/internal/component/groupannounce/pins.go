@@ -116,6 +116,13 @@ func (p *Pins) IsDeletedForEveryone(conversation *schema.Conversation, pin group
 	return !pin.IsDescription && p.messages.IsDeletedForEveryone(conversation.ID, update.Reference{Author: pin.Author, ID: pin.ID})
 }
 
+// HasUnsentDeletion reports whether post is deleted only by actions of this member that are not yet delivered.
+func (p *Pins) HasUnsentDeletion(post *schema.Message) bool {
+	return !slices.ContainsFunc(p.messages.ListActions(post, update.KindDeletion), func(deletion *schema.Message) bool {
+		return deletion.State == schema.MessageDelivered && !deletion.IsRevoked
+	})
+}
+
 // FindText returns the message that is shown for pin, or nil.
 func (p *Pins) FindText(conversation *schema.Conversation, pin group.Pin) *schema.Message {
 	switch record := p.loadRecord(conversation, pin); {

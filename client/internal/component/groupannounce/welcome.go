@@ -81,6 +81,9 @@ func (w *Welcomer) sendVersion(
 	conversation *schema.Conversation, version *group.Version, intents []schema.Intent, skipsVersions func(schema.Intent) bool,
 ) {
 	snapshot := w.authors.EncodeSnapshot(conversation, version.State)
+	if timers := w.encodeEarlierTimers(conversation, version); len(snapshot)+len(timers) <= channel.MaxEnvelopeSize {
+		snapshot = append(snapshot, timers...)
+	}
 	key := group.DeriveSnapshotKey(snapshot)
 	// The members of the approvals then read the snapshot while it is written.
 	isWelcomed := w.sendApprovals(conversation, slices.DeleteFunc(slices.Clone(intents), skipsVersions), key, version.Round)
@@ -101,6 +104,17 @@ func (w *Welcomer) sendVersion(
 		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: own}
 		w.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)
 	}
+}
+
+// encodeEarlierTimers returns the part of the snapshot of version that lists the timers before it, newest first.
+func (w *Welcomer) encodeEarlierTimers(conversation *schema.Conversation, version *group.Version) []byte {
+	var timers []uint32
+	for _, earlier := range slices.Backward(grouphistory.ResolveGroup(w.Environment, conversation).Chain) {
+		if seconds := earlier.TimerSeconds; earlier.Round < version.Round && seconds != version.TimerSeconds && !slices.Contains(timers, seconds) {
+			timers = append(timers, seconds)
+		}
+	}
+	return hushpb.Marshal(&hushpb.GroupSnapshot{EarlierTimerSeconds: timers[:min(len(timers), group.MaxEarlierTimerCount)]})
 }
 
 func (w *Welcomer) buildWelcome(added schema.Intent, snapshotKey channel.Key, round uint64) *hushpb.GroupWelcome {

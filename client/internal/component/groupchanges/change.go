@@ -74,9 +74,7 @@ func (c *Changes) applyVersion(conversation *schema.Conversation, next *group.Ve
 			c.insertConfirmedDepartures(conversation, previous, next))
 	}
 	hasAddition := c.ApplyRosterChanges(conversation, previous)
-	if len(next.Change.RemovedMemberKeys) > 0 {
-		c.revokeLateResponses(conversation, next)
-	}
+	c.reviseActions(conversation, next.EnforcedRound+1)
 	c.pins.ResetNewPins(conversation, previous)
 	if hasAddition || isRepeated || isSwitch {
 		c.pins.InvalidateCopies(conversation)
@@ -252,7 +250,7 @@ func (c *Changes) ApplyRosterChanges(conversation *schema.Conversation, previous
 	g := conversation.Group
 	removed, added := grouprepair.ListRosterChanges(previous, g.State)
 	if len(removed) > 0 {
-		c.revokeLostResponses(conversation)
+		c.reviseLostActions(conversation)
 	}
 	return len(added) > 0
 }

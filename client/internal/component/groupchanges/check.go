@@ -89,7 +89,7 @@ func (c *Checks) RecoverGroups(lost schema.RoundRange) {
 	c.changes.RecordLoss(lost)
 	for _, conversation := range schema.ScanByID(c.conversations.ByID) {
 		if g := conversation.Group; g != nil && g.State != nil {
-			c.changes.revokeLostResponses(conversation)
+			c.changes.reviseLostActions(conversation)
 		}
 	}
 }

@@ -105,7 +105,7 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 	}
 	isAuthenticated := p.authors.AuthenticateAuthor(conversation, state, author, payload.AuthorProof) ||
 		authentication.PrecedesProofs(&p.Profile, envelope)
-	if envelope.IsOutOfOrder && (!isAuthenticated || payload.Control != nil || !payloads.IsTextPayload(payload) ||
+	if envelope.IsOutOfOrder && (!isAuthenticated || payload.Control != nil || !payloads.IsTextPayload(payload) || p.mayFollowOrigin(post) ||
 		!envelope.IsResponse && p.messages.MovesManyRows(conversation, author.MemberKey, payload.Sequence, envelope)) {
 		return false // Its effect may depend on the backlog.
 	}
@@ -113,7 +113,10 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 	if round := envelope.CompletionRound; !envelope.IsResponse && post.role < group.RolePoster && state.FindRole(author) >= group.RolePoster &&
 		payloads.IsTextPayload(payload) && p.precedesRetransmission(conversation, round) {
 		// If its author has left, it stays delivered.
-		p.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapRestored, FirstRound: round, LastRound: round})
+		p.timeline.PutGap(conversation, schema.Gap{Kind: schema.GapRestored, FirstRound: round, LastRound: round})
+	}
+	if len(payload.Origins) > 0 && len(payload.Content) == 0 && post.role != group.RoleNone && isAuthenticated {
+		p.receiveOrigins(conversation, post)
 	}
 	switch {
 	case payload.GetResentPost() != nil:
@@ -233,7 +236,8 @@ func (p *Posts) applyGroupContent(conversation *schema.Conversation, post receiv
 	switch message := p.verifyPost(conversation, post); {
 	case message == nil:
 		if round := post.CompletionRound; round < p.Clock.GetFirstTimelyRound(post.AnnouncementRound) && payloads.IsTextPayload(post.payload) {
-			p.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapLateWelcome, FirstRound: round, LastRound: round})
+			p.timeline.PutGap(conversation, schema.Gap{Kind: schema.GapLateWelcome, FirstRound: round, LastRound: round})
+			p.messages.RecordRefusedAction(conversation, post.author.MemberKey, post.payload, round)
 		}
 		return false
 	case post.payload.GetPinId() != nil:
@@ -260,9 +264,14 @@ func (p *Posts) applyGroupContent(conversation *schema.Conversation, post receiv
 func (p *Posts) applyText(conversation *schema.Conversation, message *schema.Message) {
 	switch stored := p.messages.FindMessage(message.ID); {
 	case stored == nil:
-		p.messages.InsertText(conversation, message)
+		p.messages.InsertPost(conversation, message)
+	case p.messages.AwaitsRepetition(stored, message.Round):
+		p.messages.RepeatAction(stored, message)
 	case p.messages.PrefersRetransmission(stored, message.Round):
 		p.messages.ReplaceEvidence(stored, message)
+		if stored.IsInHistory() {
+			p.messages.ApplyOrigin(conversation, stored, messages.PostOrigin{Round: message.CompletionRound, TimerSeconds: &message.TimerSeconds})
+		}
 		p.messages.MergeText(conversation, message)
 		p.reports.RepeatExpiredReport(stored.ID)
 	default:
@@ -322,7 +331,10 @@ func (p *Posts) verifyPost(conversation *schema.Conversation, post receivedPost)
 		message.TimerSeconds = p.findPostTimer(conversation.Group, post)
 	}
 	if message != nil && post.IsResponse {
-		message.IsRevoked = p.changes.isResponseRevoked(conversation, message)
+		message.VersionID = schema.DeriveKeyID(post.state.Key)
+	}
+	if message != nil && message.IsAction() {
+		message.IsRevoked = p.changes.isActionRevoked(conversation, message)
 	}
 	if message != nil && post.payload.IsNameOptional && p.authors.LoadAuthor(conversation.ID, message.Author).Name != "" {
 		message.PairedName = nil

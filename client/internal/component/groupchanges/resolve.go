@@ -115,6 +115,7 @@ func (c *Changes) verifyChangeTrailer(version *group.Version, record group.Retra
 // RecordLoss takes a range of rounds whose records may be lost.
 func (c *Changes) RecordLoss(lost schema.RoundRange) {
 	c.forks.RecordLoss(lost)
+	c.retransmitter.RecordLostAttempts(lost)
 	for _, conversation := range schema.ScanByID(c.conversations.ByID) {
 		if g := conversation.Group; g != nil && (g.State != nil || g.Joining != nil || conversation.State == schema.ConversationRemoved) {
 			g.Interruption, g.Resolution = lost, nil
@@ -208,6 +209,8 @@ func (c *Changes) switchBranch(conversation *schema.Conversation, resolution *gr
 	for version := discarded; version != forkPoint; version = version.Parent {
 		revertedKeys = append(revertedKeys, ListRevertedRemovals(version, g.State)...)
 	}
+	c.reviseActions(conversation, firstRound)
+	c.reviseLostActions(conversation)
 	c.RecordResynchronization(conversation, round)
 	for _, version := range resolution.Chain[slices.Index(resolution.Chain, forkPoint)+1:] {
 		for _, member := range listConfirmedDepartures(version.Parent.State, version) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
@@ -35,40 +34,4 @@ func (p *Posts) screenResponse(conversation *schema.Conversation, state *group.S
 		p.authors.MarkAuthenticated(conversation, post.author)
 	}
 	return true
-}
-
-// Only its author can repeat a lost response, and only while it is a member. So a response of a lost round counts for nobody
-// once that membership has ended. All members know the same losses, and a repetition is another update, of a later round.
-
-// hasMembershipEnded reports whether the author of response has been removed since its round.
-func (c *Changes) hasMembershipEnded(conversation *schema.Conversation, response *schema.Message) bool {
-	return !conversation.Group.HasMember(response.Author) ||
-		slices.ContainsFunc(grouphistory.ResolveGroup(c.Environment, conversation).ListVersionsSince(response.Round),
-			func(version *group.Version) bool {
-				_, isInRoster := version.FindMember(response.Author)
-				return !isInRoster && version.Round >= response.Round
-			})
-}
-
-// isResponseRevoked takes a newly read response.
-func (c *Changes) isResponseRevoked(conversation *schema.Conversation, response *schema.Message) bool {
-	return grouphistory.LoadLosses(c.Environment).ContainsRound(response.Round) && response.Author != c.Profile.MemberKey &&
-		c.hasMembershipEnded(conversation, response)
-}
-
-// revokeLostResponses follows a loss or a removal.
-func (c *Changes) revokeLostResponses(conversation *schema.Conversation) {
-	for _, lost := range grouphistory.LoadLosses(c.Environment) {
-		c.messages.RevokeResponses(conversation, lost, func(response *schema.Message) bool {
-			return c.hasMembershipEnded(conversation, response)
-		})
-	}
-}
-
-// revokeLateResponses follows the move to version. Its change may be a lost one, which forbids responses that this member has counted.
-func (c *Changes) revokeLateResponses(conversation *schema.Conversation, version *group.Version) {
-	rounds := schema.RoundRange{FirstRound: version.EnforcedRound + 1, LastRound: c.Clock.GetCurrentRound()}
-	c.messages.RevokeResponses(conversation, rounds, func(response *schema.Message) bool {
-		return !conversation.Group.HasMember(response.Author)
-	})
 }

@@ -130,7 +130,7 @@ func (gi *Intents) unpinDeletedPost(conversation *schema.Conversation) {
 		if !gi.pins.IsDeletedForEveryone(conversation, pin) || !slices.Contains(listIntendedPins(g), pin) {
 			continue
 		}
-		if post := gi.pins.FindPost(conversation, pin); post == nil || post.UnsentActionID.IsZero() {
+		if post := gi.pins.FindPost(conversation, pin); post == nil || !gi.pins.HasUnsentDeletion(post) {
 			gi.AddIntent(conversation, schema.Intent{Kind: schema.IntentPin, PinEdit: group.PinEdit{Pin: pin}}) // It reconciles the other pins.
 			return
 		}

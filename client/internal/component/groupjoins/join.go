@@ -243,6 +243,7 @@ func (j *Joins) ReceiveSnapshot(conversation *schema.Conversation, key channel.K
 	})
 	j.forks.RemoveDivergedNotice(conversation)
 	j.authors.StoreRemovalTags(conversation, envelope.Data)
+	g.EarlierTimers = group.ParseEarlierTimers(envelope.Data)
 	j.versions.SetGroupState(conversation, state, joining.Round)
 	if admin, isInRoster := state.FindMember(joining.AdminKey); isInRoster { // The welcome's MAC covers the snapshot.
 		j.authors.MarkAuthenticated(conversation, admin)
@@ -326,7 +327,10 @@ func (j *Joins) finishResynchronization(
 	conversation *schema.Conversation, joining *schema.Joining, previous replacedVersion, round uint64,
 ) {
 	g, missedRound := conversation.Group, cmp.Or(joining.MissedRound, previous.round)
-	g.IsAdopted, g.IsCheckDue = true, true // The snapshot's successors may be missing too.
+	g.IsAdopted, g.IsCheckDue = true, true    // The snapshot's successors may be missing too.
+	if joining.Round != joining.MissedRound { // This member cannot read the versions between them.
+		j.conversations.RecordMissedActions(conversation, joining.Round)
+	}
 	j.changes.RecordResynchronization(conversation, round)
 	isDescendant := joining.MissedRound != 0 && len(previous.abandoned) == 0
 	for _, member := range previous.state.Roster { // The snapshot has the tag of each member who has not left by choice.

@@ -45,7 +45,9 @@ func (re *Retransmitter) RenewTexts(
 		sealed := history.sealForReaders(conversation.Group.State.Key, round, envelope)
 		re.recordRenewal(sent)
 		if sealed != nil {
-			entry, _ := re.composer.SendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})
+			entry, _ := re.composer.SendPayload(conversation, &hushpb.Payload{
+				Control: &hushpb.Payload_ResentPost{ResentPost: sealed}, Origins: re.listOrigins(schema.DeriveID(envelope)),
+			})
 			entry.Seed, entry.Content, entry.IsRetransmission = sent.Seed, sent.Content, true
 		}
 	}

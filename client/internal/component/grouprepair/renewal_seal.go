@@ -98,6 +98,7 @@ func (re *Retransmitter) FinishWelcome(conversation *schema.Conversation, entry 
 // retransmitEarlyPosts copies the posts whose newest transmission is after round, and before firstTimelyRound.
 func (re *Retransmitter) retransmitEarlyPosts(conversation *schema.Conversation, round, firstTimelyRound uint64) {
 	re.pins.InvalidateCopies(conversation)
+	re.outbox.RequeueResponses(conversation, schema.RoundRange{FirstRound: round + 1, LastRound: firstTimelyRound - 1})
 	re.RetransmitPosts(conversation, slices.DeleteFunc(re.ListPostsAfter(conversation, round), func(sent schema.SentEnvelope) bool {
 		return sent.FirstRound >= firstTimelyRound
 	}))

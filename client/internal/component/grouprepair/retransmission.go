@@ -46,6 +46,8 @@ func (re *Retransmitter) RetransmitPosts(conversation *schema.Conversation, post
 		isQueued[entry.OriginalID] = true
 	}
 	hasName := false
+	var duePosts []schema.SentEnvelope
+	var dueIDs []schema.ID
 	for _, sent := range posts {
 		envelope := sent.JoinFragments()
 		payload, _ := payloads.ParsePayload(envelope[group.PostHeaderSize:])
@@ -57,9 +59,13 @@ func (re *Retransmitter) RetransmitPosts(conversation *schema.Conversation, post
 		case !re.canRetransmit(conversation, envelope):
 			re.HoldPost(sent)
 		default:
-			re.enqueuePost(conversation, sent, envelope)
+			duePosts, dueIDs = append(duePosts, sent), append(dueIDs, schema.DeriveID(envelope))
 			isQueued[schema.DeriveID(envelope)] = true
 		}
+	}
+	re.sendOrigins(conversation, dueIDs...)
+	for _, sent := range duePosts {
+		re.enqueuePost(conversation, sent, sent.JoinFragments())
 	}
 	if hasName {
 		re.announcer.RepeatGroupName(conversation)
@@ -105,6 +111,11 @@ func (re *Retransmitter) enqueuePost(conversation *schema.Conversation, sent sch
 	entry := re.outbox.EnqueueEnvelope(conversation, sent.Route, envelope, nil)
 	entry.Seed, entry.Content, entry.IsRetransmission, entry.OriginalID = sent.Seed, sent.Content, true, schema.DeriveID(sent.JoinFragments())
 	entry.OriginalRound, entry.OriginalKeyID, entry.OfferedLinkID = sent.GetOriginalRound(), sent.KeyID, sent.OfferedLinkID
+	if message := re.messages.FindMessage(entry.OriginalID); message != nil && message.IsAction() {
+		for _, fragment := range entry.Fragments { // A mailbox that has kept the record must store another, whose round is not lost.
+			fragment.Generation = uint8(1 + sent.FirstRound%math.MaxInt8)
+		}
+	}
 }
 
 // FindPostChannel returns the key under which the post in entry is written in round. It returns false if members would
@@ -199,6 +210,10 @@ func (re *Retransmitter) FinishPost(conversation *schema.Conversation, entry *sc
 	}
 	isRefused := state != schema.MessageDelivered && !entry.OriginalID.IsZero()
 	isLost := state == schema.MessageDelivered && (entry.HasLostFragment() || entry.AwaitsRetransmission)
+	if state == schema.MessageDelivered && re.settleOrigin(conversation, entry) && !isLost &&
+		re.canRetransmit(conversation, entry.JoinFragments()) {
+		re.sendOrigins(conversation, entry.MessageID)
+	}
 	if !isRefused && !isLost {
 		return
 	}

@@ -3,7 +3,6 @@ package messages
 import (
 	"cmp"
 	"iter"
-	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
@@ -32,7 +31,7 @@ func (t *Table) insertAction(conversation *schema.Conversation, action *schema.M
 	if action.Content.Text == "" { // It has nothing to report.
 		action.Evidence = nil
 	}
-	round := action.Round
+	round := max(action.Round, action.CompletionRound)
 	if isOwn { // See ListOwnActions.
 		round = 0
 	}
@@ -157,21 +156,6 @@ func (t *Table) ScanActions(conversation *schema.Conversation) iter.Seq[*schema.
 // ListOwnActions reads no other member's action, because only this member's have the position of round 0.
 func (t *Table) ListOwnActions(conversation *schema.Conversation) []*schema.Message {
 	return database.ListValues[schema.Message](&t.DB, schema.TableActions.BuildKey(conversation.ID[:], schema.EncodeUint64(0)))
-}
-
-// RevokeResponses ends the effect of the other members' responses of rounds that isRevoked selects.
-func (t *Table) RevokeResponses(conversation *schema.Conversation, rounds schema.RoundRange, isRevoked func(*schema.Message) bool) {
-	span := store.Span{
-		Start: schema.TableActions.BuildKey(conversation.ID[:], schema.EncodeUint64(max(rounds.FirstRound, 1))),
-		End:   schema.TableActions.BuildKey(conversation.ID[:], schema.EncodeUint64(rounds.LastRound+1)),
-	}
-	for _, action := range slices.Collect(database.ScanValues[schema.Message](&t.DB, span)) {
-		if action.IsResponse() && !action.IsRevoked && isRevoked(action) {
-			action.IsRevoked = true
-			t.DB.PutValue(action.BuildKey(), action)
-			t.storeAction(action)
-		}
-	}
 }
 
 // eraseActions follows the erasure of text.

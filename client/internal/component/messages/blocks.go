@@ -63,7 +63,7 @@ func (t *Table) ApplyDeferredUpdates(conversation *schema.Conversation) {
 		switch {
 		case t.Clock.IsExpired(message.Round) || t.FindMessage(message.ID) != nil:
 		case message.IsTextOrAction():
-			t.InsertText(conversation, message)
+			t.InsertPost(conversation, message)
 		case message.Content.Kind == franking.KindGroupName:
 			t.InsertGroupName(conversation, message, deferred.Order)
 		default:

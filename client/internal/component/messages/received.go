@@ -58,7 +58,8 @@ func (t *Table) IsDuplicate(ownerID schema.ID, envelope *schema.ReceivedEnvelope
 		var mark receivedMark
 		t.DB.LoadValue(schema.TableReceived.BuildKey(envelope.ID[:]), &mark)
 		return mark.ContactID.IsZero() || mark.ContactID == ownerID || t.DB.HasKey(buildTombstoneKey(ownerID, envelope.ID))
-	case message.ConversationID == ownerID && t.PrefersRetransmission(message, envelope.Head.Round):
+	case message.ConversationID == ownerID &&
+		(t.PrefersRetransmission(message, envelope.Head.Round) || t.AwaitsRepetition(message, envelope.Head.Round)):
 		return false
 	case message.ConversationID == ownerID:
 		if held := (schema.OutboxEntry{ConversationID: ownerID, MessageID: message.ID}); message.State == schema.MessageHeld &&

@@ -1,6 +1,7 @@
 package messages
 
 import (
+	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 )
@@ -15,6 +16,9 @@ func (t *Table) PrefersRetransmission(message *schema.Message, round uint64) boo
 	if conversation.Group == nil || !message.Content.Kind.IsMessage() && message.Content.Kind != franking.KindEdit ||
 		message.Author == t.Profile.MemberKey && !message.IsRecovered {
 		return false
+	}
+	if message.IsAction() && grouphistory.LoadLosses(t.Environment).ContainsRound(round) {
+		return false // The edit would return to a lost round.
 	}
 	firstTimelyRound := t.Clock.GetFirstTimelyRound(max(conversation.OpenedRound, conversation.Group.WelcomeRound))
 	if message.Round < firstTimelyRound {

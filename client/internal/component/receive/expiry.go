@@ -68,7 +68,11 @@ func (d *ExpiryDetector) reportExpiredRecords(r *readers.Reader, round uint64) {
 	default:
 		d.addNotice(d.Clock.GetFirstLiveRound(round))
 	}
-	switch conversation := d.conversations.ByID[r.OwnerID]; {
+	conversation := d.conversations.ByID[r.OwnerID]
+	if r.Kind == schema.ChannelContact || r.Kind == schema.ChannelGroup || r.Kind == schema.ChannelResponse {
+		d.conversations.RecordMissedActions(conversation, d.Clock.GetFirstLiveRound(round))
+	}
+	switch {
 	case r.Kind == schema.ChannelContact:
 		d.contacts.ResynchronizeTimer(conversation)
 	case conversation == nil || conversation.Group == nil || conversation.Group.State == nil:
@@ -84,6 +88,9 @@ func (d *ExpiryDetector) detectExpiredHints(index session.Index) {
 	if firstRound := max(index.FirstRound, firstLiveRound); firstRound > d.Clock.IndexRound+1 {
 		d.addNotice(firstRound)
 		for _, conversation := range schema.ScanByID(d.conversations.ByID) {
+			if conversation.Contact != nil {
+				d.conversations.RecordMissedActions(conversation, firstRound-1)
+			}
 			d.contacts.ResynchronizeTimer(conversation)
 		}
 	}

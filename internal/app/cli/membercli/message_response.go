@@ -138,7 +138,9 @@ func listResponses(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	if conversation, err := i.FindConversation(message.ConversationID); err == nil && conversation.LacksResponses {
+	if message.LacksActions {
+		i.command.PrintErrln(missedActionsNote)
+	} else if conversation, err := i.FindConversation(message.ConversationID); err == nil && conversation.LacksResponses {
 		i.command.PrintErrln(incompleteTotalsNote)
 	}
 	return cli.PrintTable(i.command, responses, "ID\tMEMBER\tRESPONSE\tNAME", func(response client.Response) []any {
@@ -153,6 +155,8 @@ func listResponses(i *invocation) error {
 }
 
 const incompleteTotalsNote = "incomplete: more reactions or votes may be unread; --wait reads them all"
+
+const missedActionsNote = "may be outdated: you have missed a time in which it could be edited, deleted or responded to"
 
 // listResponseNotes returns the lines for the poll and the reactions of message.
 func listResponseNotes(message client.Message) (notes []string) {
@@ -170,7 +174,9 @@ func listResponseNotes(message client.Message) (notes []string) {
 	if len(reactions) > 0 {
 		notes = append(notes, "reactions: "+strings.Join(reactions, ", "))
 	}
-	if message.LacksResponses {
+	if message.LacksActions {
+		notes = append(notes, missedActionsNote)
+	} else if message.LacksResponses {
 		notes = append(notes, incompleteTotalsNote)
 	}
 	return notes

@@ -1,0 +1,75 @@
+package grouprepair
+
+import (
+	"cmp"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/component/grouphistory"
+	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// Whenever this member writes a post again, it states the post's origin: its first round, and the timer that it got then.
+
+// maxOriginCount is the number of origins that fit one record.
+const maxOriginCount = 14
+
+// listOrigins returns the origins of the envelopes with ids, oldest first. It skips those that hold no text.
+func (re *Retransmitter) listOrigins(ids ...schema.ID) (origins []*hushpb.PostOrigin) {
+	for _, id := range ids {
+		if post := re.messages.FindMessage(id); post != nil && post.IsInHistory() && post.Round != 0 {
+			round := re.messages.LoadUpdate(post).StoredRound
+			origins = append(origins, &hushpb.PostOrigin{Id: id[:], Round: round, TimerSeconds: post.TimerSeconds})
+		}
+	}
+	slices.SortStableFunc(origins, func(a, b *hushpb.PostOrigin) int { return cmp.Compare(a.Round, b.Round) })
+	return origins
+}
+
+// sendOrigins precedes the retransmissions of the envelopes with ids. In a backlog, each batch is written just before its newest post.
+func (re *Retransmitter) sendOrigins(conversation *schema.Conversation, ids ...schema.ID) {
+	for batch := range slices.Chunk(re.listOrigins(ids...), maxOriginCount) {
+		entry, _ := re.composer.SendPayload(conversation, &hushpb.Payload{Origins: batch})
+		entry.OriginalRound = batch[len(batch)-1].Round + 1
+	}
+}
+
+// RecordLostAttempts takes rounds that the servers may have lost. Members may have read an unfinished post's attempts of those.
+func (re *Retransmitter) RecordLostAttempts(lost schema.RoundRange) {
+	if slices.Contains(grouphistory.LoadAborts(re.Environment), lost) {
+		return
+	}
+	for _, entry := range re.outbox.Entries {
+		if entry.Route.Kind != schema.RoutePost || entry.MessageID.IsZero() {
+			continue
+		}
+		for _, fragment := range entry.Fragments {
+			for _, round := range append([]uint64{fragment.StoredRound}, fragment.UnansweredRounds...) {
+				if lost.ContainsRound(round) && round < cmp.Or(fragment.FirstLostRound, round+1) {
+					fragment.FirstLostRound = round
+					re.DB.SaveRecord(entry)
+				}
+			}
+		}
+	}
+}
+
+// settleOrigin takes the delivered entry of a text, and reports whether members may have read an earlier transmission.
+// The text then gets the earliest round in which one can have been complete.
+func (re *Retransmitter) settleOrigin(conversation *schema.Conversation, entry *schema.OutboxEntry) bool {
+	post, resolution := re.messages.FindMessage(entry.MessageID), grouphistory.ResolveGroup(re.Environment, conversation)
+	if post == nil || !post.IsInHistory() || resolution == nil {
+		return false
+	}
+	var round uint64
+	for _, fragment := range entry.Fragments {
+		round = max(round, min(cmp.Or(fragment.FirstLostRound, fragment.StoredRound), fragment.StoredRound))
+	}
+	if round < min(entry.GetCompletionRound(), re.messages.LoadUpdate(post).StoredRound) {
+		re.messages.ApplyOrigin(conversation, post,
+			messages.PostOrigin{Round: round, TimerSeconds: &resolution.ListVersionsSince(round)[0].TimerSeconds})
+		entry.Message = nil
+	}
+	return re.messages.LoadUpdate(post).StoredRound < entry.GetCompletionRound()
+}

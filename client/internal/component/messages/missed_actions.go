@@ -1,0 +1,76 @@
+package messages
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// maxRefusedActionCount bounds schema.Conversation.RefusedActions. Beyond it, every earlier text counts as incomplete.
+const maxRefusedActionCount = 256
+
+// LacksActions reports whether other members may have actions on text that this member cannot read. An action follows its target,
+// so that is every text from before the end of a time that this member has missed.
+func (t *Table) LacksActions(conversation *schema.Conversation, text *schema.Message) bool {
+	missedRound := conversation.MissedActionRound
+	if g := conversation.Group; g != nil {
+		if conversation.State != schema.ConversationActive {
+			return text.Round != 0
+		}
+		missedRound = max(missedRound, t.Clock.GetFirstLiveRound(g.ReturnRound), t.OpenLog(conversation.ID).FindAdditionRound(t.Profile.MemberKey))
+	}
+	return text.Round != 0 && (text.Position <= missedRound ||
+		slices.ContainsFunc(conversation.RefusedActions, func(refused schema.RefusedAction) bool { return refused.TargetID == text.ID }))
+}
+
+// RecordRefusedAction takes author's payload of round, which is too old to be reported. It ignores any that is no action.
+func (t *Table) RecordRefusedAction(conversation *schema.Conversation, author [32]byte, payload *hushpb.Payload, round uint64) {
+	content, _ := franking.ParseContent(payload.Content)
+	action := &schema.Message{Author: author, Content: content, Sequence: payload.Sequence}
+	if !action.IsAction() || !action.ParseAction(payload) {
+		return
+	}
+	if last := t.OpenLog(conversation.ID).FindLastAction(action.BuildActionUpdate()); last != nil && last.Sequence >= action.Sequence {
+		return
+	}
+	if t.clearRefusedActions(conversation, action); len(conversation.RefusedActions) == maxRefusedActionCount {
+		t.conversations.RecordMissedActions(conversation, conversation.RefusedActions[0].Round)
+	}
+	conversation.RefusedActions = schema.AppendBounded(conversation.RefusedActions, schema.RefusedAction{
+		Author: author, Kind: content.Kind, TargetID: action.Target.ID, Sequence: action.Sequence, Round: round,
+	}, maxRefusedActionCount)
+	t.conversations.SaveConversation(conversation)
+}
+
+// clearRefusedActions deletes the RefusedActions that action repeats or replaces.
+func (t *Table) clearRefusedActions(conversation *schema.Conversation, action *schema.Message) {
+	previousCount := len(conversation.RefusedActions)
+	conversation.RefusedActions = slices.DeleteFunc(conversation.RefusedActions, func(refused schema.RefusedAction) bool {
+		return refused.Author == action.Author && refused.Kind == action.Content.Kind && refused.TargetID == action.Target.ID &&
+			refused.Sequence <= action.Sequence
+	})
+	if len(conversation.RefusedActions) < previousCount {
+		t.conversations.SaveConversation(conversation)
+	}
+}
+
+// ListEarlyActions returns the other members' actions whose targets have not arrived, with their evidence.
+func (t *Table) ListEarlyActions(conversation *schema.Conversation) []*schema.Message {
+	actions := slices.DeleteFunc(slices.Collect(t.ScanActions(conversation)), func(action *schema.Message) bool {
+		return action.Author == t.Profile.MemberKey || t.findTarget(action) != nil || t.isTargetErased(action)
+	})
+	for _, action := range actions {
+		action.Evidence = slices.Clone(t.LoadEvidence(action))
+	}
+	return actions
+}
+
+// ReinsertActions undoes the erasure of a result of ListEarlyActions. Their reviews are still scheduled.
+func (t *Table) ReinsertActions(conversation *schema.Conversation, actions []*schema.Message) {
+	for _, action := range actions {
+		t.insertRow(conversation, action, action.Position)
+		t.storeAction(action)
+	}
+}

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// The author gets no index while it writes, and so uses the key from before the addition.
+func TestPostThatRacesWithAnAdditionKeepsItsPositionAndTimer(t *testing.T) {
+	t.Parallel()
+	for name, endsTimerFirst := range map[string]bool{"the timer ends after the post": false, "the timer ends before the addition": true} {
+		t.Run(name, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+			admin, author, newcomer := s.members[0], s.members[1], s.addMember("Newcomer")
+			testutil.PanicOnError(admin.SetGroupTimer(id, time.Hour))
+			s.requestToJoin(id, admin, newcomer)
+			syncRound := s.round
+			if author.isOffline = true; endsTimerFirst {
+				testutil.PanicOnError(admin.SetGroupTimer(id, 0))
+			}
+			s.acceptRequests(admin)
+			question := author.sendText(id, "question")
+			author.isOffline, author.env.Connection.Status.SyncRound = false, syncRound
+			s.runUntil(func() bool { return slices.Contains(admin.listTexts(id), "question") })
+			author.isOffline = true
+			expectEqual(t, "the newcomer's post count before the copy", len(newcomer.listTexts(id)), 0)
+			testutil.PanicOnError(admin.SetGroupTimer(id, 0))
+			s.sendDelivered(admin, id, "answer")
+			s.runOnly(s.members...)
+			for _, m := range s.members {
+				s.expectTexts(m, id, "question", "answer")
+				expectEqual(t, "the timer of "+m.env.Profile.Name, m.getMessage(question).TimerSeconds, 3600)
+				expectEqual(t, "LacksActions", m.getMessage(question).LacksActions, false)
+			}
+		})
+	}
+}
+
+func TestLostPostWithoutAnAcknowledgementKeepsItsPosition(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author, newcomer, backupRound := s.members[0], s.members[1], s.addMember("Newcomer"), s.round
+	poll := author.createPoll(id)
+	s.chooseFault = func(m *member) fault { return map[*member]fault{author: faultRepliesLost}[m] }
+	s.runRound()
+	s.chooseFault = nil
+	s.runOnly(admin)
+	s.restoreServers(backupRound)
+	s.runOnly(admin, newcomer)
+	admin.castVote(poll, 1)
+	s.joinGroup(id, admin, newcomer)
+	s.sendDelivered(admin, id, "later")
+	s.runOnly(s.members...)
+	for _, m := range s.members {
+		s.expectTexts(m, id, poll.Text, "later")
+		expectEqual(t, "LacksResponses of "+m.env.Profile.Name, m.getMessage(poll).LacksResponses, m == newcomer)
+	}
+}
+
+func TestFalseOriginHasBounds(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Reader", "Author", "Other")
+	reader, author, other, joinRound := s.members[0], s.members[1], s.members[2], s.round
+	sendOrigin := func(m *member, post Message, round uint64) {
+		testutil.PanicOnError(m.updateConversation(id, func(conversation *schema.Conversation) error {
+			postID := schema.ParseID(post.ID)
+			m.composer.SendPayload(conversation, &hushpb.Payload{Origins: []*hushpb.PostOrigin{{Id: postID[:], Round: round, TimerSeconds: 30}}})
+			return nil
+		}))
+		s.runUntilIdle()
+	}
+	s.commitEmptyRounds(2 * schema.MaxGroupLag)
+	earlierRound := s.round
+	s.sendDelivered(reader, id, "first")
+	post := s.sendDelivered(author, id, "second")
+	sendOrigin(author, post, earlierRound)
+	sendOrigin(author, post, 1<<60)
+	sendOrigin(other, post, joinRound)
+	s.expectTexts(reader, id, "first", "second")
+	sendOrigin(author, post, joinRound)
+	expectEqual(t, "the timer", reader.getMessage(post).TimerSeconds, 0)
+}
