@@ -269,7 +269,7 @@ func (o *modelOracle) listCompleteCopies(post Message) map[*member]Message {
 // its author has yet to retry counts for that author, and for those who read it before a loss.
 func (o *modelOracle) checkActionsAgree(viewer *member, shown Message) {
 	copies := o.listCompleteCopies(shown)
-	if _, isComplete := copies[viewer]; !isComplete || slices.ContainsFunc(o.modifications.byTarget[shown.ID], func(m *modelModification) bool {
+	if copies[viewer].ID == "" || slices.ContainsFunc(o.modifications.byTarget[shown.ID], func(m *modelModification) bool {
 		return o.hasRestored[m.actor] || o.modifications.hasEverBlocked[modelPair{viewer, m.actor}]
 	}) {
 		return
@@ -292,7 +292,7 @@ func (o *modelOracle) checkPostTimer(viewer *member, shown Message) {
 	for _, author := range o.network.members {
 		own, _ := author.GetMessage(shown.ID)
 		if shown.ConversationID == o.groupID && own.Direction == Outgoing && own.State == MessageDelivered &&
-			own.TimerSeconds != shown.TimerSeconds && !(o.hasRolledBack && o.hasRestored[author]) {
+			own.TimerSeconds != shown.TimerSeconds && (!o.hasRolledBack || !o.hasRestored[author]) {
 			reportModelViolation("split_timer", "%s has a timer of %d s for %.4s, and its author has %d s", getModelName(viewer),
 				shown.TimerSeconds, shown.Text, own.TimerSeconds)
 		}

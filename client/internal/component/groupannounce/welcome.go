@@ -110,7 +110,8 @@ func (w *Welcomer) sendVersion(
 func (w *Welcomer) encodeEarlierTimers(conversation *schema.Conversation, version *group.Version) []byte {
 	var timers []uint32
 	for _, earlier := range slices.Backward(grouphistory.ResolveGroup(w.Environment, conversation).Chain) {
-		if seconds := earlier.TimerSeconds; earlier.Round < version.Round && seconds != version.TimerSeconds && !slices.Contains(timers, seconds) {
+		seconds := earlier.TimerSeconds
+		if earlier.Round < version.Round && seconds != version.TimerSeconds && !slices.Contains(timers, seconds) {
 			timers = append(timers, seconds)
 		}
 	}

@@ -43,7 +43,8 @@ func (c *Changes) isActionRevoked(conversation *schema.Conversation, action *sch
 
 // isChannelAbandoned reports whether action is a response for a discarded version, or for one that a lost change had long superseded.
 func (c *Changes) isChannelAbandoned(resolution *group.Resolution, action *schema.Message) bool {
-	return !action.VersionID.IsZero() && slices.ContainsFunc(slices.Concat(resolution.Discarded, resolution.Chain), func(v *group.Version) bool {
+	versions := slices.Concat(resolution.Discarded, resolution.Chain)
+	return !action.VersionID.IsZero() && slices.ContainsFunc(versions, func(v *group.Version) bool {
 		isAbandoned := v.IsDiscarded ||
 			v.GetSuccessor() != nil && v.GetSuccessor().Round+c.Network.CountRoundsCeil(schema.MaxGroupLag) < action.Round
 		return isAbandoned && schema.DeriveKeyID(v.Key) == action.VersionID

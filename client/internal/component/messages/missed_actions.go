@@ -19,7 +19,8 @@ func (t *Table) LacksActions(conversation *schema.Conversation, text *schema.Mes
 		if conversation.State != schema.ConversationActive {
 			return text.Round != 0
 		}
-		missedRound = max(missedRound, t.Clock.GetFirstLiveRound(g.ReturnRound), t.OpenLog(conversation.ID).FindAdditionRound(t.Profile.MemberKey))
+		additionRound := t.OpenLog(conversation.ID).FindAdditionRound(t.Profile.MemberKey)
+		missedRound = max(missedRound, t.Clock.GetFirstLiveRound(g.ReturnRound), additionRound)
 	}
 	return text.Round != 0 && (text.Position <= missedRound ||
 		slices.ContainsFunc(conversation.RefusedActions, func(refused schema.RefusedAction) bool { return refused.TargetID == text.ID }))
