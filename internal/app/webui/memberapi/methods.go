@@ -187,12 +187,12 @@ func createBackup(c call) (any, error) {
 	return backup.Bytes(), err
 }
 
-// findMessages omits the messages that no longer exist.
+// findMessages returns the messages that still exist, by the requested ID, which may be a former one.
 func findMessages(c call) (any, error) {
-	messages := []client.Message{}
+	messages := map[string]client.Message{}
 	for _, id := range c.MessageIDs {
 		if message, err := c.GetMessage(id); err == nil {
-			messages = append(messages, message)
+			messages[id] = message
 		} else if !errors.Is(err, client.ErrNotFound) {
 			return nil, err
 		}

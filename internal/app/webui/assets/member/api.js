@@ -82,7 +82,8 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   id: string, message_id?: string, category: Category, state: 'queued' | 'submitted' | 'verified' | 'overdue' | 'resolved' | 'rejected' | 'expired',
  *   verdict: string, resolution?: 'dismissed' | 'warned' | 'suspended', created_at: string, due_at?: string, preview?: ReportPreview,
- *   copy_state?: 'missing' | 'waiting' | 'uploading' | 'uploaded',
+ *   copy_state?: 'missing' | 'waiting' | 'downloading' | 'uploading' | 'uploaded', is_copy_preview_only?: boolean,
+ *   can_download_copy?: boolean,
  * }} Report
  */
 /** @typedef {{member: string, display_name: string, is_admin: boolean, is_self: boolean, is_blocked: boolean, is_unauthenticated?: boolean}} GroupMember */
@@ -166,13 +167,14 @@ import { postJSON } from '../shared/rpc.js';
  *   searchMessages: [{text: string, page_index: number}, SearchResults],
  *   saveDraft: [InConversation & {text: string, reply_to?: string, previous_text: string}, null],
  *   listDrafts: [{}, Record<string, import('./state.js').Draft>],
+ *   findMessages: [{message_ids: string[]}, Record<string, Message>],
  *   findDeletedMessages: [{message_ids: string[]}, string[]],
  *   sendMessage: [InConversation & {text: string, reply_to?: string, previous_text: string, tab_id: string, send_number: number}, string],
  *   retryMessage: [ById, Message],
  *   cancelMessage: [ById, Message],
  *   deleteMessage: [ById, null],
  *   expandMessage: [ById, Message],
- *   forwardMessage: [InConversation & ById, Message],
+ *   forwardMessage: [InConversation & ById & {edit_id?: string, photo_preview?: string, placeholder?: string}, Message],
  *   requestFile: [ById, null],
  *   setOpenConversation: [InConversation, null],
  *   markRead: [InConversation & ById & {shown: Pick<Message, 'id' | 'edit_id'>[]}, null],
@@ -203,7 +205,7 @@ import { postJSON } from '../shared/rpc.js';
  *   removeGroupMember: [InConversation & {member: string}, null],
  *   setGroupAdmin: [InConversation & Toggle & {member: string}, null],
  *   setAnnouncementOnly: [InConversation & Toggle, null],
- *   previewReport: [ById, {preview: ReportPreview, name: string, text: string, evidence: string}],
+ *   previewReport: [ById, {preview: ReportPreview, name: string, text: string, evidence: string, attachment?: Attachment}],
  *   submitReport: [ById & {category: string, evidence?: string, preview?: ReportPreview}, Report],
  *   uploadReportCopy: [ById, Report],
  *   refreshReports: [{}, {is_complete: boolean}],

@@ -68,7 +68,7 @@ function useApproach() {
 }
 
 /** @param {AttachmentProps} props Its size is known before any rendition arrives, so the history does not move. */
-function PhotoThumbnail(props) {
+export function PhotoThumbnail(props) {
   const { width = 1, height = 1, placeholder = '' } = props.attachment;
   const { ref, isNear } = useApproach(), canvas = useRef(/** @type {HTMLCanvasElement | null} */ (null));
   const src = usePhotoURL(props, isNear), side = placeholderSidePixels;

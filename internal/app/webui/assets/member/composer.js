@@ -11,7 +11,8 @@ import { renderQuote } from './message_summary.js';
 import { openPollDialog } from './polls.js';
 import { canRecord, openRecorder } from './recorder.js';
 import { isScrolledToNewest, mayHaveUnreadTimer } from './scroll.js';
-import { findConversation, findMessage, getDraft, state } from './state.js';
+import { findShownMessage } from './shown_messages.js';
+import { findConversation, getDraft, state } from './state.js';
 import { openConversation, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
 import { openMenu, touchQuery } from './touch.js';
@@ -44,7 +45,7 @@ export function renderComposer(conversationId) {
 function renderDraftContext(conversationId) {
   const { replyTo } = getDraft(conversationId);
   return replyTo && h('div', { class: 'row' },
-    h('div', { class: 'quote grow' }, renderQuote(findMessage(replyTo.id) ?? replyTo)),
+    h('div', { class: 'quote grow' }, renderQuote(findShownMessage(replyTo.id) ?? replyTo)),
     renderIconButton('close', strings.cancelReply, () => clearDraftContext(conversationId)));
 }
 

@@ -16,7 +16,8 @@ import { matchesQuery } from './fold.js';
 import { describeMember, renderAvatar, renderShortId } from './names.js';
 import { renderDescription } from './pins.js';
 import { renderReportButton } from './report_dialog.js';
-import { findConversation } from './state.js';
+import { renderChatName } from './send_dialog.js';
+import { findConversation, state as pageState } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, GroupChange, GroupMember, Message } from './api.js' */
@@ -32,10 +33,11 @@ export async function openDetailsDialog(chat) {
   const conversation_id = chat.id;
   memberQuery = '';
   chat.details = await callMethod('getDetails', { conversation_id });
+  if (pageState.chat?.id !== conversation_id) return;
   await openDialog(strings.details, (closeDialog) => {
     const conversation = findConversation(conversation_id);
     const { details } = chat;
-    return conversation && details && h('div', { class: 'details' },
+    return conversation && details && h('div', { class: 'details', 'data-conversation': conversation_id },
       h('section', { class: 'stack' },
         renderNameForm(strings.nickname, { defaultValue: conversation.name },
           (name) => applyChange('setLocalName', { conversation_id, name })),
@@ -46,7 +48,8 @@ export async function openDetailsDialog(chat) {
       conversation.is_admin && renderAdminSection(conversation, details.changes ?? []),
       details.members && renderMembers(conversation, details.members),
       details.safety_number && renderContactSections(conversation, details.safety_number),
-      details.names.length > 0 && h('details', {}, h('summary', {}, strings.reportName),
+      details.names.length > 0 && h('details', {}, h('summary', {},
+        details.names.some(({ kind }) => kind === 'reaction') ? strings.reportNameOrReaction : strings.reportName),
         h('ul', { class: 'stack compact' }, details.names.toReversed().map(renderName))),
       renderDestructiveActions(conversation, closeDialog));
   });
@@ -142,11 +145,11 @@ function renderMember(group, { member, display_name, is_admin, is_self, is_block
           renderButton(is_admin ? strings.removeAdmin : strings.makeAdmin, toggleAdmin, { class: 'button small' }),
           renderButton(strings.removeMember, removeMember, { class: 'button small danger' }),
         ],
-        !is_blocked && renderDirectChatButton(group.id, member),
+        !is_blocked && renderDirectChatButton(group.id, member, name),
         renderBlockButton(member, 'button small')))));
 }
 
-/** @param {Message} name A display name, a group name or a request. */
+/** @param {Message} name A display name, a group name, a request, or a reaction whose message has disappeared. */
 function renderName({ id, kind, sender, sender_name, text }) {
   return h('li', { key: id, class: 'row' },
     h('div', { class: 'grow' },
@@ -159,14 +162,16 @@ function renderName({ id, kind, sender, sender_name, text }) {
  * @param {Conversation} conversation
  * @param {() => void} closeDialog
  */
-function renderDestructiveActions({ id: conversation_id, is_group, state, member }, closeDialog) {
+function renderDestructiveActions({ id: conversation_id, is_group, state, member, last_message }, closeDialog) {
+  const [withdrawalLabel, withdrawalHint] = last_message // A request to rejoin keeps the earlier membership's history.
+    ? [strings.withdrawAndDelete, strings.withdrawAndDeleteHint] : [strings.withdrawRequest, strings.withdrawRequestHint];
   const [method, label, hint] = is_group && state === 'active'
     ? /** @type {const} */ (['leaveGroup', strings.leaveGroup, strings.leaveGroupHint])
     : is_group && state === 'pending'
-      ? /** @type {const} */ (['deleteConversation', strings.withdrawRequest, strings.withdrawRequestHint])
+      ? /** @type {const} */ (['deleteConversation', withdrawalLabel, withdrawalHint])
       : /** @type {const} */ (['deleteConversation', strings.deleteChat, strings.deleteChatHint]);
+  const applyAction = () => applyChange(method, { conversation_id }).then(closeDialog);
   return h('div', { class: 'row wrap' },
     member && renderBlockButton(member),
-    renderButton(label, () => confirmAction(label, hint, () => applyChange(method, { conversation_id }).then(closeDialog)),
-      { class: 'button danger' }));
+    renderButton(label, () => confirmAction(label, hint, applyAction, renderChatName(conversation_id)), { class: 'button danger' }));
 }

@@ -3,6 +3,7 @@
 import { openFormDialog, renderButton, renderField } from '../shared/controls.js';
 import { showToast } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
+import { describeMember } from './names.js';
 import { state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
@@ -10,8 +11,9 @@ import { strings } from './strings/index.js';
 /**
  * @param {string} groupId
  * @param {string} member A fingerprint.
+ * @param {string} name
  */
-export function renderDirectChatButton(groupId, member) {
+export function renderDirectChatButton(groupId, member, name) {
   const existing = state.overview.conversations.find((conversation) => conversation.member === member && conversation.state === 'active');
   /** @param {string} id */
   const openChat = (id) => {
@@ -20,9 +22,10 @@ export function renderDirectChatButton(groupId, member) {
   };
   const askForChat = async () => {
     const link = await openFormDialog(strings.askForChat, {
-      submitLabel: strings.sendRequest,
+      submitLabel: strings.sendRequest, takesFocus: true,
       onSubmit: (values) => applyChange('requestGroupContact', { conversation_id: groupId, member, text: values.getText('note') }),
     },
+    h('p', {}, describeMember(name, member)),
     h('p', {}, strings.askForChatHint),
     renderField(strings.requestNote, { name: 'note', rows: 2, autofocus: true }, strings.requestNoteHint));
     if (link) showToast(strings.chatRequested);

@@ -1,35 +1,58 @@
 // Editing a message, deleting it for everyone, and its earlier versions, each of which can be reported.
 
-import { InputError, confirmAction, openFormDialog, renderCheckbox, renderField } from '../shared/controls.js';
+import { InputError, openConfirmation, openFormDialog, renderCheckbox, renderField } from '../shared/controls.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
-import { renderPreview, summarizeMessage } from './message_summary.js';
-import { isReported, openReportDialog, renderReportButton } from './report_dialog.js';
-import { findMessage } from './state.js';
+import { describeDeletion, renderPreview, summarizeMessage } from './message_summary.js';
+import { chooseAndReport, isReported, renderReportButton } from './report_dialog.js';
+import { openSendDialog } from './send_dialog.js';
+import { findShownMessage, followMessage } from './shown_messages.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Message } from './api.js' */
+/** @import { MessageQueuer } from './send_dialog.js' */
 
-/** @param {Message} message */
-export function openEditDialog({ id, text: previousText }) {
-  /** @param {FormValues} values */
-  const onSubmit = async (values) => {
-    const text = values.getText('text');
-    if (text !== previousText) await applyChange('editMessage', { id, text });
-  };
-  const attributes = { name: 'text', rows: 2, class: 'growing', defaultValue: previousText, required: true, autofocus: true };
-  return openFormDialog(strings.editMessage, { submitLabel: strings.save, onSubmit },
-    renderField(strings.kinds.text, attributes, strings.editHint));
+/** @param {string} id A message of followMessage. Returns '' while its text may be shown. */
+function describeRemoval(id) {
+  const message = findShownMessage(id);
+  if (!message) return strings.errors.not_found;
+  return message.is_deleted ? describeDeletion(message) : '';
 }
 
 /** @param {Message} message */
-export function confirmDeletionForEveryone(message) {
-  const deleteMessage = () => applyChange('deleteForEveryone', { id: message.id });
-  confirmAction(strings.deleteForEveryone, strings.deleteForEveryoneHint, deleteMessage, renderPreview(message));
+export function openEditDialog(message) {
+  const { id, conversation_id: conversationId, text: previousText } = message;
+  /** @type {(values: FormValues, queueMessage: MessageQueuer) => Promise<void>} */
+  const onSubmit = async (values, queueMessage) => {
+    const text = values.getText('text');
+    if (describeRemoval(id)) throw new InputError(describeRemoval(id));
+    if (text !== previousText) await queueMessage(() => callMethod('editMessage', { id, text }));
+  };
+  const attributes = { name: 'text', rows: 2, class: 'growing', defaultValue: previousText, required: true, autofocus: true };
+  return followMessage(message, () => openSendDialog(strings.editMessage, { conversationId, submitLabel: strings.save, onSubmit },
+    () => (describeRemoval(id) ? h('p', {}, describeRemoval(id)) : renderField(strings.kinds.text, attributes, strings.editHint))));
+}
+
+/**
+ * @param {Message} message
+ * @param {'deleteMessage' | 'deleteForEveryone'} method
+ */
+export function confirmDeletion(message, method) {
+  const { id } = message;
+  void followMessage(message, () =>
+    openConfirmation(strings[method], strings[`${method}Hint`], () => applyChange(method, { id }), () => renderPreview(id)));
+}
+
+/**
+ * Returns the ID of the version that has the file, if that can be reported. The report of an edit holds only the caption.
+ * @param {Message[]} versions
+ */
+function listFileVersionIds([first]) {
+  return first?.attachment && Date.parse(first.reportable_until ?? '') > Date.now() ? [first.id] : [];
 }
 
 /**
@@ -40,8 +63,10 @@ export async function reportMessages(...ids) {
   const histories = await Promise.all(ids.map((id) => callMethod('listMessageVersions', { id })));
   const plainIds = ids.flatMap((id, index) => (histories[index]?.[1] ? [] : histories[index]?.[0]?.id ?? id));
   const edited = histories.filter((versions) => versions.length > 1 && !versions.every(({ id }) => isReported(id)));
-  const chosenIds = edited.length > 0 ? await chooseVersions(edited) : [];
-  return chosenIds ? openReportDialog(...chosenIds, ...plainIds) : false;
+  return chooseAndReport([...edited.flat().map(({ id }) => id), ...plainIds], async () => {
+    const chosenIds = edited.length > 0 ? await chooseVersions(edited) : [];
+    return chosenIds && [...edited.flatMap(listFileVersionIds), ...chosenIds, ...plainIds];
+  });
 }
 
 /** @param {Message[][]} histories The versions of each message. */
@@ -56,7 +81,8 @@ function chooseVersions(histories) {
     { name: 'version', value: version.id, disabled: isReported(version.id) },
     [formatTime(version.time), isReported(version.id) && strings.reported].filter(Boolean).join(' · '));
   return openFormDialog(strings.reportTitle, { submitLabel: strings.continueReport, onSubmit }, histories.map((versions) =>
-    h('fieldset', { class: 'stack compact versions' }, h('legend', {}, strings.versionsToReport), versions.map(renderChoice))));
+    h('fieldset', { class: 'stack compact versions' }, h('legend', {}, strings.versionsToReport), versions.map(renderChoice),
+      listFileVersionIds(versions).some((id) => !isReported(id)) && h('small', {}, strings.fileVersionHint))));
 }
 
 /** @param {Message} version */
@@ -65,12 +91,13 @@ function renderVersionText(version) {
 }
 
 /** @param {Message} message */
-export async function openVersionsDialog({ id, direction }) {
+export async function openVersionsDialog(message) {
+  const { id, direction } = message;
   const versions = await callMethod('listMessageVersions', { id });
   const renderVersion = (/** @type {Message} */ version) => h('li', { key: version.id, class: 'stack compact' },
     h('div', { class: 'row' }, h('small', { class: 'grow' }, formatTime(version.time)),
-      direction === 'in' && renderReportButton(version.id)),
+      direction === 'in' && renderReportButton(version.id, undefined, listFileVersionIds(versions))),
     renderVersionText(version));
-  await openDialog(strings.versions, () => (findMessage(id)
-    ? h('ol', { class: 'stack versions' }, versions.toReversed().map(renderVersion)) : h('p', {}, strings.errors.not_found)));
+  await followMessage(message, () => openDialog(strings.versions, () => (describeRemoval(id)
+    ? h('p', {}, describeRemoval(id)) : h('ol', { class: 'stack versions' }, versions.toReversed().map(renderVersion)))));
 }

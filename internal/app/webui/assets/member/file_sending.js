@@ -1,6 +1,6 @@
 // Choosing files, and the dialog that shows them before they are sent.
 
-import { InputError, openFormDialog, renderBanner, renderField, renderIconButton, renderSelect } from '../shared/controls.js';
+import { InputError, renderBanner, renderCheckbox, renderField, renderIconButton, renderSelect } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatSize } from '../shared/locale.js';
 import { renderPage, showToast } from '../shared/page.js';
@@ -10,15 +10,27 @@ import { h } from '../shared/vendor/preact.js';
 import { useBlobURL } from './blob_url.js';
 import { showSentMessage } from './composer.js';
 import { updateDraft } from './drafts.js';
-import { preparePhotos } from './photo.js';
+import { canReadCanvas, preparePhotos } from './photo.js';
+import { isAnimation, isCameraFormat } from './picture_formats.js';
+import { openSendDialog } from './send_dialog.js';
 import { findConversation, getDraft, state } from './state.js';
+import { findOpeningChatId } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
+/** @import { Message } from './api.js' */
 /** @import { Photo } from './photo.js' */
+/** @import { MessageQueuer } from './send_dialog.js' */
 /** @import { MenuAction } from './touch.js' */
 
 /** @typedef {{name: string, data: Blob, preview?: Blob, placeholder?: string, durationMs?: number}} PreparedFile */
-/** @typedef {{file: File, photos?: Photo[], sentCount: number}} ChosenFile It has photos, or an empty list, once it is prepared. */
+/**
+ * @typedef {object} ChosenFile
+ * @property {File} file
+ * @property {Blob} [data] The contents of file when it was chosen. A browser refuses to read a file that has changed since.
+ * @property {Photo[]} [photos] It is set once file is prepared, and is empty unless file became photos.
+ * @property {string} [pictureNotice] Why a picture, which may hold a location, became no photo.
+ * @property {number} sentCount
+ */
 
 /** client.MaxFileSize. */
 export const maxFileSize = 4 << 20;
@@ -65,8 +77,8 @@ export function watchFileTransfers() {
     const isFileInput = event.target instanceof HTMLInputElement && event.target.type === 'file';
     if (!transfer?.types.includes('Files') || isFileInput) return;
     event.preventDefault();
-    const { chat } = state;
-    if (chat && canAttach(chat.id) && !document.querySelector('dialog[open]')) void openFilesDialog(chat.id, [...transfer.files]);
+    const id = findOpeningChatId() ?? state.chat?.id;
+    if (id && canAttach(id) && !document.querySelector('dialog[open]')) void openFilesDialog(id, [...transfer.files]);
   };
   for (const type of /** @type {const} */ (['dragover', 'drop'])) addEventListener(type, (event) => takeFiles(event, event.dataTransfer));
   addEventListener('paste', (event) => { // An office program copies a text together with a picture of it.
@@ -85,40 +97,49 @@ async function openFilesDialog(conversationId, files) {
   let chosen = files.map((file) => ({ file, sentCount: 0 }));
   let quality = 'standard', preparation = prepareFiles(chosen, false);
   /** @type {(item: ChosenFile) => PreparedFile[]} A camera's file name has the time, so a photo has none. */
-  const listPrepared = ({ file, photos, sentCount }) => (photos?.length && quality !== 'original'
-    ? photos.slice(sentCount).map((photo) => ({ name: '', ...photo })) : [{ name: file.name, data: file }]);
+  const listPrepared = ({ file, data = file, photos, sentCount }) => (photos?.length && quality !== 'original'
+    ? photos.slice(sentCount).map((photo) => ({ name: '', ...photo })) : [{ name: file.name, data }]);
+  const isUnchanged = (/** @type {ChosenFile} */ { photos }) => quality === 'original' || photos?.length === 0;
+  const listPictureNotices = () => (quality === 'original' ? [] : [...new Set(chosen.flatMap(({ pictureNotice }) => pictureNotice ?? []))]);
   const removeFile = (/** @type {ChosenFile} */ item) => {
     chosen = chosen.filter((other) => other !== item);
     renderPage();
   };
   const hasPhoto = () => chosen.some(({ photos }) => photos?.length);
   let isCaptionSent = false;
-  /** @param {FormValues} values */
-  const onSubmit = async (values) => {
+  /** @type {(values: FormValues, queueMessage: MessageQueuer) => Promise<void>} */
+  const onSubmit = async (values, queueMessage) => {
+    const warnedItems = chosen.filter(isUnchanged); // The dialog's warning has covered only these.
+    const checkChoice = () => {
+      if (chosen.flatMap(listPrepared).some(describeProblem)) throw new InputError(strings.unsendableFile);
+      if (chosen.some((item) => isUnchanged(item) && !warnedItems.includes(item))) throw new InputError(strings.checkFilesAgain);
+      if (listPictureNotices().length > 0 && !values.has('unchanged')) throw new InputError(strings.confirmUnchanged);
+    };
     await preparation;
-    if (chosen.flatMap(listPrepared).some(describeProblem)) throw new InputError(strings.unsendableFile);
     for (const item of chosen) { // A second submission, after a refusal, sends only the rest.
+      checkChoice(); // The member can remove a file, or change the quality, while another is sent.
       for (const prepared of listPrepared(item)) {
-        await sendDraftFile(conversationId, prepared, isCaptionSent ? '' : values.getText('caption'));
+        if (!chosen.includes(item)) break;
+        await queueMessage(() => sendDraftFile(conversationId, prepared, isCaptionSent ? '' : values.getText('caption')));
         isCaptionSent = true;
         item.sentCount++;
       }
       if (chosen.length > 1) removeFile(item);
     }
-    return true;
   };
   const setQuality = (/** @type {string} */ value) => {
     quality = value;
     if (value !== 'original') preparation = preparation.then(() => prepareFiles(chosen, value === 'detailed'));
     renderPage();
   };
-  const isSent = await openFormDialog(strings.sendFiles, { submitLabel: strings.send, onSubmit }, () => [
+  const isSent = await openSendDialog(strings.sendFiles, { conversationId, onSubmit }, () => [
     h('ul', { class: 'stack compact chosen-files' }, chosen.map((item) => h('li', { key: files.indexOf(item.file), class: 'row' },
       item.photos ? listPrepared(item).map(renderPreparedFile) : h('progress', { class: 'grow', 'aria-label': strings.preparingFile }),
       chosen.length > 1 && renderIconButton('close', strings.removeFile, () => removeFile(item))))),
     chosen.some((item) => listPrepared(item).length > 1) && h('small', {}, strings.slicedPicture),
-    chosen.some((item) => item.photos && listPrepared(item).some(({ preview }) => !preview))
-      ? renderBanner('warning', strings.metadataWarning) : hasPhoto() && h('small', {}, strings.metadataRemoved),
+    chosen.some(isUnchanged) ? renderBanner('warning', [strings.metadataWarning, ...listPictureNotices()].join(' '))
+      : hasPhoto() && h('small', {}, strings.metadataRemoved),
+    listPictureNotices().length > 0 && renderCheckbox(strings.sendUnchanged, { name: 'unchanged' }),
     renderField(strings.caption, { name: 'caption', rows: 1, class: 'growing' }),
     hasPhoto() && renderSelect(strings.photoQuality, quality, Object.entries(strings.photoQualities), setQuality),
   ]);
@@ -132,9 +153,21 @@ async function openFilesDialog(conversationId, files) {
  */
 async function prepareFiles(chosen, isDetailed) {
   for (const item of chosen) {
-    item.photos = await preparePhotos(item.file, isDetailed);
+    const { file } = item;
+    // A file that cannot be read, such as a directory, counts as empty.
+    item.data ??= file.size > maxFileSize ? file : new Blob([await file.arrayBuffer().catch(() => '')]);
+    const photos = await preparePhotos(item.data, isDetailed);
+    item.pictureNotice = photos.length > 0 ? undefined : await explainPicture(item.data).catch(() => undefined);
+    item.photos = photos;
     renderPage();
   }
+}
+
+/** @param {Blob} data It became no photo. Returns undefined unless it may be a camera's picture. */
+async function explainPicture(data) {
+  if (!await isCameraFormat(data)) return undefined;
+  if (await isAnimation(data)) return strings.animatedPicture;
+  return canReadCanvas() ? strings.unconvertedPicture : strings.blockedCanvas;
 }
 
 /** @param {PreparedFile} file */
@@ -165,10 +198,11 @@ function PreparedPhoto({ data }) {
  * @param {PreparedFile} file
  * @param {string} text The caption.
  * @param {string} [reply_to]
+ * @returns {Promise<Message>}
  */
-export async function sendFile(conversation_id, { name, data, preview, placeholder, durationMs = 0 }, text, reply_to) {
+async function sendFile(conversation_id, { name, data, preview, placeholder, durationMs = 0 }, text, reply_to) {
   const header = { conversation_id, name, text, reply_to, placeholder, preview_size: preview?.size, duration_ms: Math.ceil(durationMs) };
-  await postRequest('sendFile', new Blob([JSON.stringify(header), preview ?? '', data]));
+  return (await postRequest('sendFile', new Blob([JSON.stringify(header), preview ?? '', data]))).json();
 }
 
 /**
@@ -179,6 +213,7 @@ export async function sendFile(conversation_id, { name, data, preview, placehold
  */
 export async function sendDraftFile(conversationId, file, text) {
   const { replyTo } = getDraft(conversationId);
-  await sendFile(conversationId, file, text, replyTo?.id);
+  const message = await sendFile(conversationId, file, text, replyTo?.id);
   if (replyTo) updateDraft(conversationId, { replyTo: undefined });
+  return message;
 }

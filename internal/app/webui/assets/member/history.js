@@ -14,7 +14,7 @@ import { state } from './state.js';
 import { markVisibleRead, openConversation, refreshState } from './store.js';
 import { strings } from './strings/index.js';
 import { touchQuery } from './touch.js';
-/** @import { Conversation } from './api.js' */
+/** @import { Conversation, Message } from './api.js' */
 /** @import { Chat } from './state.js' */
 
 const loadMarginPixels = 800;
@@ -54,7 +54,7 @@ export function renderHistory(chat, conversation) {
       isFirstUnread && h('li', { key: 'unread', class: 'divider unread' }, strings.newMessages),
       h(MessageRow, {
         key: message.id, message, startsRun, isGroup: conversation.is_group, canSend: conversation.can_send, language: getLanguage(),
-        isActive: message.id === activeId, isReported: message.direction === 'in' && [message.id, message.edit_id ?? ''].some(isReported),
+        isActive: message.id === activeId, isReported: hasReport(message),
         isSelected: chat.selection?.has(message.id), isPinned: pinnedIds.has(message.id), isAdmin: Boolean(conversation.is_admin),
         canRespond: conversation.state === 'active' && !conversation.is_blocked && !state.status?.is_suspended,
         isReportable: Date.parse(message.reportable_until ?? '') > Date.now(), isTouchScreen: touchQuery.matches,
@@ -70,6 +70,11 @@ export function renderHistory(chat, conversation) {
         : h('div', { class: 'empty' }, renderIcon('shield'), emptyText)),
     renderIconButton('down', strings.jumpToNewest, () => openConversation(chat.id, ''), { class: 'icon-button jump' }),
     renderEditButton(conversation));
+}
+
+/** @param {Message} message The report of a caption's edit does not hold the file. */
+function hasReport({ id, direction, attachment, edit_id }) {
+  return direction === 'in' && (isReported(id) || (!attachment && isReported(edit_id ?? '')));
 }
 
 /** @param {Conversation} conversation */

@@ -21,7 +21,7 @@ import { renderSettings } from './settings.js';
 import { renderSetup } from './setup.js';
 import { renderSidebar } from './sidebar.js';
 import { state } from './state.js';
-import { handleTraversal, markVisibleRead } from './store.js';
+import { findOpeningChatId, handleTraversal, markVisibleRead } from './store.js';
 import { describeError, strings } from './strings/index.js';
 import { phoneWidthQuery, touchQuery, watchKeyboard, watchTouches } from './touch.js';
 
@@ -40,7 +40,8 @@ function renderContent() {
     renderBanners(),
     !state.isLoaded && !state.disconnection &&
       h('div', { class: 'splash' }, renderBrand('Hush'), h('progress', { 'aria-label': strings.loading })),
-    state.isLoaded && [renderSidebar(), h('main', { key: state.chat?.id ?? view }, views[view]())]);
+    state.isLoaded && [renderSidebar(),
+      h('main', { key: state.chat?.id ?? view, inert: Boolean(state.chat && findOpeningChatId()) }, views[view]())]);
 }
 
 adoptLink();

@@ -1,17 +1,17 @@
 // What a member can do with a message.
 
-import { confirmAction } from '../shared/controls.js';
 import { sharedStrings } from '../shared/locale.js';
 import { focusElement, renderPage, showToast } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { hasFile, saveFile } from './attachment.js';
 import { updateDraft } from './drafts.js';
-import { confirmDeletionForEveryone, openEditDialog, openVersionsDialog, reportMessages } from './edits.js';
+import { confirmDeletion, openEditDialog, openVersionsDialog, reportMessages } from './edits.js';
 import { openForwardDialog } from './forward.js';
 import { renderPreview } from './message_summary.js';
 import { setPinned } from './pins.js';
-import { renderReactionPicker } from './reactions.js';
+import { loadResponses, renderReactionPicker, renderReplacedReactions } from './reactions.js';
 import { toggleSelection } from './selection.js';
+import { findShownMessage, followMessage } from './shown_messages.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 import { openMenu } from './touch.js';
@@ -69,9 +69,9 @@ function listMessageActions(props) {
     [canReport(props), 'report', 'flag', strings.report, () => reportMessages(id)],
     [canReport(props), 'select', 'list', strings.selectMessages, () => toggleSelection(message)],
     [!isFinal && !message.is_cancelling, 'cancel', 'close', strings.cancelMessage, () => applyChange('cancelMessage', { id })],
-    [isFinal, 'delete', 'trash', strings.deleteMessage, () => confirmDeletion(message)],
+    [isFinal, 'delete', 'trash', strings.deleteMessage, () => confirmDeletion(message, 'deleteMessage')],
     [(isOwn || isAdmin) && canSend && isPublished(message), 'retract', 'trash', strings.deleteForEveryone,
-      () => confirmDeletionForEveryone(message)],
+      () => confirmDeletion(message, 'deleteForEveryone')],
   ];
   return actions.filter(([isAvailable]) => isAvailable).map(([, name, icon, label, run]) => ({ name, icon, label, run }));
 }
@@ -83,17 +83,25 @@ function startReply(message) {
   focusElement('#composer');
 }
 
-/** @param {Message} message */
-function confirmDeletion(message) {
-  const deleteMessage = () => applyChange('deleteMessage', { id: message.id });
-  confirmAction(strings.deleteMessage, strings.deleteMessageHint, deleteMessage, renderPreview(message));
-}
-
-/** @param {MessageProps} props A long press shows no tooltip, so the menu has the state's meaning. */
-export function openMessageMenu(props) {
-  const { message } = props;
-  return openMenu(strings.messageActions, () => listMessageActions(props), (closeDialog) => [
-    renderPreview(message), message.direction === 'out' && h('small', {}, strings.messageStateHints[message.state]),
-    props.canRespond && isPublished(message) && renderReactionPicker(message, closeDialog),
-  ]);
+/**
+ * A long press shows no tooltip, so the menu has the state's meaning. It also lists the reactions that the bubble no longer shows.
+ * @param {MessageProps} props
+ */
+export async function openMessageMenu(props) {
+  const { id } = props.message;
+  const responses = await loadResponses(props.message).catch(() => []); // The event stream reports a lost connection.
+  const listActions = () => {
+    const message = findShownMessage(id);
+    return message ? listMessageActions({ ...props, message }) : [];
+  };
+  /** @param {() => void} closeDialog */
+  const renderSubject = (closeDialog) => {
+    const message = findShownMessage(id);
+    return [renderPreview(id), message && [
+      message.direction === 'out' && h('small', {}, strings.messageStateHints[message.state]),
+      props.canRespond && isPublished(message) && renderReactionPicker(message, closeDialog),
+      renderReplacedReactions(responses),
+    ]];
+  };
+  await followMessage(props.message, () => openMenu(strings.messageActions, listActions, renderSubject));
 }

@@ -5,6 +5,7 @@ import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { describeAttachment } from './attachment.js';
 import { renderAuthor } from './names.js';
+import { findShownMessage } from './shown_messages.js';
 import { strings } from './strings/index.js';
 /** @import { Message } from './api.js' */
 
@@ -28,8 +29,10 @@ export function renderQuote(message) {
   ];
 }
 
-/** @param {Message} message */
-export function renderPreview(message) {
+/** @param {string} id A message of followMessage. */
+export function renderPreview(id) {
+  const message = findShownMessage(id);
+  if (!message) return h('p', {}, strings.errors.not_found);
   return h('div', { class: 'stack compact report-preview' },
     h('p', { class: 'row wrap' }, renderAuthor(message), h('small', {}, formatTime(message.time))),
     h('p', { class: 'evidence' }, renderText(summarizeMessage(message))));

@@ -1,5 +1,7 @@
 // Turns a picture into the renditions of a photo, with the browser's codecs. Only pixels pass through a canvas, so no metadata remains.
 
+import { isAnimation } from './picture_formats.js';
+
 /** @typedef {{maxSize: number, maxSidePixels: number, qualities: number[]}} RenditionLimits The qualities ascend. */
 /** @typedef {{data: Blob, preview: Blob, placeholder: string}} Photo The placeholder is RGB, in base64. */
 
@@ -16,8 +18,8 @@ const maxSliceAspectRatio = 2.5, maxSliceCount = 10;
 export const placeholderSidePixels = 4;
 
 /**
- * Returns one photo, or several for a scrolling screenshot. Returns none if file is no picture that this browser decodes, or has too
- * many pixels.
+ * Returns one photo, or several for a scrolling screenshot. Returns none if file is no still picture that this browser decodes, if it
+ * has too many pixels, or unless canReadCanvas.
  * @param {Blob} file Its content decides its type. Without a declared type, a browser accepts raster formats, and never SVG.
  * @param {boolean} isDetailed
  */
@@ -28,7 +30,7 @@ export async function preparePhotos(file, isDetailed = false) {
     // Loading reads only the header, and drawing applies the orientation.
     await new Promise((resolve, reject) => Object.assign(image, { onload: resolve, onerror: reject }));
     const { naturalWidth: width, naturalHeight: height } = image;
-    if (width * height > maxSourcePixelCount) return [];
+    if (width * height > maxSourcePixelCount || await isAnimation(file) || !canReadCanvas()) return [];
     const photos = [];
     for (const [top, sliceHeight] of listSlices(width, height)) {
       const canvas = drawScaled(image, [0, top, width, sliceHeight], ...fitSize(width, sliceHeight, photoLimits.maxSidePixels));
@@ -40,6 +42,15 @@ export async function preparePhotos(file, isDetailed = false) {
   } finally {
     URL.revokeObjectURL(image.src);
   }
+}
+
+/** A browser that resists fingerprinting returns random data in place of a canvas's pixels. Others change only their lowest bits. */
+export function canReadCanvas() {
+  const side = 8, color = [40, 120, 200, 255], tolerance = 8;
+  const context = getContext(new OffscreenCanvas(side, side));
+  context.fillStyle = `rgb(${color.slice(0, 3)})`;
+  context.fillRect(0, 0, side, side);
+  return context.getImageData(0, 0, side, side).data.every((value, index) => Math.abs(value - (color[index % 4] ?? 0)) <= tolerance);
 }
 
 /**

@@ -12,6 +12,7 @@ import { summarizeMessage } from './message_summary.js';
 import { renderAuthor } from './names.js';
 import { openPhotoViewer } from './photo_viewer.js';
 import { renderReportButton } from './report_dialog.js';
+import { renderChatName } from './send_dialog.js';
 import { findConversation, state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
@@ -62,7 +63,7 @@ function openPinsDialog(groupId) {
       }, { class: 'button small' }),
       group?.is_admin && renderButton(strings.unpinMessage, () => setPinned(groupId, pin.message_id, false), { class: 'button small' }),
     ]));
-    return group && h('div', { class: 'details' },
+    return group && h('div', { class: 'details', 'data-conversation': groupId },
       renderDescription(group),
       posts.length > 0 && h('section', { class: 'stack compact' },
         h('h3', {}, strings.pinnedMessages), h('ul', { class: 'stack' }, posts.toReversed().map(renderPost))));
@@ -107,7 +108,8 @@ function renderPin(pin, isAdmin, buttons) {
 async function openDescriptionDialog(conversation_id, defaultValue) {
   /** @param {FormValues} values */
   const onSubmit = (values) => applyChange('setGroupDescription', { conversation_id, text: values.getText('text') }).then(() => true);
-  const isSaved = await openFormDialog(strings.description, { submitLabel: strings.save, onSubmit },
+  const isSaved = await openFormDialog(strings.description, { submitLabel: strings.save, takesFocus: true, onSubmit },
+    renderChatName(conversation_id),
     renderField(strings.description, { name: 'text', rows: 3, class: 'growing', defaultValue, autofocus: true }, strings.descriptionHint));
   if (isSaved) showToast(strings.applyingChanges);
 }

@@ -1,16 +1,19 @@
 // Creating a poll, voting, and the totals.
 
-import { InputError, openFormDialog, renderButton, renderField } from '../shared/controls.js';
+import { InputError, renderButton, renderField } from '../shared/controls.js';
 import { renderIcon } from '../shared/icons.js';
 import { renderPage } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
+import { callMethod } from './api.js';
 import { showSentMessage } from './composer.js';
 import { openResponsesDialog } from './reactions.js';
+import { openSendDialog } from './send_dialog.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Message, Poll } from './api.js' */
+/** @import { MessageQueuer } from './send_dialog.js' */
 
 const minOptionCount = 2;
 /** client.MaxPollOptionCount. */
@@ -27,18 +30,18 @@ export async function openPollDialog(conversation_id) {
       renderPage();
     },
   });
-  /** @param {FormValues} values */
-  const onSubmit = (values) => {
+  /** @type {(values: FormValues, queueMessage: MessageQueuer) => Promise<void>} */
+  const onSubmit = (values, queueMessage) => {
     const options = values.getAll('option').map((option) => String(option).trim()).filter(Boolean);
     const distinctCount = new Set(options.map((option) => option.toUpperCase().toLowerCase())).size;
     if (options.length < minOptionCount || distinctCount < options.length) throw new InputError(strings.invalidOptions);
-    return applyChange('createPoll', { conversation_id, text: values.getText('question').trim(), options });
+    return queueMessage(() => callMethod('createPoll', { conversation_id, text: values.getText('question').trim(), options }));
   };
-  const poll = await openFormDialog(strings.createPoll, { submitLabel: strings.send, onSubmit },
+  const isSent = await openSendDialog(strings.createPoll, { conversationId: conversation_id, onSubmit },
     renderField(strings.pollQuestion, { name: 'question', required: true, maxLength: 340, pattern: '.*\\S.*', autofocus: true }),
     () => Array.from({ length: fieldCount }, (_, index) => renderOptionField(index)),
     h('small', {}, strings.votesNotSecret));
-  if (poll) await showSentMessage(conversation_id);
+  if (isSent) await showSentMessage(conversation_id);
 }
 
 /**

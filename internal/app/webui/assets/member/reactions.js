@@ -9,7 +9,7 @@ import { callMethod } from './api.js';
 import { recordSenderNames } from './confusable_names.js';
 import { renderAuthor } from './names.js';
 import { renderReportButton } from './report_dialog.js';
-import { findMessage } from './state.js';
+import { findShownMessage, followMessage } from './shown_messages.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Content } from '../shared/vendor/preact.js' */
@@ -41,7 +41,7 @@ export function renderReactionPicker({ id, reactions = [] }, closeDialog) {
 export function renderReactions(message, tabIndex) {
   const { reactions = [] } = message;
   const otherCount = reactions.slice(maxShownCount).reduce((sum, { count }) => sum + count, 0);
-  const openList = () => openResponsesDialog(message, strings.reactions, ({ emoji }) => emoji && renderText(emoji));
+  const openList = () => openResponsesDialog(message, strings.reactions, renderEmoji);
   return reactions.length > 0 && h('div', { class: 'reactions' }, renderButton([
     h('span', { class: 'visually-hidden' }, `${strings.reactions}: `),
     reactions.slice(0, maxShownCount).map(({ emoji, count, is_own }) =>
@@ -50,23 +50,48 @@ export function renderReactions(message, tabIndex) {
   ], openList, { class: 'row wrap', tabIndex }));
 }
 
+/** @typedef {MessageResponse & {conversation_id: string}} ListedResponse */
+
+/** @param {MessageResponse} response */
+function renderEmoji({ emoji }) {
+  return emoji && renderText(emoji);
+}
+
+/** @param {Message} message */
+export async function loadResponses({ id, conversation_id }) {
+  const responses = (await callMethod('listResponses', { id })).map((response) => ({ ...response, conversation_id }));
+  recordSenderNames(responses);
+  return responses;
+}
+
 /**
- * Lists the responses for which renderChoice returns content. A replaced one is listed last, so that it can still be reported.
- * @param {Message} message
- * @param {string} title
+ * @param {ListedResponse[]} responses
  * @param {(response: MessageResponse) => Content} renderChoice
  */
-export async function openResponsesDialog({ id, conversation_id }, title, renderChoice) {
-  const responses = (await callMethod('listResponses', { id })).filter(renderChoice).map((response) => ({ ...response, conversation_id }));
-  recordSenderNames(responses);
-  const renderList = (/** @type {typeof responses} */ listed) => h('ul', { class: 'stack compact responses' }, listed.map((response) =>
+function renderResponses(responses, renderChoice) {
+  return h('ul', { class: 'stack compact responses' }, responses.filter(renderChoice).map((response) =>
     h('li', { key: response.id, class: 'row' },
       h('span', { class: 'grow' }, h('span', { class: 'row' }, renderAuthor(response)), h('small', {}, formatTime(response.time))),
       h('span', { class: 'truncate choice' }, renderChoice(response)),
       response.emoji && response.direction === 'in' && renderReportButton(response.id, 'link-button'))));
+}
+
+/** @param {ListedResponse[]} responses Those that no longer count can still be reported. */
+export function renderReplacedReactions(responses) {
   const replaced = responses.filter(({ is_replaced }) => is_replaced);
-  await openDialog(title, () => (findMessage(id) ? [
-    renderList(responses.filter(({ is_replaced }) => !is_replaced)),
-    replaced.length > 0 && h('details', {}, h('summary', {}, strings.replacedResponses), renderList(replaced)),
-  ] : h('p', {}, strings.errors.not_found)));
+  return replaced.length > 0 && h('details', {}, h('summary', {}, strings.replacedResponses), renderResponses(replaced, renderEmoji));
+}
+
+/**
+ * Lists the responses for which renderChoice returns content. A replaced one is listed last.
+ * @param {Message} message
+ * @param {string} title
+ * @param {(response: MessageResponse) => Content} renderChoice
+ */
+export async function openResponsesDialog(message, title, renderChoice) {
+  const responses = (await loadResponses(message)).filter(renderChoice);
+  const mayHaveLateReaction = Boolean(message.timer_seconds) && responses.some(renderEmoji);
+  await followMessage(message, () => openDialog(title, () => (findShownMessage(message.id)
+    ? [renderResponses(responses.filter(({ is_replaced }) => !is_replaced), renderChoice), renderReplacedReactions(responses)]
+    : h('p', {}, strings.errors.not_found, mayHaveLateReaction && ` ${strings.lateReactionHint}`))));
 }

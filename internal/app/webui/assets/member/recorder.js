@@ -1,6 +1,6 @@
 // Records a voice note with the browser's encoder.
 
-import { InputError, openFormDialog, renderBanner, renderButton } from '../shared/controls.js';
+import { InputError, renderBanner, renderButton } from '../shared/controls.js';
 import { renderPage } from '../shared/page.js';
 import { h } from '../shared/vendor/preact.js';
 import { formatClock } from './attachment.js';
@@ -8,7 +8,9 @@ import { useBlobURL } from './blob_url.js';
 import { showSentMessage } from './composer.js';
 import { sendDraftFile } from './file_sending.js';
 import { reportActivity } from './screen_lock.js';
+import { openSendDialog } from './send_dialog.js';
 import { strings } from './strings/index.js';
+/** @import { MessageQueuer } from './send_dialog.js' */
 
 /** Opus keeps speech clear at this rate, at which a minute is as large as a photo. */
 const audioBitsPerSecond = 16_000;
@@ -70,16 +72,16 @@ class Recording {
 /** @param {string} conversationId */
 export async function openRecorder(conversationId) {
   const recording = new Recording();
-  const onSubmit = async () => {
+  /** @type {(values: unknown, queueMessage: MessageQueuer) => Promise<void>} */
+  const onSubmit = async (_, queueMessage) => {
     if (recording.phase === 'starting') throw new InputError(strings.awaitingMicrophone);
     await recording.stopRecording();
     const { audio: data, durationMs } = recording;
     if (!data?.size) throw new InputError(strings.emptyRecording);
-    await sendDraftFile(conversationId, { name: `voice.${/webm|ogg/.exec(data.type)?.[0] ?? 'm4a'}`, data, durationMs }, '');
-    return true;
+    const name = `voice.${/webm|ogg/.exec(data.type)?.[0] ?? 'm4a'}`;
+    await queueMessage(() => sendDraftFile(conversationId, { name, data, durationMs }, ''));
   };
-  const isSent = await openFormDialog(strings.attachmentKinds.voice, { submitLabel: strings.send, onSubmit },
-    () => renderRecording(recording));
+  const isSent = await openSendDialog(strings.attachmentKinds.voice, { conversationId, onSubmit }, () => renderRecording(recording));
   void recording.stopRecording();
   if (isSent) await showSentMessage(conversationId);
 }

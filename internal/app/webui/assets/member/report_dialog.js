@@ -6,12 +6,18 @@ import { showToast } from '../shared/page.js';
 import { renderEncodedText, renderEvidence, renderFingerprint } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
-import { renderReportedFile, renderUploadChoice } from './report_copy.js';
+import { PhotoThumbnail, hasFile } from './attachment.js';
+import { canUploadNow, renderReportedFile, renderUploadChoice } from './report_copy.js';
 import { state } from './state.js';
 import { openView, refreshState } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Methods, Report } from './api.js' */
+
+/** @typedef {Methods['previewReport'][1] & {id: string}} ReportedItem */
+
+/** The client keeps the file of a message that disappears for 15 minutes from each preview. */
+const previewIntervalMs = 4 * 60_000;
 
 /** @type {Report['category'][]} The most urgent is first. */
 export const categories = ['threat', 'harassment', 'spam', 'other'];
@@ -32,54 +38,89 @@ export function isReported(messageId) {
 /**
  * @param {string} id
  * @param {string} className
+ * @param {string[]} accompanyingIds They are reported with it.
  */
-export function renderReportButton(id, className = 'button small danger') {
-  return isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: className });
+export function renderReportButton(id, className = 'button small danger', accompanyingIds = []) {
+  return isReported(id) ? renderBadge(strings.reported)
+    : renderButton(strings.report, () => openReportDialog(...accompanyingIds, id), { class: className });
 }
 
 /**
  * Returns whether the member sent the reports.
  * @param {string[]} ids Those of messages, names or requests.
  */
-export async function openReportDialog(...ids) {
-  const items = await Promise.all(ids.filter((id) => !isReported(id)).map(async (id) =>
-    ({ id, ...await callMethod('previewReport', { id }) })));
+export function openReportDialog(...ids) {
+  return chooseAndReport(ids, async () => ids);
+}
+
+/**
+ * Is openReportDialog for the result of chooseIds. It first loads the evidence of all ids, because a timer can end during the choice.
+ * @param {string[]} ids
+ * @param {() => Promise<string[] | undefined>} chooseIds It returns some of ids, or undefined if the member cancels.
+ */
+export async function chooseAndReport(ids, chooseIds) {
+  /** @type {ReportedItem[]} */
+  const items = [];
+  for (const id of new Set(ids.filter((id) => !isReported(id)))) items.push({ id, ...await callMethod('previewReport', { id }) });
+  const renewPreviews = () => items.filter(hasAttachment).forEach(({ id }) => callMethod('previewReport', { id }).catch(() => {}));
+  const timer = setInterval(renewPreviews, previewIntervalMs);
+  try {
+    const chosenIds = await chooseIds();
+    return chosenIds ? await confirmReports(items.filter(({ id }) => chosenIds.includes(id))) : false;
+  } finally {
+    clearInterval(timer);
+  }
+}
+
+/** @param {ReportedItem} item */
+function hasAttachment({ preview }) {
+  return Boolean(preview.attachment_kind);
+}
+
+/** @param {ReportedItem[]} items */
+async function confirmReports(items) {
   if (items.length === 0) {
     openView('reports');
     return false;
   }
   const senders = [...new Set(items.map(({ preview }) => preview.sender))].filter((sender) => !state.overview.blocked.includes(sender));
-  /** @param {FormValues} values Submitting a report again changes nothing, so the member can repeat this after a refusal. */
-  const onSubmit = async (values) => {
+  let isSent = false;
+  /** @type {(values: FormValues, signal: AbortSignal) => Promise<boolean>} Submitting a report again changes nothing. */
+  const onSubmit = async (values, signal) => {
     for (const { id, evidence, preview } of items) {
       const report = await callMethod('submitReport', { id, evidence, preview, category: values.getText('category') });
-      if (values.has('upload') && report.copy_state === 'waiting') await callMethod('uploadReportCopy', { id: report.id });
+      isSent = true;
+      signal.throwIfAborted();
+      if (values.has('upload') && canUploadNow(report)) await callMethod('uploadReportCopy', { id: report.id });
+      signal.throwIfAborted();
     }
     for (const member of values.has('block') ? senders : []) await callMethod('setBlocked', { member, is_enabled: true });
     await refreshState().catch(() => {}); // The reports are saved. The event stream reports a lost connection.
     return true;
   };
+  const fileItems = items.filter(hasAttachment);
   const deadlineMs = Math.min(...items.map(({ preview }) => Date.parse(preview.reportable_until)));
   const describeDeadline = deadlineMs > Date.now() ? strings.reportableUntil : strings.reportWindowEnded;
   const isSingle = items.length === 1;
   const submitLabel = isSingle ? strings.sendReport : strings.sendReports(items.length);
-  const isSent = await openFormDialog(strings.reportTitle, { submitLabel, isDestructive: true, onSubmit },
+  const isCompleted = await openFormDialog(strings.reportTitle, { submitLabel, isDestructive: true, onSubmit },
+    renderCategories(categories), // It comes first, because the previews can fill the screen, on which the button stays.
     !isSingle && renderBanner('warning', strings.severalReportsWarning),
     h('div', { class: 'stack compact report-preview' },
       h('h3', {}, strings.reportPreview),
       items.map(renderReportedItem),
       h('small', {}, `${strings.reportPrivacy} ${describeDeadline(formatTime(deadlineMs, 'date'))}`)),
-    renderCategories(categories),
-    items.some(({ preview }) => preview.attachment_kind) && renderUploadChoice(),
+    fileItems.length > 0 && renderUploadChoice(fileItems.some(({ attachment }) => attachment && !hasFile(attachment))),
     senders.length > 0 &&
       renderCheckbox(senders.length > 1 ? strings.alsoBlockAll(senders.length) : strings.alsoBlock, { name: 'block' }, strings.blockHint));
   if (isSent) showToast(state.status?.is_suspended ? strings.reportHeld : strings.reportQueued);
-  return Boolean(isSent);
+  return Boolean(isCompleted);
 }
 
-/** @param {Methods['previewReport'][1]} item */
-function renderReportedItem({ preview, name, text }) {
+/** @param {ReportedItem} item */
+function renderReportedItem({ id, attachment, preview, name, text }) {
   return [
+    attachment?.kind === 'photo' && h(PhotoThumbnail, { id, attachment }),
     text && renderEvidence(text),
     renderDefinitions([
       [strings.attachment, renderReportedFile(preview)],

@@ -9,6 +9,7 @@ import { finishDialogEntryRemoval, isDialogEntryRemovalPending, updateDialogEntr
 import { loadDrafts } from './drafts.js';
 import { isMemberActive, listAnchorIds, listVisibleMessageIds, scrollToMessage } from './scroll.js';
 import { refreshSearch } from './search.js';
+import { clearShownMessages, refreshShownMessages } from './shown_messages.js';
 import { createEmptyOverview, findConversation, state } from './state.js';
 import { phoneWidthQuery, touchQuery } from './touch.js';
 /** @import { Caller, History, Overview, OverviewList, Preferences } from './api.js' */
@@ -23,6 +24,14 @@ const scrollStepRowCount = 10;
 let navigationCount = 0;
 /** Counts the calls of unloadState, so that a load in progress cannot undo one. */
 let unloadCount = 0;
+
+/** The last call of openConversation, until its history has loaded. */
+let opening = { id: '', navigation: -1 };
+
+/** Returns the ID of the chat that is about to replace the view, if any. */
+export function findOpeningChatId() {
+  return opening.navigation === navigationCount && opening.id !== state.chat?.id ? opening.id : undefined;
+}
 
 /** Returns a function that tells whether a navigation has started since. A slow action must not replace that with its own. */
 export function watchNavigation() {
@@ -70,7 +79,7 @@ async function loadParts(parts) {
   const details = detailsChat?.details && isStale(detailsChat.id) &&
     await callMethod('getDetails', { conversation_id: detailsChat.id }).catch(() => undefined);
   const overview = await loadOverview(parts);
-  if (hasMessageChange) await dropDeletedQuotes();
+  if (hasMessageChange) await refreshShownMessages();
   const { chat } = state;
   if (chat && !overview.conversations.some(({ id }) => id === chat.id)) {
     delete state.drafts[chat.id];
@@ -161,19 +170,9 @@ export function unloadState() {
   navigationCount++;
   unloadCount++;
   clearNames();
+  clearShownMessages();
   closeDialogs();
   showToast('');
-}
-
-/** Removes the quotes whose messages have disappeared or were deleted. */
-async function dropDeletedQuotes() {
-  const drafts = Object.values(state.drafts);
-  const message_ids = drafts.flatMap(({ replyTo }) => replyTo?.id ?? []);
-  if (message_ids.length === 0) return;
-  const deletedIds = await callMethod('findDeletedMessages', { message_ids });
-  for (const draft of drafts) {
-    if (draft.replyTo && deletedIds.includes(draft.replyTo.id)) draft.replyTo = undefined;
-  }
 }
 
 /** @type {Caller} Calls a method, and resolves once the page shows its effect. */
@@ -275,11 +274,21 @@ export async function openConversation(id, messageId) {
   const skipsBacklog = conversation?.is_group && conversation.is_behind && !conversation.timer_seconds;
   const firstUnreadId = skipsBacklog ? undefined : conversation?.first_unread_id;
   const targetId = messageId ?? firstUnreadId;
+  opening = { id, navigation };
+  if (state.chat && findOpeningChatId()) renderPage(); // The previous chat takes no input that is meant for this one.
   const [history] = await Promise.all([
     fetchHistory(id, targetId ? [targetId] : []),
     conversation?.is_group && state.chat?.id !== id && loadGroupNames(conversation),
-  ]);
+  ]).catch((error) => {
+    if (navigation === navigationCount) opening.navigation = -1;
+    renderPage();
+    throw error;
+  });
   if (navigation !== navigationCount) return;
+  opening.navigation = -1;
+  for (const dialog of document.querySelectorAll('dialog')) {
+    if (dialog.querySelector(`[data-conversation]:not([data-conversation="${id}"])`)) dialog.close();
+  }
   recordHistoryNames(id, history);
   const wasTyping = document.activeElement?.id === 'composer';
   state.view = 'conversation';

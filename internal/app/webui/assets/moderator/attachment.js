@@ -99,7 +99,7 @@ function renderFile(file, label) {
   if (!contents) {
     return renderBanner('warning', [
       response?.is_shard_unavailable ? `${label}: the file store did not answer.`
-        : `${label}: no reporter’s copy is stored. It can arrive days after the report.`,
+        : `${label}: no reporter’s copy is stored. It can arrive days after the report, and never does if no reporter has downloaded it.`,
       response?.wrong_copy_count ? ` Refused: ${formatCount(response.wrong_copy_count, 'upload')} of another file.` : '',
     ].join(''));
   }

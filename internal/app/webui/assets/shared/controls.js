@@ -198,12 +198,13 @@ function validateForm(form) {
 }
 
 /**
- * Opens a form in a dialog, which closes once options.onSubmit succeeds. Closing it cannot undo a
- * submission in progress, so the caller still gets that result. With options.takesFocus it gets undefined, and
+ * Opens a form in a dialog, which closes once options.onSubmit succeeds. Closing it sooner aborts the signal of a submission in
+ * progress. If that completes all the same, the caller still gets its result. With options.takesFocus it gets undefined, and
  * the user a toast, because they may be typing elsewhere by then.
  * @template Result
  * @param {string} title
- * @param {Omit<FormOptions, 'onSubmit'> & {onSubmit: (values: FormValues) => Promise<Result>, takesFocus?: boolean}} options
+ * @param {Omit<FormOptions, 'onSubmit'> & {onSubmit: (values: FormValues, signal: AbortSignal) => Promise<Result>, takesFocus?: boolean}}
+ *   options
  * @param {(Content | (() => Content))[]} fields A function is called at each render.
  * @returns {Promise<Result | undefined>} The result of options.onSubmit, or undefined if the user cancels.
  */
@@ -211,16 +212,26 @@ export async function openFormDialog(title, options, ...fields) {
   /** @type {Promise<Result> | undefined} */
   let submission;
   let isCompleted = false;
+  const closing = new AbortController();
   await openDialog(title, (closeDialog) => renderForm({
     ...options,
-    onCancel: closeDialog,
+    onCancel: () => {
+      closing.abort(); // The dialog's event follows in a later task.
+      closeDialog();
+    },
     onSubmit: async (values) => {
-      await (submission = options.onSubmit(values));
+      try {
+        await (submission = options.onSubmit(values, closing.signal));
+      } catch (error) {
+        if (error === closing.signal.reason) return;
+        throw error;
+      }
       isCompleted = true;
       closeDialog();
     },
   }, fields.map((field) => (typeof field === 'function' ? field() : field))));
   const wasCancelled = !isCompleted;
+  closing.abort();
   const result = await submission?.catch(() => undefined); // The form shows the error.
   if (!(wasCancelled && isCompleted && options.takesFocus)) return result;
   showToast(sharedStrings.tooLateToCancel);
@@ -232,11 +243,15 @@ export async function openFormDialog(title, options, ...fields) {
  * @param {string} label
  * @param {string} consequence
  * @param {() => Promise<unknown>} action
- * @param {Content} [subject] What the action applies to. A list can move under the pointer just before the click.
+ * @param {Content | (() => Content)} [subject] What the action applies to. A list can move under the pointer just before the click.
  */
 export function confirmAction(label, consequence, action, subject) {
-  void openFormDialog(label, { submitLabel: label, isDestructive: true, onSubmit: action }, subject, h('p', {}, consequence));
+  void openConfirmation(label, consequence, action, subject);
 }
+
+/** @type {(...parameters: Parameters<typeof confirmAction>) => Promise<unknown>} It resolves when the dialog closes. */
+export const openConfirmation = (label, consequence, action, subject) =>
+  openFormDialog(label, { submitLabel: label, isDestructive: true, onSubmit: action }, subject, h('p', {}, consequence));
 
 /**
  * @param {string} label
