@@ -194,7 +194,8 @@ func (o *lifetimeOracle) checkMembers() {
 			case delivery == nil:
 			case delivery.isHeld && !histories.hasText(m, text):
 				reportModelViolation("erased_unread", "%s has never read %.4s, and no longer has it", getModelName(m), text.Text)
-			case !delivery.expiry.IsZero() && delivery.expiry.Add(time.Second).Before(o.getTime()) && !o.isReplaying[m] && histories.hasText(m, text):
+			case !delivery.expiry.IsZero() && delivery.expiry.Add(time.Second).Before(o.getTime()) && !o.isReplaying[m] &&
+				histories.hasText(m, text):
 				reportModelViolation("returned_text", "%s has %.4s, whose timer has ended", getModelName(m), text.Text)
 			}
 		}

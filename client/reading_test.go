@@ -207,3 +207,14 @@ func TestTimerWaitsForAFileOnlyUpToItsBound(t *testing.T) {
 	s.skipTime(2 * time.Minute)
 	s.expectTexts(bob, id)
 }
+
+func TestUndoneDeletionStartsNoTimerOfAnUnreadPost(t *testing.T) {
+	s, alice, bob, _, id := newTimedGroup(t)
+	post := s.sendDelivered(bob, id, "never shown")
+	s.runUntilIdle()
+	testutil.RequireValue(alice.CancelMessage(testutil.RequireValue(alice.DeleteForEveryone(post.ID)).ID))
+	s.runUntilIdle()
+	s.skipTime(time.Hour)
+	s.expectTexts(alice, id, post.Text)
+	expectEqual(t, "UnreadCount", alice.findConversation(id).UnreadCount, 1)
+}

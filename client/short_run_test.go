@@ -124,3 +124,27 @@ func TestRecordThatExpiresDuringACatchUpCausesANotice(t *testing.T) {
 	s.expectTexts(bob, id)
 	expectEqual(t, "notices", bob.formatNotices(), string(NoticeMissedMessages))
 }
+
+// The log's entries of day 0 expire unread, and those of day 10 remain.
+func TestShortRunOfCopiedFilesHidesNoPartOfTheirAbsence(t *testing.T) {
+	s, _, bob, _ := newContactPair(t)
+	files := bob.takeBackup()
+	s.restartMember(bob)
+	carol := s.addMember("Carol")
+	id := s.connectContacts(bob, carol)
+	bob.isOffline = true
+	s.skipDaysWithExpiry(5)
+	carol.sendText(id, "day 5")
+	s.runUntilIdle()
+	s.skipDaysWithExpiry(5)
+	s.runOnly(bob, carol)
+	s.runRounds(20)
+	bob.isOffline = true
+	s.skipDaysWithExpiry(15)
+	copied := s.openFileCopy(files)
+	copied.isOffline = true
+	s.runWithoutReads(copied)
+	s.skipDaysWithExpiry(8)
+	s.runOnly(copied, carol)
+	s.expectTexts(copied, id, "day 5")
+}

@@ -85,8 +85,8 @@ func (t *Table) changeTarget(action *schema.Message, change func(update.Update, 
 	switch {
 	case target.IsDeleted():
 		t.clearUnread(target)
-	case target.Author != t.Profile.MemberKey && target.IsInHistory() && !target.IsUnread && target.ExpiryMs == 0: // A deletion has failed.
-		t.StartTimer(target)
+	case wasDeleted && target.Author != t.Profile.MemberKey && target.IsInHistory() && target.TimerSeconds != 0 && target.ExpiryMs == 0:
+		t.markUnread(target) // The deletion has failed, and nobody had read the text.
 	case target.GetEditID() != previousEditID:
 		t.ExtendTimer(target)
 	}

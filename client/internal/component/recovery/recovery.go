@@ -52,10 +52,12 @@ type Recovery struct {
 
 	// openedIndexRound is clock.Progress.IndexRound at the time when the profile was opened.
 	openedIndexRound uint64
+	// openedLogRound is the round through which the log had been read by then. A short run advances only openedIndexRound.
+	openedLogRound uint64
 }
 
 func (p *Recovery) LoadRecoveryState() error {
-	p.openedIndexRound = p.Clock.IndexRound
+	p.openedIndexRound, p.openedLogRound = p.Clock.IndexRound, p.Clock.IndexRound
 	p.Account.LoadRegisters()
 	p.applier.ImportProfile()
 	p.applier.RecordOpenedSequences()
@@ -63,7 +65,11 @@ func (p *Recovery) LoadRecoveryState() error {
 		return nil
 	}
 	p.recoverLeasedTexts()
-	return p.log.EnableProfileLog()
+	if err := p.log.EnableProfileLog(); err != nil {
+		return err
+	}
+	p.openedLogRound = min(p.openedIndexRound, max(p.readers.LogReader.FindOldestRound(), 1)-1)
+	return nil
 }
 
 // AdvanceRecovery precedes the filling of each round.
@@ -137,7 +143,7 @@ func (p *Recovery) noteOtherCopy(runID schema.ID, round uint64) {
 	runKey := schema.BuildScopedKey(readers.LogOwnerID, runID)
 	if p.log.FirstRound == 0 { // The entry precedes this run.
 		if p.Profile.Replay == nil {
-			p.Profile.Replay = &schema.Replay{FirstRound: min(round, p.openedIndexRound)}
+			p.Profile.Replay = &schema.Replay{FirstRound: min(round, p.openedLogRound)}
 		}
 		// Files that were copied during a replay can be outdated again.
 		if replay := p.Profile.Replay; replay.NoticeRound == 0 ||
