@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/client/internal/update"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/textfold"
 )
@@ -173,6 +174,9 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 	}
 	events := []HistoryEvent{}
 	for _, stored := range slices.Backward(records) {
+		if h.isAutomaticUnpinning(stored) {
+			stored.Actor = schema.Participant{}
+		}
 		events = append(events, HistoryEvent{
 			Kind: stored.Kind, BeforeID: h.findNextText(conversation, stored).String(), Time: time.UnixMilli(stored.TimeMs),
 			Actor:   h.presenter.presentParticipant(conversation, stored.Actor),
@@ -181,6 +185,16 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 		})
 	}
 	return events, nil
+}
+
+// isAutomaticUnpinning reports whether event follows the deletion of its post, which any admin's client unpins by itself.
+func (h *historyReader) isAutomaticUnpinning(event *schema.HistoryEvent) bool {
+	if event.Kind != schema.HistoryUnpinned {
+		return false
+	}
+	post := h.messages.FindMessage(event.MessageID)
+	return post != nil && post.IsDeleted() && slices.ContainsFunc(h.messages.ListActions(post, update.KindDeletion),
+		func(deletion *schema.Message) bool { return deletion.Round != 0 && deletion.Round < event.Position })
 }
 
 // findNextText returns the ID of the first text after event, or the zero identifier.

@@ -30,6 +30,7 @@ export function openEditDialog(message) {
   const onSubmit = async (values, queueMessage) => {
     const text = values.getText('text');
     if (describeRemoval(id)) throw new InputError(describeRemoval(id));
+    if (!text.trim()) throw new InputError(strings.blankEdit);
     if (text !== previousText) await queueMessage(() => callMethod('editMessage', { id, text }));
   };
   const attributes = { name: 'text', rows: 2, class: 'growing', defaultValue: previousText, required: true, autofocus: true };

@@ -33,6 +33,7 @@ function describeEvent(conversation, { kind, actor, subject, text = '', timer_se
     text: isolateText(text), duration: timer_seconds ? formatDuration(timer_seconds) : '',
   };
   if (kind === 'demoted' && actor?.member === subject?.member) return strings.selfDemotion(words);
+  if (kind === 'unpinned' && !actor) return strings.anonymousUnpinning;
   return change ? `${strings.failedChanges[change.kind](words)} ${strings.failureCauses[change.cause ?? 'not_admin']}`
     : strings.historyEvents[kind](words);
 }

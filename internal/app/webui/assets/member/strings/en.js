@@ -291,6 +291,7 @@ export const english = {
     resynchronized: () => 'You were cut off from the group until here. Posts may be missing, and your latest ones did not reach the group.',
   },
   /** @type {(words: EventWords) => string} */
+  anonymousUnpinning: 'A message is no longer pinned.',
   selfDemotion: ({ subject }) => `${subject} stopped being an admin.`,
   /** @type {Record<GroupChange['kind'], (words: EventWords) => string>} */
   failedChanges: {
@@ -426,6 +427,7 @@ export const english = {
   edited: 'Edited',
   messageEdited: 'A message that you have read was edited.',
   showEditedMessage: 'Show the edited message',
+  blankEdit: 'Write a text, or delete the message instead.',
   editHint: 'The others can still see and report the earlier versions.',
   versions: 'Versions',
   versionsToReport: 'This message was edited. Which versions do you want to report?',

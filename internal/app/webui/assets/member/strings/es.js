@@ -287,6 +287,7 @@ export const spanish = {
     timer_ended: ({ actor }) => `${actor} cambió el temporizador. Desde aquí, los mensajes se conservan.`,
     resynchronized: () => 'Hasta aquí no tuviste conexión con el grupo. Pueden faltar mensajes, y los últimos tuyos no llegaron al grupo.',
   },
+  anonymousUnpinning: 'Un mensaje ya no está fijado.',
   selfDemotion: ({ subject }) => `${subject} dejó de ser administrador.`,
   failedChanges: {
     add: ({ subject }) => `No se añadió a ${subject}.`,
@@ -421,6 +422,7 @@ export const spanish = {
   edited: 'Editado',
   messageEdited: 'Se editó un mensaje que ya leíste.',
   showEditedMessage: 'Mostrar el mensaje editado',
+  blankEdit: 'Escribe un texto, o elimina el mensaje.',
   editHint: 'Los demás aún pueden ver y denunciar las versiones anteriores.',
   versions: 'Versiones',
   versionsToReport: 'Este mensaje se editó. ¿Qué versiones quieres denunciar?',
