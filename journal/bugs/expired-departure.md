@@ -1,0 +1,9 @@
+# A departure expires while every admin is away
+
+**Found by** a model, as an independent tester, on real servers and clients with `hush cluster clock`.
+
+**Steps.** The only admin is offline from day 0 to day 35, and a member leaves on day 1. The admin then lists that member permanently, a third member does not, and the group's key is not replaced. If the admin returns on day 28, it removes the member.
+
+**Cause.** Only an admin who reads a departure removes its author. `Checks.RenewChanges` renews only changes, and the members who have read the departure never repeat it.
+
+**Status.** Open. `TestReturningAdminRemovesAMemberWhoseDepartureExpired` in `client` is an expected failure.

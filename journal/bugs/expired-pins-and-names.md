@@ -1,0 +1,9 @@
+# Pins and names are not recovered once their records have expired
+
+**Found by** a model, as an independent tester, on real servers and clients with `hush cluster clock`.
+
+**Steps.** On day 1 an admin pins a post, sets a description and renames the group, and a contact renames itself. A reader is offline from day 0 to day 35. It then keeps the old names, and has the pin and the description as `waiting` although their author is online. A member who restores a backup of day 0 on day 35 also has the pins as `waiting`. On day 28, both recover everything.
+
+**Cause.** Copies of pins and the group's name are repeated only after an addition or a loss. `Sync.ResynchronizeTimers` asks for a contact's state only if that contact has a timer.
+
+**Status.** Open. `TestReturningMemberRecoversExpiredState` and `TestRestoredProfileRecoversAnExpiredDescription` in `client` are expected failures.
