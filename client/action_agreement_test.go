@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -157,4 +158,46 @@ func TestCancelledReactionDoesNotKeepADeletedPostPinned(t *testing.T) {
 	author.deleteForEveryone(post)
 	s.runOnly(admin, author)
 	expectEqual(t, "the pin count", len(testutil.RequireValue(author.GetGroupPins(id)).Posts), 0)
+}
+
+func TestNewMemberCannotListTheEditOfAnEarlierPost(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Author")
+	author, newcomer := s.members[0], s.addMember("Newcomer")
+	post := s.sendDelivered(author, id, "original")
+	s.joinGroup(id, author, newcomer)
+	edit := author.editText(post, "edited")
+	s.runUntilIdle()
+	expectError(t, getError(newcomer.ListMessageVersions(edit.ID)), ErrNotFound)
+}
+
+func TestAbsentMemberIsToldOfALostVote(t *testing.T) {
+	t.Parallel()
+	s, alice, bob, carol, poll := newPollGroup(t)
+	backupRound := s.round
+	bob.castVote(poll, 2)
+	s.runOnly(alice, bob)
+	s.restoreServers(backupRound)
+	s.runOnly(alice, carol)
+	s.expectTotals(poll, "Yes=0 No=1", alice)
+	shown := carol.getMessage(poll)
+	expectGroupIssue(t, "totals differ until the author of a lost action is online",
+		shown.LacksResponses || shown.Poll.Options[1].VoteCount == 1, true)
+}
+
+func TestContactCannotBackdateAChangeOfItsTimer(t *testing.T) {
+	t.Parallel()
+	s, alice, bob, id := newTimedContactPair(t)
+	sequence := bob.conversations.Table.ByID[schema.ParseID(id)].Sequence
+	s.runRounds(5)
+	text := s.sendDelivered(alice, id, "text")
+	testutil.PanicOnError(bob.updateConversation(id, func(conversation *schema.Conversation) error {
+		payload := &hushpb.Payload{Sequence: sequence + 1, Control: &hushpb.Payload_TimerSeconds{}}
+		bob.outbox.EnqueueEnvelope(conversation, conversation.Contact.GetRoute(),
+			bob.composer.SealEncoded(conversation, hushpb.Marshal(payload)), nil)
+		return nil
+	}))
+	s.runUntilIdle()
+	expectEqual(t, "the contact's timer", alice.findConversation(id).PeerTimerSeconds, 0)
+	expectGroupIssue(t, "a contact can date the end of a timer back to its previous message", alice.getMessage(text).ExpiresAt.IsZero(), false)
 }

@@ -114,7 +114,7 @@ func TestPostThatRestoredFilesCompleteAgainKeepsItsTimer(t *testing.T) {
 			{"restoreFiles", b, a, 0},
 		}, false)
 	}
-	testutil.ExpectFailure(t, "files that were copied during a post give it the group's later timer", checkErr)
+	testutil.RequireNoError(t, checkErr)
 }
 
 // The link admits the requester, and the admin removes it before writing that addition.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,6 +51,9 @@ func (p *presenter) listVersions(messageID string) ([]Message, error) {
 	text, err := p.messages.GetMessage(messageID)
 	if err != nil {
 		return nil, err
+	}
+	if text.Content.Kind == franking.KindEdit && p.messages.FindMessage(text.Target.ID) == nil { // No history has shown it.
+		return nil, fmt.Errorf("message %.40q %w", messageID, ErrNotFound)
 	}
 	versions := []*schema.Message{text}
 	if text.Content.Kind == franking.KindText {

@@ -50,7 +50,7 @@ The tests are in `client/response_loss_test.go`, and the model requires equal to
 
 ## A retransmitted post's position
 
-This is open: `TestRetransmittedPostHasOnePosition` is an expected failure. A retransmission has its original's bytes, so a member who reads only that cannot know the lost round.
+The last option below [was built later](../action-agreement.md). A retransmission has its original's bytes, so a member who reads only that cannot know the lost round.
 
 | Option | Why it was not built |
 | --- | --- |

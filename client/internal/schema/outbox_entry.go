@@ -107,7 +107,8 @@ type OutboxFragment struct {
 	UnansweredRounds []uint64 `cbor:",omitempty"`
 	// MayBeRead means that a recipient may hold the fragment although the mailbox lacks it.
 	MayBeRead bool `cbor:",omitzero"`
-	// FirstLostRound is that of the first attempt that the servers may have stored and then lost, or 0.
+	// FirstLostRound is that of the first attempt that the servers may have stored and then lost, or whose record another
+	// copy of the profile has stored. It is 0 if there is none.
 	FirstLostRound uint64 `cbor:",omitzero"`
 	// AbsentRound is that of the first query since the newest attempt that found the fragment absent, or 0.
 	AbsentRound uint64 `cbor:",omitzero"`

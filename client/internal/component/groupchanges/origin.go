@@ -31,6 +31,11 @@ func (p *Posts) receiveOrigins(conversation *schema.Conversation, post receivedP
 	p.messages.ApplyOrigins(conversation, post.author.MemberKey, origins, post.CompletionRound)
 }
 
+// ReceiveDuplicate takes an envelope on a channel of posts that this member has already received or written.
+func (p *Posts) ReceiveDuplicate(conversation *schema.Conversation, envelope *schema.ReceivedEnvelope) {
+	p.changes.retransmitter.RecordOwnPost(conversation, envelope)
+}
+
 // mayFollowOrigin reports whether post is a text that was written before a loss, or so long ago that a late welcome may have
 // repeated it. Its origin or its original may then be in the backlog.
 func (p *Posts) mayFollowOrigin(post receivedPost) bool {

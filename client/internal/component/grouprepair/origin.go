@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/messages"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -52,6 +53,22 @@ func (re *Retransmitter) RecordLostAttempts(lost schema.RoundRange) {
 				}
 			}
 		}
+	}
+}
+
+// RecordOwnPost takes each duplicate on a channel of posts. Another copy of the profile may have completed this member's post first.
+func (re *Retransmitter) RecordOwnPost(conversation *schema.Conversation, envelope *schema.ReceivedEnvelope) {
+	if !group.HasAuthorPrefix(envelope.Data, re.Profile.MemberKey) {
+		return
+	}
+	for _, entry := range re.outbox.ListEntries(conversation, schema.RoutePost) {
+		if entry.MessageID != envelope.ID || entry.IsFromThisProcess || entry.WasHeld {
+			continue
+		}
+		for _, fragment := range entry.Fragments {
+			fragment.FirstLostRound = min(cmp.Or(fragment.FirstLostRound, envelope.CompletionRound), envelope.CompletionRound)
+		}
+		re.DB.SaveRecord(entry)
 	}
 }
 

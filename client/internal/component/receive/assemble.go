@@ -78,6 +78,7 @@ func (a *EnvelopeAssembler) assembleEnvelope(r *readers.Reader, head schema.Head
 	}
 	isDuplicate := a.messages.IsDuplicate(r.OwnerID, envelope)
 	if isDuplicate && r.Kind == schema.ChannelGroup {
+		a.posts.ReceiveDuplicate(conversation, envelope)
 		a.TrackPostFragments(r, envelope)
 	}
 	if len(data) == 0 || isDuplicate || !a.dispatcher.receiveEnvelope(r, envelope) {

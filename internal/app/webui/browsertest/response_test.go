@@ -61,4 +61,12 @@ func (g *openGroup) checkPoll() {
 	if !evaluateScript[bool](g.tab, script) {
 		g.t.Error("a poll with lacks_responses has no label")
 	}
+	const missedScript = `Promise.all([import('/member/state.js'), import('/shared/page.js')]).then(([{ state: { chat } }, { renderPage }]) => {
+		chat.history.messages = chat.history.messages.map((message) => ({ ...message, lacks_actions: !message.poll }));
+		renderPage();
+		return hasText('.bubble:not(:has(.poll))', 'May be outdated') && !hasText('.bubble:has(.poll)', 'May be outdated');
+	})`
+	if !evaluateScript[bool](g.tab, missedScript) {
+		g.t.Error("the label of lacks_actions is not on exactly the posts that have it")
+	}
 }
