@@ -153,3 +153,14 @@ func TestCollapsedTextIsExpandedOnlyWhileItIsReportable(t *testing.T) {
 	s.skipDaysOnline(11)
 	expectError(t, getError(alice.ExpandMessage(second.ID)), ErrNotAllowed)
 }
+
+// Without a renewal the post keeps its own window, which TestLateAdminLeavesTheWholeTimeToReportAnAbsentAuthor finds too short.
+func TestPostBeforeALateWelcomeHasItsOwnWindow(t *testing.T) {
+	s, post := postBeforeLateWelcome(t, 1)
+	admin, author, joiner := s.members[0], s.members[1], s.members[2]
+	s.runOnly(admin, joiner)
+	shown := joiner.getMessage(post)
+	expectEqual(t, "IsLate", shown.IsLate, true)
+	expectEqual(t, "the time from the post to its last report", shown.ReportableUntil.Sub(shown.Time), 30*24*time.Hour)
+	s.expectVerifiedReport(joiner, post.ID, author.GetProfile().Member, post.Text)
+}

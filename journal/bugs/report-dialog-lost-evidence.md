@@ -6,7 +6,7 @@
 
 **Cause.** The client held the file of one previewed message. The page loaded the evidence only after the choice of versions.
 
-**Fix.** The client holds 20, which is the most that the page selects, and the page renews them while its dialog is open. The page loads every version's evidence before the first dialog.
+**Fix.** The client holds 20, which is the most that the page selects, and the page renews them while its dialog is open. The page loads the evidence of each message's first and last version before the first dialog, and the others' during it.
 
 **Cost.** Up to 20 files in memory, for 15 minutes after the dialog.
 

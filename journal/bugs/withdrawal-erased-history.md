@@ -8,6 +8,7 @@
 
 **Fix.** With a history, the button and its dialog say that the chat is deleted, and that its messages can no longer be reported.
 A withdrawal that keeps the history was not built. It needs a register of its own, and a departure without a deletion if an admin has accepted first.
+A refusal by the client was tried, and undone: the released command is documented to delete the chat, and a former member uses it in `groups.txtar`. Its help now names the earlier posts.
 
 **Cost.** None.
 

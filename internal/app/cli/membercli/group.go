@@ -34,7 +34,8 @@ func newGroupCommand() *cobra.Command {
 			run: withRecoveredName(func(i *invocation) error { return sendRequest(i, i.joinGroup) }),
 		},
 		action{
-			use: "withdraw GROUP", short: "Withdraw your request to join, and delete the pending chat", example: "group withdraw building --wait",
+			use: "withdraw GROUP", short: "Withdraw your request to join, and erase the chat with any earlier posts and their evidence",
+			example:  "group withdraw building --wait",
 			addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
 				return withdrawGroupRequest(i, group, "Withdrawn.")

@@ -3,6 +3,7 @@
 import { InputError, openConfirmation, openFormDialog, renderCheckbox, renderField } from '../shared/controls.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
+import { CallError } from '../shared/rpc.js';
 import { renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod } from './api.js';
@@ -15,6 +16,9 @@ import { strings } from './strings/index.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Message } from './api.js' */
 /** @import { MessageQueuer } from './send_dialog.js' */
+
+/** Moderation accepts a report for this long after its reportable_until. */
+const reportGraceMs = 2 * 24 * 3600_000;
 
 /** @param {string} id A message of followMessage. Returns '' while its text may be shown. */
 function describeRemoval(id) {
@@ -53,7 +57,7 @@ export function confirmDeletion(message, method) {
  * @param {Message[]} versions
  */
 function listFileVersionIds([first]) {
-  return first?.attachment && Date.parse(first.reportable_until ?? '') > Date.now() ? [first.id] : [];
+  return first?.attachment && Date.parse(first.reportable_until ?? '') + reportGraceMs > Date.now() ? [first.id] : [];
 }
 
 /**
@@ -62,9 +66,11 @@ function listFileVersionIds([first]) {
  */
 export async function reportMessages(...ids) {
   const histories = await Promise.all(ids.map((id) => callMethod('listMessageVersions', { id })));
-  const plainIds = ids.flatMap((id, index) => (histories[index]?.[1] ? [] : histories[index]?.[0]?.id ?? id));
+  if (histories.every((versions) => versions.length === 0)) throw new CallError('listMessageVersions', 'not_found', 'no version is left');
+  const plainIds = histories.filter((versions) => versions.length === 1).flat().map(({ id }) => id);
   const edited = histories.filter((versions) => versions.length > 1 && !versions.every(({ id }) => isReported(id)));
-  return chooseAndReport([...edited.flat().map(({ id }) => id), ...plainIds], async () => {
+  const byImportance = [...edited.flatMap((versions) => [...versions.slice(0, 1), ...versions.slice(-1)]), ...edited.flat().reverse()];
+  return chooseAndReport([...plainIds, ...byImportance.map(({ id }) => id)], async () => {
     const chosenIds = edited.length > 0 ? await chooseVersions(edited) : [];
     return chosenIds && [...edited.flatMap(listFileVersionIds), ...chosenIds, ...plainIds];
   });

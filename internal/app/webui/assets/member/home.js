@@ -77,10 +77,14 @@ async function scanLink() {
 }
 
 export async function openRequestDialog(defaultValue = '') {
-  /** @param {FormValues} values */
-  const onSubmit = async (values) => {
+  /**
+   * @param {FormValues} values
+   * @param {AbortSignal} signal
+   */
+  const onSubmit = async (values, signal) => {
     const request = { link: values.getText('link'), name: values.getText('name'), text: values.getText('note') };
     const owner = await callMethod('findLinkOwner', request);
+    signal.throwIfAborted();
     if (state.overview.blocked.includes(owner)) throw new InputError(strings.linkOwnerBlocked);
     const contact = state.overview.conversations.find(({ member, state }) => member === owner && state === 'active');
     if (contact) return { conversation: contact, unsentRequest: request };

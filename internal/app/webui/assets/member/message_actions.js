@@ -28,10 +28,9 @@ export function isUnsent(state) {
   return state === 'failed' || state === 'cancelled' || state === 'held';
 }
 
-/** @param {MessageProps} props */
-export function canReport({ message, isReported, isReportable }) {
-  if (message.direction === 'out') return false;
-  return message.is_deleted ? isReportable : !isReported || Boolean(message.edit_id); // Each version has its own report.
+/** @param {MessageProps} props Each version has its own report. The client erases a deleted message once none can be reported. */
+export function canReport({ message, isReported }) {
+  return message.direction === 'in' && (!isReported || Boolean(message.edit_id || message.is_deleted));
 }
 
 /** @param {Message} message Others know of it, and still see it. */

@@ -18,6 +18,8 @@ import { strings } from './strings/index.js';
 
 /** The client keeps the file of a message that disappears for 15 minutes from each preview. */
 const previewIntervalMs = 4 * 60_000;
+/** It covers the first and the last version of each message of a full selection. */
+const previewBatchSize = 40;
 
 /** @type {Report['category'][]} The most urgent is first. */
 export const categories = ['threat', 'harassment', 'spam', 'other'];
@@ -54,19 +56,30 @@ export function openReportDialog(...ids) {
 }
 
 /**
- * Is openReportDialog for the result of chooseIds. It first loads the evidence of all ids, because a timer can end during the choice.
- * @param {string[]} ids
+ * Is openReportDialog for the result of chooseIds. It loads the evidence of all ids meanwhile, because a timer can end during the choice.
+ * @param {string[]} ids The most important come first.
  * @param {() => Promise<string[] | undefined>} chooseIds It returns some of ids, or undefined if the member cancels.
  */
 export async function chooseAndReport(ids, chooseIds) {
-  /** @type {ReportedItem[]} */
-  const items = [];
-  for (const id of new Set(ids.filter((id) => !isReported(id)))) items.push({ id, ...await callMethod('previewReport', { id }) });
-  const renewPreviews = () => items.filter(hasAttachment).forEach(({ id }) => callMethod('previewReport', { id }).catch(() => {}));
-  const timer = setInterval(renewPreviews, previewIntervalMs);
+  /** @type {Map<string, ReportedItem>} */
+  const items = new Map();
+  const loadItem = async (/** @type {string} */ id) => {
+    const item = items.get(id) ?? { id, ...await callMethod('previewReport', { id }) };
+    items.set(id, item);
+    return item;
+  };
+  const listUnreported = (/** @type {string[]} */ listed) => [...new Set(listed)].filter((id) => !isReported(id));
+  const unloadedIds = listUnreported(ids);
+  const loadBatch = () => Promise.allSettled(unloadedIds.splice(0, previewBatchSize).map(loadItem));
+  await loadBatch();
+  void (async () => { // A sender can make thousands of edits, for which the dialog must not wait.
+    while (unloadedIds.length > 0) await loadBatch();
+  })();
+  const timer = setInterval(() => [...items.values()].filter(hasAttachment)
+    .forEach(({ id }) => callMethod('previewReport', { id }).catch(() => {})), previewIntervalMs);
   try {
-    const chosenIds = await chooseIds();
-    return chosenIds ? await confirmReports(items.filter(({ id }) => chosenIds.includes(id))) : false;
+    const chosenIds = await chooseIds().finally(() => unloadedIds.splice(0));
+    return chosenIds ? await confirmReports(await Promise.all(listUnreported(chosenIds).map(loadItem))) : false;
   } finally {
     clearInterval(timer);
   }
