@@ -290,8 +290,8 @@ export const english = {
     timer_ended: ({ actor }) => `${actor} changed the timer. From here, messages are kept.`,
     resynchronized: () => 'You were cut off from the group until here. Posts may be missing, and your latest ones did not reach the group.',
   },
-  /** @type {(words: EventWords) => string} */
   anonymousUnpinning: 'A message is no longer pinned.',
+  /** @type {(words: EventWords) => string} */
   selfDemotion: ({ subject }) => `${subject} stopped being an admin.`,
   /** @type {Record<GroupChange['kind'], (words: EventWords) => string>} */
   failedChanges: {
