@@ -1,0 +1,30 @@
+package chunkstore_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/role/mailbox/chunkstore"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// A node with an empty disk has only its bundle's topology. The shard may have gained replicas since, which hold its chunks.
+func TestEmptyNodeCreatesNoChunkStoreFromItsBundle(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, nodetest.Options{IsUnreplicated: true})
+	nodeName := cluster.ListNodes(directory.Mailbox)[0]
+	for _, name := range cluster.ListNodes(directory.Operators...) {
+		cluster.StopNode(name) // No peer can then confirm that the topology is current.
+	}
+	testutil.RequireNoError(t, os.RemoveAll(cluster.GetDataDirectory(nodeName)))
+	cluster.StartNode(nodeName)
+	var err error
+	if testutil.PollUntil(15*time.Second, 20*time.Millisecond, func() bool { return chunkstore.HasMarker(getChunkDirectory(cluster, nodeName)) }) {
+		err = errors.New("the node has created a chunk store, although its shard's replica is empty and no peer has answered")
+	}
+	testutil.ExpectFailure(t, "a node with an empty disk creates a second chunk store if its bundle lists it as the only replica", err)
+}
