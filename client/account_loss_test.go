@@ -241,3 +241,17 @@ func TestRestoreKeepsTheOrderOfChatsAndWhatWasRead(t *testing.T) {
 	}
 	expectEqual(t, "chats", describeChats(s.replaceProfile(bob, backup)), describeChats(bob))
 }
+
+func TestEntryThatAnOutageDelaysIsNotAnotherCopys(t *testing.T) {
+	s, _, bob, id := newContactPair(t)
+	bob.takeBackup()
+	s.runUntilIdle()
+	s.chooseFault = func(*member) fault { return faultAborted }
+	testutil.PanicOnError(bob.SetMuted(id, true))
+	s.runRounds(4)
+	s.skipTime(33 * 24 * time.Hour)
+	s.runRounds(4)
+	s.chooseFault = nil
+	s.runRounds(20)
+	expectEqual(t, "another copy is reported", bob.hasNoticeKind(NoticeOtherCopy), false)
+}

@@ -124,6 +124,8 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.recordCall(nil, "%v crashes", getModelName(actor))
 		w.restartMember(actor)
 		o.runNumbers[actor]++
+	case "move":
+		w.moveProfile(actor)
 	case "outage":
 		roundCount := []int{5, 60}[action.parameter%2]
 		w.recordCall(nil, "%d rounds abort", roundCount)

@@ -54,6 +54,16 @@ func (w *modelWorld) resumeDevice(m *member) {
 	}
 }
 
+// moveProfile moves m to another device. The oracle excuses no more than it does for a crash.
+func (w *modelWorld) moveProfile(m *member) {
+	w.recordCall(nil, "%v moves to another device", getModelName(m))
+	w.profileCopies[m] = modelProfileCopy{items: testutil.RequireValue(m.copyBackupItems(true))}
+	m.delayedPages = nil
+	w.restoreProfile(m, true)
+	testutil.PanicOnError(m.ConfirmRestore())
+	w.oracle.runNumbers[m]++
+}
+
 func (w *modelWorld) stepClock(m *member, parameter int) {
 	wallError := []time.Duration{0, 0, 20 * time.Second, -20 * time.Second, 5 * time.Hour, -5 * time.Hour}[parameter%6]
 	if wallError != m.device.wallError {

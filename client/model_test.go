@@ -15,7 +15,7 @@ import (
 //	model_test.go         draws a schedule, runs it, and minimizes it after a violation
 //	model_process_test.go runs each schedule in a process whose random numbers follow from the seed
 //	model_action_test.go  applies each kind of action
-//	model_device_test.go  suspends a device within a round, and steps its clock
+//	model_device_test.go  suspends a device within a round, steps its clock, and moves a profile to another
 //	model_backlog_test.go leaves a member behind, so that it reads newest first
 //	model_file_test.go    sends files, and checks that each shown one can be downloaded
 //	model_record_test.go  tracks which records the mailboxes hold, and so which losses a client can detect
@@ -89,6 +89,8 @@ var modelMixes = func() map[string]map[string]int {
 		"newestFirstLosses":    mergeWeights(send, post, restores, rollbacks, backlogs),
 		"files":                mergeWeights(send, post, files, faults, contacts, groups, map[string]int{"rename": 4, "skip": 3}),
 		"fileLosses":           mergeWeights(files, restores, rollbacks, losses, suspensions, map[string]int{"loseChunks": 3, "skip": 3}),
+		"moves":                mergeWeights(send, post, files, faults, contacts, groups, map[string]int{"move": 12, "rename": 4}),
+		"movesAndRollbacks":    mergeWeights(send, post, groups, rollbacks, map[string]int{"move": 12}),
 		"restoresAndRollbacks": mergeWeights(send, post, restores, rollbacks),
 	}
 }()

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -60,4 +61,25 @@ func TestDepartureFollowsAQueuedVote(t *testing.T) {
 		expectEqual(t, "vote count", alice.getMessage(poll).Poll.Options[0].VoteCount, 1)
 		expectEqual(t, "member count", alice.countGroupMembers(id), 1)
 	}
+}
+
+func TestDepartureFollowsAVoteThatTheServersLost(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	carol := s.addMember("Carol")
+	id := s.createGroup(alice, bob, carol)
+	poll := testutil.RequireValue(alice.CreatePoll(id, "Strike?", []string{"Yes", "No"}))
+	s.runUntilIdle()
+	backupRound := s.round
+	carol.isOffline = true
+	testutil.RequireValue(bob.Vote(poll.ID, 1))
+	s.runRounds(1)
+	bob.isOffline = true
+	s.runRounds(4)
+	testutil.PanicOnError(bob.LeaveGroup(id))
+	s.rollBackServers(backupRound)
+	s.skipTime(time.Minute)
+	bob.isOffline, carol.isOffline = false, false
+	s.runRounds(40)
+	s.runUntilIdle()
+	expectEqual(t, "Carol's vote count", carol.getMessage(poll).Poll.Options[0].VoteCount, alice.getMessage(poll).Poll.Options[0].VoteCount)
 }

@@ -64,6 +64,9 @@ type Log struct {
 
 type logWrite struct {
 	registers []account.Register
+	// ownKey is that of the transient which tells this entry from another copy's. markedRound is the transient's round.
+	ownKey      []byte
+	markedRound uint64
 	// unsent holds the fragments that are neither stored nor in flight.
 	unsent        []channel.Fragment
 	inFlightCount int
@@ -152,8 +155,10 @@ func (l *Log) buildLogWrite(round uint64, records []*account.Record) (*logWrite,
 	entry := account.Entry{RunID: l.Account.RunID, Nonce: schema.GenerateID(), BranchID: l.Profile.Branch.ID}
 	records = entry.AddRecords(records)
 	envelope := l.Profile.LogKey.AdvanceTo(l.Clock.FindDay(round)).SealEntry(entry)
-	database.PutTransient(&l.DB, schema.BuildScopedKey(readers.LogOwnerID, schema.DeriveID(envelope)), round, true)
-	return &logWrite{registers: entry.Registers, unsent: channel.Split(envelope, l.Network.OnionLayout.RecordBodySize, true)}, records
+	return &logWrite{
+		registers: entry.Registers, ownKey: schema.BuildScopedKey(readers.LogOwnerID, schema.DeriveID(envelope)),
+		unsent: channel.Split(envelope, l.Network.OnionLayout.RecordBodySize, true),
+	}, records
 }
 
 // startLogWrite may store a fragment twice, in two periods. Readers drop the repeated entry.
@@ -163,6 +168,11 @@ func (l *Log) startLogWrite(plan *schedule.Plan, write *logWrite) *schedule.Task
 	}
 	fragment, mailbox := write.unsent[0], channel.Mailbox{
 		Key: l.readers.LogReader.Key, Period: channel.FindPeriod(l.Network, plan.Round, true),
+	}
+	// The transient must outlast the record, however long an outage has delayed that.
+	if write.markedRound == 0 || plan.Round >= write.markedRound+l.Network.CountRounds(logRefreshInterval) {
+		write.markedRound = plan.Round
+		database.PutTransient(&l.DB, write.ownKey, plan.Round, true)
 	}
 	write.unsent = write.unsent[1:]
 	write.inFlightCount++

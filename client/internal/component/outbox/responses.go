@@ -11,7 +11,10 @@ import (
 
 // RequeueResponses takes the rounds whose responses of this member the group may lack.
 func (o *Outbox) RequeueResponses(conversation *schema.Conversation, rounds schema.RoundRange) {
-	if conversation.Group == nil || conversation.State != schema.ConversationActive {
+	g := conversation.Group
+	// A departure that is not yet queued waits for them.
+	if g == nil || conversation.State != schema.ConversationActive &&
+		(conversation.State != schema.ConversationLeft || g.State == nil || g.Removal != nil || !g.ProposalID.IsZero() || g.DepartureRound != 0) {
 		return
 	}
 	for _, action := range o.messages.ListOwnActions(conversation) {

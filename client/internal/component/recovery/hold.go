@@ -30,9 +30,9 @@ func (p *Recovery) BeginRestoration(restoration schema.Restoration) error {
 	p.endSendingSessions()
 	if !replay.IsMove {
 		p.markRestored(replay.FirstRound, p.Profile.RestoredRound)
+		p.notices.AddNotice(schema.NoticeRestored, schema.ID{}, p.Profile.GetBackupTime())
 	}
 	p.links.SetLinksPaused(true)
-	p.notices.AddNotice(schema.NoticeRestored, schema.ID{}, p.Profile.GetBackupTime())
 	return p.log.EnableProfileLog()
 }
 
@@ -69,6 +69,7 @@ func (p *Recovery) finishMove() (isOnlyCopy bool) {
 	if p.Profile.OtherCopyRound < replay.FirstRound && !p.Clock.IsExpired(replay.FirstRound) {
 		return true
 	}
+	p.notices.AddNotice(schema.NoticeRestored, schema.ID{}, p.Network.CloseTime(replay.FirstRound))
 	p.holdOutbox(slices.DeleteFunc(slices.Clone(p.outbox.Entries), func(entry *schema.OutboxEntry) bool {
 		kind := entry.Route.Kind
 		return p.Profile.Branch.IsAfterCopy(entry.Origin) && kind != schema.RouteChange && kind != schema.RouteChangeMarker

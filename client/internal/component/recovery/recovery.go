@@ -180,7 +180,6 @@ func (p *Recovery) finishReplay(round uint64) {
 	if p.Profile.RestoredRound = round; isOnlyCopy {
 		p.Profile.RestoredRound, p.Profile.Replay = p.Profile.Replay.PreviousRestoredRound, nil
 		p.DB.SaveRecord(&p.Profile)
-		p.notices.RemoveNotice(schema.NoticeRestored, schema.ID{})
 		p.reportBackups.BeginSeries(lastRound)
 		p.sender.ReleaseName()
 		return

@@ -13,7 +13,7 @@ import { openBackupDialog } from './backup.js';
 import { renderOtherUnsentTexts } from './conversation.js';
 import { renderUpdateButton } from './install.js';
 import { getConversationName } from './names.js';
-import { listShownNotices, renderRestoreBanner } from './recovery.js';
+import { renderRestoreBanner } from './recovery.js';
 import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -55,12 +55,12 @@ function renderLostSends() {
 }
 
 function renderNotices() {
-  return [listShownNotices().map(renderNotice), renderRestoreBanner()];
+  return [state.overview.notices.map(renderNotice), renderRestoreBanner()];
 }
 
 /** On a phone, the notices would cover the open view, so one line stands for them. */
 function renderNoticeSummary() {
-  const { profile } = state.overview, notices = listShownNotices();
+  const { profile, notices } = state.overview;
   const restoreText = profile.is_moved ? strings.moveArrived : strings.linksPaused;
   const newest = notices.at(-1), count = notices.length + (profile.restored_from ? 1 : 0);
   const openNotices = () => openDialog(strings.noticesTitle, () =>

@@ -12,23 +12,12 @@ import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Gap, History } from './api.js' */
 
-/** After a move, renderRestoreBanner replaces the notice of the restore. */
-export function listShownNotices() {
-  const { profile, notices } = state.overview;
-  return notices.filter(({ kind }) => !(profile.is_moved && kind === 'restored'));
-}
-
-/** The links stay paused until this, because the file of a move can be restored twice. */
-async function finishMove() {
-  for (const { id, kind } of state.overview.notices) if (kind === 'restored') await callMethod('dismissNotice', { id });
-  await applyChange('confirmRestore', {});
-}
-
+/** The links stay paused until the confirmation even after a move, because its file can be restored twice. */
 export function renderRestoreBanner() {
   const { profile, links } = state.overview;
   if (profile.restored_from && profile.is_moved) {
     return renderBanner('success', `${strings.moveArrived} ${strings.moveArrivedHint(formatTime(profile.restored_from))}`,
-      renderButton(strings.finishMove, finishMove, { class: 'button small' }));
+      renderButton(strings.finishMove, () => applyChange('confirmRestore', {}), { class: 'button small' }));
   }
   return profile.restored_from &&
     renderBanner('warning', strings.confirmRestoreHint(isolateText(profile.name), links.filter((link) => link.is_paused).length),
