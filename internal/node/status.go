@@ -16,13 +16,12 @@ import (
 
 // Status is a node's own view of its health.
 type Status struct {
-	// Ready means that the node has the agreed time and the current directory, and that all of
-	// its replicas have recovered, and that no role waits.
+	// Ready means that the node has the agreed time and the current directory, that each of role.ListGroups
+	// has a replica that has recovered and is not stalled, and that no role waits.
 	Ready  bool
 	Round  uint64
 	Groups []replica.Status
-	// OwnGroups and StartingGroups hold the replicas of each role.ReplicaOwner.
-	OwnGroups      []replica.Status
+	// StartingGroups names those of role.ListGroups that are not in Groups.
 	StartingGroups []string
 	Tasks          []dataflow.Progress
 	// Failure is the recent error since which the node has not become ready.
@@ -57,15 +56,14 @@ func (n *Node) GetStatus() (status Status) {
 			if waiter, isWaiter := hosted.(role.Waiter); isWaiter && status.RoleWait == "" {
 				status.RoleWait = waiter.DescribeWait()
 			}
-			if owner, isOwner := hosted.(role.ReplicaOwner); isOwner {
-				running, startingNames := owner.ListOwnReplicas()
-				status.OwnGroups, status.StartingGroups = append(status.OwnGroups, running...), append(status.StartingGroups, startingNames...)
-			}
 			if reporter, isReporter := hosted.(role.ProblemReporter); isReporter && status.RoleProblem == "" {
 				status.RoleProblem = reporter.DescribeProblem()
 			}
 		}
-		status.Ready = status.RoleWait == "" && status.HasAgreedTime && status.HasDirectory && !slices.ContainsFunc(status.Groups, func(group replica.Status) bool { return !group.Ready })
+		status.StartingGroups = listStartingGroups(status.Groups, env.Operator)
+		isUnready := func(group replica.Status) bool { return !group.Ready || group.IsStalled }
+		status.Ready = status.RoleWait == "" && status.HasAgreedTime && status.HasDirectory &&
+			len(status.StartingGroups) == 0 && !slices.ContainsFunc(status.Groups, isUnready)
 	}
 	if last := n.lastFailure.Load(); last != nil && !status.Ready && time.Since(last.time) < failureRetention {
 		status.Failure = last.cause.Error()
@@ -79,6 +77,19 @@ func (n *Node) Gather() ([]*dto.MetricFamily, error) {
 		return current.metrics.Gather()
 	}
 	return nil, nil
+}
+
+// listStartingGroups returns the groups that start after those in started: the roles' constructors start all but the nested ones.
+func listStartingGroups(started []replica.Status, operator directory.Operator) (names []string) {
+	for _, status := range started {
+		parent, _ := role.ParseGroup(status.Name)
+		for _, group := range parent.ListNested(operator)[1:] {
+			if !slices.ContainsFunc(started, func(status replica.Status) bool { return status.Name == group.Name }) {
+				names = append(names, group.Name)
+			}
+		}
+	}
+	return names
 }
 
 // listUnlistedVoters returns the voters of recovering groups that topology lacks, as after a restore of old disks.

@@ -23,6 +23,13 @@ func SetScrubInterval(t *testing.T, interval time.Duration) {
 	scrubInterval = interval
 }
 
+// SetStallTimeout changes the threshold of Status.IsStalled until t ends. t must not be parallel.
+func SetStallTimeout(t *testing.T, timeout time.Duration) {
+	previous := stallTimeout
+	t.Cleanup(func() { stallTimeout = previous })
+	stallTimeout = timeout
+}
+
 // SetErasureInterval shortens the time between erasures until t ends. t must not be parallel.
 func SetErasureInterval(t *testing.T, interval time.Duration) {
 	previous := erasureInterval

@@ -24,6 +24,9 @@ const (
 	transferTimeout = 300 * time.Millisecond
 )
 
+// stallTimeout is how long a write of the log may block before Status.IsStalled is set.
+var stallTimeout = 10 * time.Second
+
 // A Group is the local replica of one Raft group. Its methods are safe for concurrent use.
 //
 // Every event changes the consensus.Node through update, which does no I/O. These run in parallel with it and with
@@ -38,6 +41,9 @@ type Group struct {
 	wireName     string
 	listMembers  func() []string
 	onLeaderLost func(nodeName string)
+	isIsolated   bool
+	// failures is the Host's channel, unless isIsolated.
+	failures chan error
 
 	ctx     context.Context // canceled, under mutex, when the group stops
 	cancel  context.CancelFunc
@@ -54,6 +60,10 @@ type Group struct {
 	snapshotMutex          sync.Mutex
 	cancelIncomingSnapshot atomic.Pointer[context.CancelFunc]
 	isScrubbed             atomic.Bool // see Status.Scrubbed
+	// hasCaughtUp is set once the replica has been ready.
+	hasCaughtUp atomic.Bool
+	// writeStartTime is nil unless the log writer is waiting for the disk.
+	writeStartTime atomic.Pointer[time.Time]
 
 	mutex           sync.Mutex
 	node            *consensus.Node
@@ -106,6 +116,9 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 		senders:           map[senderKey]*sender{},
 		latestSessions:    map[string]uint64{},
 	}
+	if g.isIsolated, g.failures = config.IsIsolated, host.failures; g.isIsolated {
+		g.failures = make(chan error, 1)
+	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.updateNode(func() {})
 	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer, g.runScrubber, g.runEraser, g.runTrustWatcher} {
@@ -140,7 +153,9 @@ func (g *Group) updateNode(change func()) {
 
 func (g *Group) publishStatus(status consensus.Status) {
 	previous := g.status
-	g.status = status
+	if g.status = status; status.IsReady && !previous.IsReady {
+		g.hasCaughtUp.Store(true)
+	}
 	if status.CompletedReadID != previous.CompletedReadID {
 		for id, done := range g.pendingReads {
 			if id <= status.CompletedReadID {
@@ -182,6 +197,7 @@ func (g *Group) runLogWriter() error {
 				rewritten = write.rewritten
 			}
 		}
+		g.writeStartTime.Store(new(time.Now()))
 		if len(records) > 0 {
 			timer := g.host.metrics.startTimer(g.name, "log_write")
 			if err := g.storage.log.Append(wal.Merge(records...)); err != nil {
@@ -196,8 +212,14 @@ func (g *Group) runLogWriter() error {
 			}
 			close(rewritten)
 		}
+		g.writeStartTime.Store(nil)
 	}
 	return nil
+}
+
+func (g *Group) isStalled() bool {
+	startTime := g.writeStartTime.Load()
+	return startTime != nil && time.Since(*startTime) > stallTimeout
 }
 
 func (g *Group) runApplier() error {
@@ -256,10 +278,13 @@ func (g *Group) stopOnError(err error) {
 	}
 	g.logger.Error("replica stopped", "error", err)
 	select {
-	case g.host.failures <- fmt.Errorf("group %q: %w", g.name, err):
+	case g.failures <- fmt.Errorf("group %q: %w", g.name, err):
 	default:
 	}
 }
+
+// Failed is Host.Failed for an isolated group.
+func (g *Group) Failed() <-chan error { return g.failures }
 
 func (g *Group) close() error {
 	if g.TransferLeadership() {

@@ -47,6 +47,8 @@ type GroupConfig struct {
 	OnLeaderLost func(nodeName string)
 	// Open opens the state machine. If the error wraps ErrCorrupt, StartGroup discards Directory and calls Open again.
 	Open func(stateDirectory string) (StateMachine, error)
+	// IsIsolated keeps the group's fatal error from Host.Failed. Its owner calls Host.StopGroup, and starts it again.
+	IsIsolated bool
 }
 
 // A Host runs the replicas of one process and serves hush.v1.Replica.
@@ -102,6 +104,19 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	defer h.mutex.Unlock()
 	h.groups[config.Name] = group
 	return group, nil
+}
+
+// StopGroup closes a group that StartGroup has returned, which can then be started again.
+func (h *Host) StopGroup(group *Group) error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if h.isClosed {
+		return nil
+	}
+	h.mutex.Lock()
+	delete(h.groups, group.name)
+	h.mutex.Unlock()
+	return group.close()
 }
 
 func (h *Host) findGroup(name string) *Group {
@@ -160,8 +175,8 @@ func (h *Host) RequestLeadership(groupName string) {
 	}
 }
 
-// Failed delivers the first fatal disk or state machine error of a group, which has then stopped. Close the Host
-// and start a new one. If the error wraps ErrCorrupt, the next StartGroup discards the group's directory.
+// Failed delivers the first fatal disk or state machine error of a group that is not isolated, which has then stopped.
+// Close the Host and start a new one. If the error wraps ErrCorrupt, the next StartGroup discards the group's directory.
 func (h *Host) Failed() <-chan error { return h.failures }
 
 // Close transfers leadership, stops every group and closes its state machine. It is idempotent.

@@ -3,8 +3,8 @@ package replica
 import "github.com/prometheus/client_golang/prometheus"
 
 var statusGauges = map[*prometheus.Desc]func(Status) float64{
-	newGaugeDesc("ready", "1 if the replica is ready."):            func(s Status) float64 { return boolToFloat(s.Ready) },
-	newGaugeDesc("scrubbed", "1 if the latest scrub completed."):   func(s Status) float64 { return boolToFloat(s.Scrubbed) },
+	newGaugeDesc("ready", "1 if the replica is ready."):            func(s Status) float64 { return boolToFloat(s.Ready && !s.IsStalled) },
+	newGaugeDesc("scrubbed", "1 if caught up and verified."):       func(s Status) float64 { return boolToFloat(s.Scrubbed) },
 	newGaugeDesc("leader", "1 if the replica is the leader."):      func(s Status) float64 { return boolToFloat(s.IsLeader) },
 	newGaugeDesc("term", "Current Raft term."):                     func(s Status) float64 { return float64(s.Term) },
 	newGaugeDesc("commit_index", "Highest known committed index."): func(s Status) float64 { return float64(s.CommitIndex) },

@@ -122,9 +122,13 @@ type Status struct {
 	Ready bool
 	// HasRecovered is true once the replica takes part in Raft, with or without a leader.
 	HasRecovered bool
-	// Scrubbed is true once the replica has verified all of its immutable files since it started. It is false again
-	// while a later scrub cannot read one.
-	Scrubbed     bool
+	// Scrubbed is true once the replica has been ready, and so has the group's data, and has verified all of its immutable
+	// files since it started. It is false again while a later scrub cannot read one.
+	Scrubbed bool
+	// IsStalled is true while a write of the log has been blocked for over 10 s. The replica then syncs nothing, even if it is Ready.
+	IsStalled bool
+	// IsIsolated is GroupConfig.IsIsolated.
+	IsIsolated   bool
 	IsLeader     bool
 	Leader       string // node name; empty if unknown
 	Term         uint64

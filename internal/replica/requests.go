@@ -99,9 +99,10 @@ func (g *Group) TransferLeadership() (isTransferring bool) {
 func (g *Group) Status() Status {
 	current, _ := g.watchStatus()
 	status := Status{
-		Name: g.name, Ready: current.IsReady, Scrubbed: g.isScrubbed.Load(), IsLeader: current.IsLeader, Leader: current.Leader,
+		Name: g.name, Ready: current.IsReady, IsLeader: current.IsLeader, Leader: current.Leader,
 		Term: current.Term, CommitIndex: current.CommitIndex, AppliedIndex: current.AppliedIndex, IncompatiblePeers: g.listIncompatiblePeers(),
 		HasRecovered: current.HasRecovered, IncarnationID: current.IncarnationID,
+		Scrubbed: g.isScrubbed.Load() && g.hasCaughtUp.Load(), IsStalled: g.isStalled(), IsIsolated: g.isIsolated,
 	}
 	for _, member := range current.Membership.GetMembers() {
 		if member.IsLearner {

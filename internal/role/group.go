@@ -31,29 +31,45 @@ func ShardGroup(number uint32) Group {
 	return Group{Name: fmt.Sprintf("shard-%d", number), Shard: number}
 }
 
+const chunkGroupSuffix = "/chunks"
+
 // ChunkGroup returns the group of a mailbox shard's chunk store. It has the shard's replicas, and its
-// directory is inside the shard's. A node runs it apart from the groups of ListGroups.
+// directory is inside the shard's.
 func ChunkGroup(number uint32) Group {
-	return Group{Name: ShardGroup(number).Name + "/chunks", Shard: number}
+	return Group{Name: ShardGroup(number).Name + chunkGroupSuffix, Shard: number}
+}
+
+// IsChunkStore reports whether the group is a result of ChunkGroup.
+func (g Group) IsChunkStore() bool { return strings.HasSuffix(g.Name, chunkGroupSuffix) }
+
+// ListNested returns the group, and then the groups whose directories are inside its own on operator's nodes.
+func (g Group) ListNested(operator directory.Operator) []Group {
+	if operator == directory.Mailbox && g.Shard != 0 && !g.IsChunkStore() {
+		return []Group{g, ChunkGroup(g.Shard)}
+	}
+	return []Group{g}
 }
 
 // ParseGroup returns the group whose Name is name.
 func ParseGroup(name string) (group Group, isGroup bool) {
-	if number, err := strconv.ParseUint(strings.TrimPrefix(name, "shard-"), 10, 32); err == nil && number != 0 {
-		group = ShardGroup(uint32(number))
+	shardName, isChunkStore := strings.CutSuffix(name, chunkGroupSuffix)
+	if number, err := strconv.ParseUint(strings.TrimPrefix(shardName, "shard-"), 10, 32); err == nil && number != 0 {
+		if group = ShardGroup(uint32(number)); isChunkStore {
+			group = ChunkGroup(group.Shard)
+		}
 		return group, group.Name == name
 	}
 	return Group{Name: name}, name == ControlGroup.Name || name == RoundsGroup.Name
 }
 
-// ListGroups returns the groups that have a replica on the named node.
+// ListGroups returns every group that has a replica on the named node. A chunk store follows its shard.
 func ListGroups(topology *directory.Topology, nodeName string) []Group {
 	groups := []Group{ControlGroup}
 	if topology.Operator == directory.Entry {
 		groups = append(groups, RoundsGroup)
 	}
 	for _, shard := range topology.Shards {
-		groups = append(groups, ShardGroup(shard.Number))
+		groups = append(groups, ShardGroup(shard.Number).ListNested(topology.Operator)...)
 	}
 	return slices.DeleteFunc(groups, func(group Group) bool { return !slices.Contains(group.ListMembers(topology), nodeName) })
 }

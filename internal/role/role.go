@@ -45,15 +45,6 @@ type ProblemReporter interface {
 	DescribeProblem() string
 }
 
-// ReplicaOwner is a Role with a replica outside Environment.Replicas. That replica does not affect its node's readiness.
-type ReplicaOwner interface {
-	// ListOwnReplicas returns the status of each such replica that runs, and the group name of each that is starting.
-	// Neither has a replica that waits for its peers to create the group.
-	ListOwnReplicas() (running []replica.Status, startingNames []string)
-	// CheckRemoval returns nil if those replicas are intact, and no longer count the named node as a member.
-	CheckRemoval(ctx context.Context, nodeName string) error
-}
-
 // Environment holds what the roles of one node share.
 type Environment struct {
 	NodeName string
@@ -99,5 +90,6 @@ func (e *Environment) StartGroup(group Group, version int, open func(stateDirect
 		// Otherwise this node's next fetch from a silent leader would detect the failure again.
 		OnLeaderLost: e.Pool.ProbeNode,
 		Open:         open,
+		IsIsolated:   group.IsChunkStore(), // Texts continue while a chunk store fails.
 	})
 }

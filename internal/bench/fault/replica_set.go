@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,7 +34,9 @@ func listReplicaSets(store *directory.Store) (sets []*replicaSet) {
 	for _, operator := range directory.Operators {
 		topology := store.Topology(operator)
 		for _, node := range topology.Nodes {
-			if groups := role.ListGroups(topology, node.Name); len(groups) > 0 && groups[0].ListMembers(topology)[0] == node.Name {
+			// Faults prefer the leaders on which a round waits.
+			groups := slices.DeleteFunc(role.ListGroups(topology, node.Name), role.Group.IsChunkStore)
+			if len(groups) > 0 && groups[0].ListMembers(topology)[0] == node.Name {
 				sets = append(sets, &replicaSet{operator: operator, nodeNames: groups[0].ListMembers(topology), groups: groups})
 			}
 		}

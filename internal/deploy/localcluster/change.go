@@ -148,7 +148,7 @@ func (c *Cluster) startNewNode(previous, next *directory.Topology, nodeName stri
 		return err
 	}
 	for _, group := range role.ListGroups(next, nodeName) {
-		if group.Shard != 0 && previous.FindShard(group.Shard) == nil {
+		if group == role.ShardGroup(group.Shard) && previous.FindShard(group.Shard) == nil {
 			options := daemon.BootstrapOptions{RaftGroups: []string{group.Name}, Incarnation: daemon.FirstIncarnation}
 			if err := c.bootstrapNode(nodeName, options); err != nil && !errors.Is(err, fs.ErrExist) {
 				return err

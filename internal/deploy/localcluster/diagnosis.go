@@ -75,7 +75,7 @@ func (d *Diagnosis) findOutages(store *directory.Store, statuses []NodeStatus) {
 	for _, operator := range directory.Operators {
 		topology, groups := store.Topology(operator), []role.Group{role.ControlGroup}
 		for _, shard := range topology.Shards {
-			groups = append(groups, role.ShardGroup(shard.Number))
+			groups = append(groups, role.ShardGroup(shard.Number).ListNested(operator)...)
 		}
 		for _, group := range groups {
 			if members := group.ListMembers(topology); 2*countReady(group, members) <= len(members) {

@@ -39,9 +39,10 @@ type BootstrapOptions struct {
 	RepeatsUntilStart bool
 }
 
-// SelectsGroup reports whether the options apply to group.
+// SelectsGroup reports whether the options apply to group. A shard's name also selects its chunk store.
 func (o BootstrapOptions) SelectsGroup(group role.Group) bool {
-	return len(o.RaftGroups) == 0 || slices.Contains(o.RaftGroups, group.Name)
+	return len(o.RaftGroups) == 0 || slices.Contains(o.RaftGroups, group.Name) ||
+		group.IsChunkStore() && o.SelectsGroup(role.ShardGroup(group.Shard))
 }
 
 // RefreshTopologies updates files from every control replica that answers. A node's files are as old
@@ -62,8 +63,8 @@ func RefreshTopologies(ctx context.Context, files *provision.NodeFiles) {
 func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, options BootstrapOptions) error {
 	groups := role.ListGroups(topology, nodeName)
 	for _, name := range options.RaftGroups {
-		if !slices.ContainsFunc(groups, func(group role.Group) bool { return group.Name == name || isChunkGroupOf(topology, group, name) }) {
-			return fmt.Errorf("node %s hosts no Raft group %q: expected control, rounds or shard-NUMBER", nodeName, name)
+		if !slices.ContainsFunc(groups, func(group role.Group) bool { return group.Name == name }) {
+			return fmt.Errorf("node %s hosts no Raft group %q: expected control, rounds, shard-NUMBER or shard-NUMBER/chunks", nodeName, name)
 		}
 	}
 	lock, err := lockDataDirectory(dataDirectory)
@@ -74,9 +75,7 @@ func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, opt
 	markerPath, marker := filepath.Join(dataDirectory, bootstrapMarkerName), fmt.Sprint(topology.Version, options)
 	earlierMarker, _ := os.ReadFile(markerPath)
 	_ = durable.WriteFile(markerPath, []byte(marker)) // DiscardState must work on a full disk.
-	if err = bootstrapGroups(topology, nodeName, dataDirectory, options, string(earlierMarker) == marker); err == nil {
-		err = bootstrapChunkGroups(topology, nodeName, dataDirectory, options)
-	}
+	err = bootstrapGroups(topology, nodeName, dataDirectory, options, string(earlierMarker) == marker)
 	if err == nil && !options.RepeatsUntilStart || errors.Is(err, fs.ErrExist) {
 		return errors.Join(err, removeBootstrapMarker(dataDirectory))
 	}
@@ -91,6 +90,12 @@ func removeBootstrapMarker(dataDirectory string) error {
 func bootstrapGroups(topology *directory.Topology, nodeName, dataDirectory string, options BootstrapOptions, isRepeated bool) error {
 	for _, group := range role.ListGroups(topology, nodeName) {
 		if !options.SelectsGroup(group) {
+			continue
+		}
+		if group.IsChunkStore() {
+			if err := bootstrapChunkGroup(topology, group, nodeName, dataDirectory, options, isRepeated); err != nil {
+				return err
+			}
 			continue
 		}
 		if options.KeepState {

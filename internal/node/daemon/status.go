@@ -25,7 +25,7 @@ type Status struct {
 	NetworkID string `json:"network_id"`
 	Version   string `json:"version"`
 	// Ready means that the node has the agreed time and the current directory, and that all of its
-	// replicas have recovered and none is halted, and that its disk is not full.
+	// replicas, a chunk store's too, have recovered and none is halted or stalled, and that its disk is not full.
 	Ready bool `json:"ready"`
 	// RoleWait is as in node.Status.
 	RoleWait string `json:"role_wait,omitempty"`
@@ -54,7 +54,7 @@ type Status struct {
 	UnlistedShards []uint32 `json:"unlisted_shards,omitempty"`
 	// UsedShards lists, on a mailbox control replica, the shards that have ever taken part in a committed round.
 	UsedShards []uint32 `json:"used_shards,omitempty"`
-	// OccupiedShards lists, on a mailbox control replica, the shards that hold addresses.
+	// OccupiedShards lists, on a mailbox control replica, the shards that hold addresses or chunks.
 	OccupiedShards   []uint32          `json:"occupied_shards,omitempty"`
 	TopologyVersions map[string]uint64 `json:"topology_versions"`
 	Replicas         []ReplicaStatus   `json:"replicas,omitempty"`
@@ -69,12 +69,14 @@ type ReplicaStatus struct {
 	Ready     bool     `json:"ready"`
 	Leader    string   `json:"leader"`
 	Voters    []string `json:"voters"`
-	// Scrubbed means that the replica has verified the checksums of its files since it started. Ready does not wait for it.
+	// Scrubbed means that the replica has caught up and has verified the checksums of its files since it started. Ready does not wait for it.
 	Scrubbed bool `json:"scrubbed"`
 	// IncompatiblePeers run a release with which this replica cannot share a log.
 	IncompatiblePeers []string `json:"incompatible_peers,omitempty"`
 	// HasRecovered is as in replica.Status.
 	HasRecovered bool `json:"has_recovered"`
+	// IsStalled is as in replica.Status. Ready is then false.
+	IsStalled bool `json:"is_stalled,omitempty"`
 }
 
 // TaskStatus describes a running task of a round.
@@ -108,8 +110,11 @@ func (d *daemon) getStatus() *Status {
 	for _, operator := range directory.Operators {
 		status.TopologyVersions[directory.FormatOperator(operator)] = d.store.Topology(operator).Version
 	}
-	for _, group := range slices.Concat(current.Groups, current.OwnGroups) {
-		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters, group.Scrubbed, group.IncompatiblePeers, group.HasRecovered})
+	for _, group := range current.Groups {
+		status.Replicas = append(status.Replicas, ReplicaStatus{
+			RaftGroup: group.Name, Ready: group.Ready && !group.IsStalled, Leader: group.Leader, Voters: group.Voters, Scrubbed: group.Scrubbed,
+			IncompatiblePeers: group.IncompatiblePeers, HasRecovered: group.HasRecovered, IsStalled: group.IsStalled,
+		})
 	}
 	for _, task := range current.Tasks {
 		status.Tasks = append(status.Tasks, TaskStatus{task.Round, dataflow.FormatStage(task.Task.Stage), task.Task.Partition, task.ComputeTime.Seconds()})
@@ -161,9 +166,9 @@ func appendShardLabel(shards []uint32, metric *dto.Metric) []uint32 {
 // IsControlReplica reports whether the node hosts a replica of its operator's control group.
 func (s *Status) IsControlReplica() bool { return s.FindReplica(role.ControlGroup).RaftGroup != "" }
 
-// IsScrubbed reports whether every replica of the node has verified its files.
+// IsScrubbed reports whether every replica of the node has its data, and has verified it.
 func (s *Status) IsScrubbed() bool {
-	return !slices.ContainsFunc(s.Replicas, func(replica ReplicaStatus) bool { return !replica.Scrubbed })
+	return len(s.StartingGroups) == 0 && !slices.ContainsFunc(s.Replicas, func(replica ReplicaStatus) bool { return !replica.Scrubbed })
 }
 
 // FindReplica returns the status of the node's replica of group, or the zero value.
@@ -185,7 +190,9 @@ func (s *Status) ExplainRecovery() string {
 		return fmt.Sprintf("halted, because it lost round %d: restore its disks, or publish accepted_loss_round = %d", s.LostRound, s.Round)
 	}
 	if len(s.UnlistedShards) > 0 {
-		return fmt.Sprintf("the topology lacks shard %d, which holds addresses: publish it again with its previous replicas and 'draining = true'", s.UnlistedShards[0])
+		return fmt.Sprintf(
+			"the topology lacks shard %d, which holds addresses or chunks: publish it again with its previous replicas and 'draining = true'",
+			s.UnlistedShards[0])
 	}
 	cause := s.describeWait()
 	if len(s.Peers) > 0 {
@@ -197,10 +204,20 @@ func (s *Status) ExplainRecovery() string {
 	return cause
 }
 
+// ExplainStart says why the first of StartingGroups has not started.
+func (s *Status) ExplainStart() string {
+	if s.RoleProblem != "" {
+		return s.StartingGroups[0] + " has not started; the node " + s.RoleProblem
+	}
+	return s.StartingGroups[0] + " has not started"
+}
+
 func (s *Status) describeWait() string {
 	for _, group := range s.Replicas {
 		switch {
 		case group.Ready:
+		case group.IsStalled:
+			return group.RaftGroup + " waits for a write to its disk, which has stalled"
 		case len(group.IncompatiblePeers) > 0:
 			return replica.ExplainIncompatibility(group.RaftGroup, group.IncompatiblePeers)
 		case len(group.Voters) == 0:
@@ -210,6 +227,9 @@ func (s *Status) describeWait() string {
 		default:
 			return group.RaftGroup + " is catching up"
 		}
+	}
+	if len(s.StartingGroups) > 0 && s.RoleWait == "" {
+		return s.ExplainStart()
 	}
 	if !s.HasAgreedTime {
 		return "waits for a majority of its control replicas to answer, with clocks within 1 s of each other"

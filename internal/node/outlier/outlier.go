@@ -110,7 +110,7 @@ func (d *Detector) GetProgress(ctx context.Context, request *hushpb.GetProgressR
 		ResponseLagNs: d.responseLag.Load(), ApplyLagNs: d.applyLag.Load(), LinkLagNs: d.linkLag.Load(), CommitIndexes: map[string]uint64{},
 		SiteRoundTripNs: int64(d.config.Pool.FindSiteRoundTrip(d.config.Operator, d.config.Store.FindSite(callerName))),
 	}
-	for _, status := range d.config.Replicas.Statuses() {
+	for _, status := range d.listReplicas() {
 		progress.CommitIndexes[status.Name] = status.CommitIndex
 	}
 	return progress, nil
@@ -162,7 +162,7 @@ func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) 
 	}
 
 	// A node without a replica only moves bursts of data. Its speed at that is health.Ranking's to judge.
-	isBursty := len(d.config.Replicas.Statuses()) == 0
+	isBursty := len(d.listReplicas()) == 0
 	s.response.IsBursty, s.apply.IsBursty = isBursty, isBursty
 	peerResponseLag, peerApplyLag, peerLinkLag := d.findPeerLags()
 	level := s.link.AddSample(now, d.measureLinkLag(), peerLinkLag)
@@ -195,7 +195,7 @@ func (d *Detector) checkIsolation(now time.Time, reports []*peerReport, s *sampl
 		reachesPeer = reachesPeer || !pool.IsUnreachable(report.nodeName)
 	}
 	lacksLeader := func(status replica.Status) bool { return status.Ready && pool.IsUnreachable(status.Leader) }
-	if !slices.ContainsFunc(d.config.Replicas.Statuses(), lacksLeader) {
+	if !slices.ContainsFunc(d.listReplicas(), lacksLeader) {
 		s.leaderLossTime = time.Time{}
 		return !reachesPeer
 	}
@@ -255,7 +255,7 @@ func (d *Detector) measureLags(ctx context.Context, start time.Time, request *hu
 
 func (d *Detector) waitUntilApplied(commitIndexes map[string]uint64, deadline time.Time) {
 	isBehind := func(status replica.Status) bool { return status.AppliedIndex < commitIndexes[status.Name] }
-	for slices.ContainsFunc(d.config.Replicas.Statuses(), isBehind) && time.Now().Before(deadline) {
+	for slices.ContainsFunc(d.listReplicas(), isBehind) && time.Now().Before(deadline) {
 		time.Sleep(applyPollInterval)
 	}
 }
@@ -307,6 +307,11 @@ func (d *Detector) measureLinkLag() time.Duration {
 
 // isCurrent reports whether every replica has a leader, and the node applies commits in time or no later than a peer.
 func (d *Detector) isCurrent(applySample time.Duration, reports []*peerReport) bool {
-	return !slices.ContainsFunc(d.config.Replicas.Statuses(), func(status replica.Status) bool { return !status.Ready }) &&
+	return !slices.ContainsFunc(d.listReplicas(), func(status replica.Status) bool { return !status.Ready }) &&
 		(applySample < health.MaxLag || slices.ContainsFunc(reports, func(report *peerReport) bool { return time.Duration(report.ApplyLagNs) >= health.MaxLag }))
+}
+
+// listReplicas omits the isolated replicas, whose faults must not move the node's other work.
+func (d *Detector) listReplicas() []replica.Status {
+	return slices.DeleteFunc(d.config.Replicas.Statuses(), func(status replica.Status) bool { return status.IsIsolated })
 }

@@ -3,11 +3,6 @@ package removal
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"maps"
-	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 
 	"hushmarket.example/hush/internal/base/notify"
@@ -51,13 +46,9 @@ func (w DepartureWatcher) adoptConfirmedDeparture(ctx context.Context) error {
 	if topology.FindNode(env.NodeName) != nil {
 		return nil
 	}
-	incarnationIDs := map[role.Group]uint64{}
-	for _, status := range env.Replicas.Statuses() {
-		group, _ := role.ParseGroup(status.Name)
-		incarnationIDs[group] = status.IncarnationID
-	}
-	departed := DepartedNode{Operator: env.Operator, Store: newest, Certificate: env.Certificate, incarnationIDs: incarnationIDs, host: env.Replicas}
-	if err := departed.confirmRemovals(ctx); err != nil {
+	pool, running := newPool(ctx, newest, env.Certificate), runningReplicas{env.Replicas}
+	defer pool.Close()
+	if err := confirmRemovals(ctx, pool, topology, running.listGroups(), running); err != nil {
 		return err
 	}
 	return env.Store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{topology.Signed}})
@@ -100,73 +91,27 @@ type DepartedNode struct {
 	Store         *directory.Store
 	Certificate   tls.Certificate
 	DataDirectory string
-	// incarnationIDs has an entry for each replica on the disk.
-	incarnationIDs map[role.Group]uint64
-	// host is nil unless the replicas are running.
-	host *replica.Host
+	stored        *storedReplicas
 }
 
 // EraseReplicas erases all of the node's replicas if each one's removal is confirmed. None may be started.
 func (d *DepartedNode) EraseReplicas(ctx context.Context) error {
-	if err := d.loadIncarnationIDs(); err != nil || len(d.incarnationIDs) == 0 {
+	parents, err := listStoredGroups(d.DataDirectory)
+	if err != nil || len(parents) == 0 {
 		return err
+	}
+	var groups []role.Group
+	for _, parent := range parents {
+		groups = append(groups, parent.ListNested(d.Operator)...)
+	}
+	if d.stored == nil {
+		d.stored = newStoredReplicas(d.DataDirectory)
 	}
 	fetchOwnTopology(ctx, d.Store, d.Certificate, d.Store.Topology(d.Operator).Control)
-	if err := d.confirmRemovals(ctx); err != nil {
+	pool := newPool(ctx, d.Store, d.Certificate)
+	defer pool.Close()
+	if err := confirmRemovals(ctx, pool, d.Store.Topology(d.Operator), groups, d.stored); err != nil {
 		return err
 	}
-	for group := range d.incarnationIDs {
-		if err := replica.EraseDirectory(filepath.Join(d.DataDirectory, group.Name)); err != nil {
-			return err
-		}
-		delete(d.incarnationIDs, group)
-	}
-	return nil
-}
-
-// loadIncarnationIDs reads the logs, unless an earlier call has succeeded.
-func (d *DepartedNode) loadIncarnationIDs() error {
-	if d.incarnationIDs != nil {
-		return nil
-	}
-	groups, err := listStoredGroups(d.DataDirectory)
-	incarnationIDs := map[role.Group]uint64{}
-	for _, group := range groups {
-		id, readError := replica.ReadIncarnationID(filepath.Join(d.DataDirectory, group.Name))
-		incarnationIDs[group], err = id, errors.Join(err, readError)
-	}
-	if err == nil {
-		d.incarnationIDs = incarnationIDs
-	}
-	return err
-}
-
-func (d *DepartedNode) confirmRemovals(ctx context.Context) error {
-	pool := newPool(ctx, d.Store, d.Certificate)
-	defer pool.Close()
-	topology := d.Store.Topology(d.Operator)
-	for _, group := range slices.SortedFunc(maps.Keys(d.incarnationIDs), func(a, b role.Group) int { return strings.Compare(a.Name, b.Name) }) {
-		if err := confirmRemoval(ctx, pool, topology, group, d.incarnationIDs[group]); err != nil {
-			d.sendDepartures(ctx, topology)
-			return err
-		}
-	}
-	return nil
-}
-
-func (d *DepartedNode) sendDepartures(ctx context.Context, topology *directory.Topology) {
-	pool := newPool(ctx, d.Store, d.Certificate)
-	defer pool.Close()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for group := range d.incarnationIDs {
-		calls.Go(func() {
-			sendDepartures(ctx, pool, topology, group, func() (*hushpb.ReplicaDeparture, error) {
-				if d.host != nil {
-					return d.host.BuildDeparture(group.Name)
-				}
-				return replica.ReadDeparture(filepath.Join(d.DataDirectory, group.Name))
-			})
-		})
-	}
+	return d.stored.eraseGroups(groups, func(_, directory string) error { return replica.EraseDirectory(directory) })
 }

@@ -14,11 +14,8 @@ import (
 	"hushmarket.example/hush/internal/role"
 )
 
-// sendDepartures sends a result of buildDeparture to each replica of group that waits for this node. The next attempt is the retry.
-func sendDepartures(
-	ctx context.Context, pool *transport.Pool, topology *directory.Topology, group role.Group,
-	buildDeparture func() (*hushpb.ReplicaDeparture, error),
-) {
+// sendDepartures sends a departure to each replica of group that waits for this node. The next attempt is the retry.
+func sendDepartures(ctx context.Context, pool *transport.Pool, topology *directory.Topology, group role.Group, own ownReplicas) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -36,7 +33,7 @@ func sendDepartures(
 				return
 			}
 			buildMutex.Lock()
-			request.Departure, err = buildDeparture()
+			request.Departure, err = own.buildDeparture(group)
 			if buildMutex.Unlock(); err == nil {
 				_, _ = client.ExchangeDeparture(ctx, request)
 			}

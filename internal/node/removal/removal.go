@@ -2,14 +2,14 @@
 //
 // A node's own topology can be old, so it never suffices. Every current replica of the group must confirm that it has the
 // state and that the removal is committed. For a removed shard, every control replica must confirm that the shard is unused.
+// A shard's directory contains its chunk store, so neither is erased before the removal from both groups is confirmed.
 package removal
 
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/base/notify"
@@ -17,7 +17,6 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
-	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -31,13 +30,11 @@ type Eraser struct {
 	hushrpc.UnimplementedRemovalServer
 	env   *role.Environment
 	roles []role.Role
-	// incarnationIDs caches those of the removed replicas.
-	incarnationIDs map[role.Group]uint64
 }
 
 // NewEraser registers the removal service. roles are the node's other roles.
 func NewEraser(env *role.Environment, roles []role.Role) *Eraser {
-	e := &Eraser{env: env, roles: roles, incarnationIDs: map[role.Group]uint64{}}
+	e := &Eraser{env: env, roles: roles}
 	hushrpc.RegisterRemovalServer(env.Server.AllowUnlistedCallers(), e)
 	return e
 }
@@ -48,7 +45,7 @@ func (e *Eraser) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lastCauses := map[role.Group]string{}
+	lastCauses, stored := map[role.Group]string{}, newStoredReplicas(e.env.DataDirectory)
 	for _, group := range groups {
 		if !slices.Contains(role.ListGroups(e.env.Topology(), e.env.NodeName), group) {
 			lastCauses[group] = ""
@@ -56,7 +53,7 @@ func (e *Eraser) Run(ctx context.Context) error {
 	}
 	for len(lastCauses) > 0 && notify.Sleep(ctx, checkInterval) == nil {
 		for group, lastCause := range lastCauses {
-			if err := e.eraseIfConfirmed(ctx, group); err == nil {
+			if err := e.eraseIfConfirmed(ctx, stored, group.ListNested(e.env.Operator)); err == nil {
 				e.env.Logger.Info("erased a removed replica", "raft_group", group.Name)
 				delete(lastCauses, group)
 			} else if err.Error() != lastCause {
@@ -68,16 +65,6 @@ func (e *Eraser) Run(ctx context.Context) error {
 	return nil
 }
 
-func listStoredGroups(dataDirectory string) (groups []role.Group, err error) {
-	entries, err := os.ReadDir(dataDirectory)
-	for _, entry := range entries {
-		if group, isGroup := role.ParseGroup(entry.Name()); isGroup {
-			groups = append(groups, group)
-		}
-	}
-	return groups, err
-}
-
 // findConfirmingGroup returns the group whose replicas must confirm the removal of one of group's.
 func findConfirmingGroup(topology *directory.Topology, group role.Group) role.Group {
 	if len(group.ListMembers(topology)) == 0 {
@@ -86,20 +73,30 @@ func findConfirmingGroup(topology *directory.Topology, group role.Group) role.Gr
 	return group
 }
 
-func (e *Eraser) eraseIfConfirmed(ctx context.Context, group role.Group) error {
-	groupDirectory := filepath.Join(e.env.DataDirectory, group.Name)
-	if _, isKnown := e.incarnationIDs[group]; !isKnown {
-		id, err := replica.ReadIncarnationID(groupDirectory)
-		if err != nil {
-			return err
-		}
-		e.incarnationIDs[group] = id
-	}
-	if err := confirmRemoval(ctx, e.env.Pool, e.env.Topology(), group, e.incarnationIDs[group]); err != nil {
-		sendDepartures(ctx, e.env.Pool, e.env.Topology(), group, func() (*hushpb.ReplicaDeparture, error) { return replica.ReadDeparture(groupDirectory) })
+func (e *Eraser) eraseIfConfirmed(ctx context.Context, stored *storedReplicas, groups []role.Group) error {
+	if err := confirmRemovals(ctx, e.env.Pool, e.env.Topology(), groups, stored); err != nil {
 		return err
 	}
-	return e.env.Replicas.EraseGroup(group.Name, groupDirectory)
+	return stored.eraseGroups(groups, e.env.Replicas.EraseGroup)
+}
+
+// confirmRemovals is confirmRemoval for each of groups. After a failure, it sends the departures of all of them.
+func confirmRemovals(ctx context.Context, pool *transport.Pool, topology *directory.Topology, groups []role.Group, own ownReplicas) error {
+	for _, group := range groups {
+		incarnationID, err := own.readIncarnationID(group)
+		if err == nil {
+			err = confirmRemoval(ctx, pool, topology, group, incarnationID)
+		}
+		if err != nil {
+			var calls sync.WaitGroup
+			for _, group := range groups {
+				calls.Go(func() { sendDepartures(ctx, pool, topology, group, own) })
+			}
+			calls.Wait()
+			return err
+		}
+	}
+	return nil
 }
 
 // confirmRemoval succeeds if every confirming replica allows the erasure of the caller's replica of group.
@@ -143,21 +140,14 @@ func (e *Eraser) ConfirmRemoval(ctx context.Context, request *hushpb.ConfirmRemo
 	switch {
 	case err != nil:
 		return nil, err
-	case !status.Ready || !status.Scrubbed:
+	case !status.Ready || status.IsStalled || !status.Scrubbed:
 		return nil, fmt.Errorf("the replica of group %q is not ready and scrubbed", confirming.Name)
 	case confirming == group && slices.Contains(slices.Concat(status.Voters, status.Learners), callerName):
 		return nil, fmt.Errorf("group %q has not committed the removal of node %s", group.Name, callerName)
 	case confirming == group && request.IncarnationId != 0 && request.IncarnationId != status.IncarnationID:
 		return nil, fmt.Errorf("group %q was bootstrapped again, so node %s may hold the only copy of its earlier state", group.Name, callerName)
 	case confirming != group && e.needsShard(group.Shard):
-		return nil, fmt.Errorf("shard %d may hold the only copy of some records", group.Shard)
-	}
-	for _, hosted := range e.roles {
-		if owner, isOwner := hosted.(role.ReplicaOwner); isOwner && confirming == group && group.Shard != 0 {
-			if err := owner.CheckRemoval(ctx, callerName); err != nil {
-				return nil, err
-			}
-		}
+		return nil, fmt.Errorf("shard %d may hold the only copy of some records or chunks", group.Shard)
 	}
 	return new(hushpb.ConfirmRemovalResponse), nil
 }

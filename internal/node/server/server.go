@@ -25,6 +25,9 @@ func BuildRoles(env *role.Environment) ([]role.Role, error) {
 		}
 	}
 	for _, group := range role.ListGroups(env.Topology(), env.NodeName) {
+		if group.IsChunkStore() { // Its shard's role runs it.
+			continue
+		}
 		built, err := buildReplica(env, group)
 		if err != nil {
 			return nil, err

@@ -296,28 +296,35 @@ func (*ImportChunksResponse) Descriptor() ([]byte, []int) {
 	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{5}
 }
 
-type HoldingsReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	HoldsChunks   bool                   `protobuf:"varint,2,opt,name=holds_chunks,json=holdsChunks,proto3" json:"holds_chunks,omitempty"`
+// HoldingsRecord is what the control group knows of one shard's chunk store. It outlives that store, and so shows a loss.
+type HoldingsRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with each change. 0 if the store has never reported.
+	Revision    uint64       `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Marker      *ChunkMarker `protobuf:"bytes,2,opt,name=marker,proto3" json:"marker,omitempty"`
+	HoldsChunks bool         `protobuf:"varint,3,opt,name=holds_chunks,json=holdsChunks,proto3" json:"holds_chunks,omitempty"`
+	// No handover with a greater serial has removed chunks from the store.
+	ExportSerial uint64 `protobuf:"varint,4,opt,name=export_serial,json=exportSerial,proto3" json:"export_serial,omitempty"`
+	// The current round at the last change.
+	Round         uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HoldingsReport) Reset() {
-	*x = HoldingsReport{}
+func (x *HoldingsRecord) Reset() {
+	*x = HoldingsRecord{}
 	mi := &file_hush_v1_chunk_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HoldingsReport) String() string {
+func (x *HoldingsRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HoldingsReport) ProtoMessage() {}
+func (*HoldingsRecord) ProtoMessage() {}
 
-func (x *HoldingsReport) ProtoReflect() protoreflect.Message {
+func (x *HoldingsRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_hush_v1_chunk_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -329,45 +336,74 @@ func (x *HoldingsReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HoldingsReport.ProtoReflect.Descriptor instead.
-func (*HoldingsReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use HoldingsRecord.ProtoReflect.Descriptor instead.
+func (*HoldingsRecord) Descriptor() ([]byte, []int) {
 	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *HoldingsReport) GetShard() uint32 {
+func (x *HoldingsRecord) GetRevision() uint64 {
 	if x != nil {
-		return x.Shard
+		return x.Revision
 	}
 	return 0
 }
 
-func (x *HoldingsReport) GetHoldsChunks() bool {
+func (x *HoldingsRecord) GetMarker() *ChunkMarker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+func (x *HoldingsRecord) GetHoldsChunks() bool {
 	if x != nil {
 		return x.HoldsChunks
 	}
 	return false
 }
 
-type ReportHoldingsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+func (x *HoldingsRecord) GetExportSerial() uint64 {
+	if x != nil {
+		return x.ExportSerial
+	}
+	return 0
+}
+
+func (x *HoldingsRecord) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+// HoldingsUpdate replaces a shard's record, if that equals previous. The store has compared its state with previous.
+type HoldingsUpdate struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Previous *HoldingsRecord        `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	// Control sets its revision.
+	Next *HoldingsRecord `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// As in the store's ChunkHead.
+	ExportSerial  uint64          `protobuf:"varint,4,opt,name=export_serial,json=exportSerial,proto3" json:"export_serial,omitempty"`
+	Losses        []*AcceptedLoss `protobuf:"bytes,5,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReportHoldingsResponse) Reset() {
-	*x = ReportHoldingsResponse{}
+func (x *HoldingsUpdate) Reset() {
+	*x = HoldingsUpdate{}
 	mi := &file_hush_v1_chunk_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReportHoldingsResponse) String() string {
+func (x *HoldingsUpdate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReportHoldingsResponse) ProtoMessage() {}
+func (*HoldingsUpdate) ProtoMessage() {}
 
-func (x *ReportHoldingsResponse) ProtoReflect() protoreflect.Message {
+func (x *HoldingsUpdate) ProtoReflect() protoreflect.Message {
 	mi := &file_hush_v1_chunk_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -379,9 +415,44 @@ func (x *ReportHoldingsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReportHoldingsResponse.ProtoReflect.Descriptor instead.
-func (*ReportHoldingsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use HoldingsUpdate.ProtoReflect.Descriptor instead.
+func (*HoldingsUpdate) Descriptor() ([]byte, []int) {
 	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HoldingsUpdate) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *HoldingsUpdate) GetPrevious() *HoldingsRecord {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *HoldingsUpdate) GetNext() *HoldingsRecord {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *HoldingsUpdate) GetExportSerial() uint64 {
+	if x != nil {
+		return x.ExportSerial
+	}
+	return 0
+}
+
+func (x *HoldingsUpdate) GetLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 // ChunkCommand is one entry of a chunk group's log.
@@ -396,7 +467,11 @@ type ChunkCommand struct {
 	//	*ChunkCommand_Remove
 	//	*ChunkCommand_DiskState_
 	//	*ChunkCommand_Loss_
-	Command       isChunkCommand_Command `protobuf_oneof:"command"`
+	Command isChunkCommand_Command `protobuf_oneof:"command"`
+	// The state machine version whose rules apply. Version 1 wrote 0.
+	Version uint32 `protobuf:"varint,14,opt,name=version,proto3" json:"version,omitempty"`
+	// Set with remove: the handover's serial, which control has recorded.
+	ExportSerial  uint64 `protobuf:"varint,15,opt,name=export_serial,json=exportSerial,proto3" json:"export_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +576,20 @@ func (x *ChunkCommand) GetLoss() *ChunkCommand_Loss {
 	return nil
 }
 
+func (x *ChunkCommand) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ChunkCommand) GetExportSerial() uint64 {
+	if x != nil {
+		return x.ExportSerial
+	}
+	return 0
+}
+
 type isChunkCommand_Command interface {
 	isChunkCommand_Command()
 }
@@ -560,8 +649,12 @@ type ChunkHead struct {
 	// The number of chunks that Import commands have added.
 	ImportCount uint64 `protobuf:"varint,4,opt,name=import_count,json=importCount,proto3" json:"import_count,omitempty"`
 	// The replicas whose free disk space is below the reserve.
-	FullNodes     []string        `protobuf:"bytes,5,rep,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty"`
-	Losses        []*AcceptedLoss `protobuf:"bytes,6,rep,name=losses,proto3" json:"losses,omitempty"`
+	FullNodes []string        `protobuf:"bytes,5,rep,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty"`
+	Losses    []*AcceptedLoss `protobuf:"bytes,6,rep,name=losses,proto3" json:"losses,omitempty"`
+	// The number of chunks that Store commands have added since version 2.
+	UploadCount uint64 `protobuf:"varint,7,opt,name=upload_count,json=uploadCount,proto3" json:"upload_count,omitempty"`
+	// The greatest ChunkCommand.export_serial.
+	ExportSerial  uint64 `protobuf:"varint,8,opt,name=export_serial,json=exportSerial,proto3" json:"export_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,7 +731,21 @@ func (x *ChunkHead) GetLosses() []*AcceptedLoss {
 	return nil
 }
 
-// ChunkMarker is a file beside a replica's directory. It outlives that directory, and so shows a loss.
+func (x *ChunkHead) GetUploadCount() uint64 {
+	if x != nil {
+		return x.UploadCount
+	}
+	return 0
+}
+
+func (x *ChunkHead) GetExportSerial() uint64 {
+	if x != nil {
+		return x.ExportSerial
+	}
+	return 0
+}
+
+// ChunkMarker describes a state of a chunk store. A store that is behind it has lost chunks.
 type ChunkMarker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -646,6 +753,7 @@ type ChunkMarker struct {
 	// As in a ChunkHead that the replica has held.
 	StoredRound   uint64 `protobuf:"varint,3,opt,name=stored_round,json=storedRound,proto3" json:"stored_round,omitempty"`
 	ImportCount   uint64 `protobuf:"varint,4,opt,name=import_count,json=importCount,proto3" json:"import_count,omitempty"`
+	UploadCount   uint64 `protobuf:"varint,5,opt,name=upload_count,json=uploadCount,proto3" json:"upload_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +812,13 @@ func (x *ChunkMarker) GetStoredRound() uint64 {
 func (x *ChunkMarker) GetImportCount() uint64 {
 	if x != nil {
 		return x.ImportCount
+	}
+	return 0
+}
+
+func (x *ChunkMarker) GetUploadCount() uint64 {
+	if x != nil {
+		return x.UploadCount
 	}
 	return 0
 }
@@ -900,11 +1015,19 @@ const file_hush_v1_chunk_store_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x16\n" +
-	"\x14ImportChunksResponse\"I\n" +
-	"\x0eHoldingsReport\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
-	"\fholds_chunks\x18\x02 \x01(\bR\vholdsChunks\"\x18\n" +
-	"\x16ReportHoldingsResponse\"\x8f\x05\n" +
+	"\x14ImportChunksResponse\"\xb8\x01\n" +
+	"\x0eHoldingsRecord\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12,\n" +
+	"\x06marker\x18\x02 \x01(\v2\x14.hush.v1.ChunkMarkerR\x06marker\x12!\n" +
+	"\fholds_chunks\x18\x03 \x01(\bR\vholdsChunks\x12#\n" +
+	"\rexport_serial\x18\x04 \x01(\x04R\fexportSerial\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xdc\x01\n" +
+	"\x0eHoldingsUpdate\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
+	"\bprevious\x18\x02 \x01(\v2\x17.hush.v1.HoldingsRecordR\bprevious\x12+\n" +
+	"\x04next\x18\x03 \x01(\v2\x17.hush.v1.HoldingsRecordR\x04next\x12#\n" +
+	"\rexport_serial\x18\x04 \x01(\x04R\fexportSerial\x12-\n" +
+	"\x06losses\x18\x05 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\"\xce\x05\n" +
 	"\fChunkCommand\x123\n" +
 	"\x05store\x18\x01 \x01(\v2\x1b.hush.v1.ChunkCommand.StoreH\x00R\x05store\x12!\n" +
 	"\vclose_round\x18\x02 \x01(\x04H\x00R\n" +
@@ -914,7 +1037,9 @@ const file_hush_v1_chunk_store_proto_rawDesc = "" +
 	"\x06remove\x18\x05 \x01(\v2\x12.hush.v1.ChunkListH\x00R\x06remove\x12@\n" +
 	"\n" +
 	"disk_state\x18\x06 \x01(\v2\x1f.hush.v1.ChunkCommand.DiskStateH\x00R\tdiskState\x120\n" +
-	"\x04loss\x18\a \x01(\v2\x1a.hush.v1.ChunkCommand.LossH\x00R\x04loss\x1aj\n" +
+	"\x04loss\x18\a \x01(\v2\x1a.hush.v1.ChunkCommand.LossH\x00R\x04loss\x12\x18\n" +
+	"\aversion\x18\x0e \x01(\rR\aversion\x12#\n" +
+	"\rexport_serial\x18\x0f \x01(\x04R\fexportSerial\x1aj\n" +
 	"\x05Store\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
@@ -929,7 +1054,7 @@ const file_hush_v1_chunk_store_proto_rawDesc = "" +
 	"\x0eevidence_round\x18\x02 \x01(\x04R\revidenceRound\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x03 \x01(\x04R\tlastRoundB\t\n" +
-	"\acommand\"\xe3\x01\n" +
+	"\acommand\"\xab\x02\n" +
 	"\tChunkHead\x12!\n" +
 	"\fclosed_round\x18\x01 \x01(\x04R\vclosedRound\x12!\n" +
 	"\fstored_round\x18\x02 \x01(\x04R\vstoredRound\x12\x1f\n" +
@@ -938,20 +1063,23 @@ const file_hush_v1_chunk_store_proto_rawDesc = "" +
 	"\fimport_count\x18\x04 \x01(\x04R\vimportCount\x12\x1d\n" +
 	"\n" +
 	"full_nodes\x18\x05 \x03(\tR\tfullNodes\x12-\n" +
-	"\x06losses\x18\x06 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\"\x94\x01\n" +
+	"\x06losses\x18\x06 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x12!\n" +
+	"\fupload_count\x18\a \x01(\x04R\vuploadCount\x12#\n" +
+	"\rexport_serial\x18\b \x01(\x04R\fexportSerial\"\xb7\x01\n" +
 	"\vChunkMarker\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eincarnation_id\x18\x02 \x01(\x04R\rincarnationId\x12!\n" +
 	"\fstored_round\x18\x03 \x01(\x04R\vstoredRound\x12!\n" +
-	"\fimport_count\x18\x04 \x01(\x04R\vimportCount2\xe0\x01\n" +
+	"\fimport_count\x18\x04 \x01(\x04R\vimportCount\x12!\n" +
+	"\fupload_count\x18\x05 \x01(\x04R\vuploadCount2\xe0\x01\n" +
 	"\n" +
 	"ChunkStore\x12Q\n" +
 	"\x0eGetChunkMarker\x12\x1e.hush.v1.GetChunkMarkerRequest\x1a\x1f.hush.v1.GetChunkMarkerResponse\x12<\n" +
 	"\n" +
 	"ReadChunks\x12\x1a.hush.v1.ReadChunksRequest\x1a\x12.hush.v1.ChunkList\x12A\n" +
-	"\fImportChunks\x12\x12.hush.v1.ChunkList\x1a\x1d.hush.v1.ImportChunksResponse2[\n" +
-	"\rChunkHoldings\x12J\n" +
-	"\x0eReportHoldings\x12\x17.hush.v1.HoldingsReport\x1a\x1f.hush.v1.ReportHoldingsResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\fImportChunks\x12\x12.hush.v1.ChunkList\x1a\x1d.hush.v1.ImportChunksResponse2S\n" +
+	"\rChunkHoldings\x12B\n" +
+	"\x0eUpdateHoldings\x12\x17.hush.v1.HoldingsUpdate\x1a\x17.hush.v1.HoldingsRecordB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_chunk_store_proto_rawDescOnce sync.Once
@@ -973,8 +1101,8 @@ var file_hush_v1_chunk_store_proto_goTypes = []any{
 	(*ChunkList)(nil),              // 3: hush.v1.ChunkList
 	(*StoredChunk)(nil),            // 4: hush.v1.StoredChunk
 	(*ImportChunksResponse)(nil),   // 5: hush.v1.ImportChunksResponse
-	(*HoldingsReport)(nil),         // 6: hush.v1.HoldingsReport
-	(*ReportHoldingsResponse)(nil), // 7: hush.v1.ReportHoldingsResponse
+	(*HoldingsRecord)(nil),         // 6: hush.v1.HoldingsRecord
+	(*HoldingsUpdate)(nil),         // 7: hush.v1.HoldingsUpdate
 	(*ChunkCommand)(nil),           // 8: hush.v1.ChunkCommand
 	(*ChunkHead)(nil),              // 9: hush.v1.ChunkHead
 	(*ChunkMarker)(nil),            // 10: hush.v1.ChunkMarker
@@ -985,26 +1113,30 @@ var file_hush_v1_chunk_store_proto_goTypes = []any{
 }
 var file_hush_v1_chunk_store_proto_depIdxs = []int32{
 	4,  // 0: hush.v1.ChunkList.chunks:type_name -> hush.v1.StoredChunk
-	11, // 1: hush.v1.ChunkCommand.store:type_name -> hush.v1.ChunkCommand.Store
-	3,  // 2: hush.v1.ChunkCommand.import:type_name -> hush.v1.ChunkList
-	3,  // 3: hush.v1.ChunkCommand.remove:type_name -> hush.v1.ChunkList
-	12, // 4: hush.v1.ChunkCommand.disk_state:type_name -> hush.v1.ChunkCommand.DiskState
-	13, // 5: hush.v1.ChunkCommand.loss:type_name -> hush.v1.ChunkCommand.Loss
-	14, // 6: hush.v1.ChunkHead.losses:type_name -> hush.v1.AcceptedLoss
-	4,  // 7: hush.v1.ChunkCommand.Store.chunks:type_name -> hush.v1.StoredChunk
-	0,  // 8: hush.v1.ChunkStore.GetChunkMarker:input_type -> hush.v1.GetChunkMarkerRequest
-	2,  // 9: hush.v1.ChunkStore.ReadChunks:input_type -> hush.v1.ReadChunksRequest
-	3,  // 10: hush.v1.ChunkStore.ImportChunks:input_type -> hush.v1.ChunkList
-	6,  // 11: hush.v1.ChunkHoldings.ReportHoldings:input_type -> hush.v1.HoldingsReport
-	1,  // 12: hush.v1.ChunkStore.GetChunkMarker:output_type -> hush.v1.GetChunkMarkerResponse
-	3,  // 13: hush.v1.ChunkStore.ReadChunks:output_type -> hush.v1.ChunkList
-	5,  // 14: hush.v1.ChunkStore.ImportChunks:output_type -> hush.v1.ImportChunksResponse
-	7,  // 15: hush.v1.ChunkHoldings.ReportHoldings:output_type -> hush.v1.ReportHoldingsResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 1: hush.v1.HoldingsRecord.marker:type_name -> hush.v1.ChunkMarker
+	6,  // 2: hush.v1.HoldingsUpdate.previous:type_name -> hush.v1.HoldingsRecord
+	6,  // 3: hush.v1.HoldingsUpdate.next:type_name -> hush.v1.HoldingsRecord
+	14, // 4: hush.v1.HoldingsUpdate.losses:type_name -> hush.v1.AcceptedLoss
+	11, // 5: hush.v1.ChunkCommand.store:type_name -> hush.v1.ChunkCommand.Store
+	3,  // 6: hush.v1.ChunkCommand.import:type_name -> hush.v1.ChunkList
+	3,  // 7: hush.v1.ChunkCommand.remove:type_name -> hush.v1.ChunkList
+	12, // 8: hush.v1.ChunkCommand.disk_state:type_name -> hush.v1.ChunkCommand.DiskState
+	13, // 9: hush.v1.ChunkCommand.loss:type_name -> hush.v1.ChunkCommand.Loss
+	14, // 10: hush.v1.ChunkHead.losses:type_name -> hush.v1.AcceptedLoss
+	4,  // 11: hush.v1.ChunkCommand.Store.chunks:type_name -> hush.v1.StoredChunk
+	0,  // 12: hush.v1.ChunkStore.GetChunkMarker:input_type -> hush.v1.GetChunkMarkerRequest
+	2,  // 13: hush.v1.ChunkStore.ReadChunks:input_type -> hush.v1.ReadChunksRequest
+	3,  // 14: hush.v1.ChunkStore.ImportChunks:input_type -> hush.v1.ChunkList
+	7,  // 15: hush.v1.ChunkHoldings.UpdateHoldings:input_type -> hush.v1.HoldingsUpdate
+	1,  // 16: hush.v1.ChunkStore.GetChunkMarker:output_type -> hush.v1.GetChunkMarkerResponse
+	3,  // 17: hush.v1.ChunkStore.ReadChunks:output_type -> hush.v1.ChunkList
+	5,  // 18: hush.v1.ChunkStore.ImportChunks:output_type -> hush.v1.ImportChunksResponse
+	6,  // 19: hush.v1.ChunkHoldings.UpdateHoldings:output_type -> hush.v1.HoldingsRecord
+	16, // [16:20] is the sub-list for method output_type
+	12, // [12:16] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_chunk_store_proto_init() }

@@ -1238,6 +1238,7 @@ type MailboxControlCommand struct {
 	//	*MailboxControlCommand_Imported
 	//	*MailboxControlCommand_Evidence
 	//	*MailboxControlCommand_Resume_
+	//	*MailboxControlCommand_Holdings
 	Command       isMailboxControlCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1343,6 +1344,15 @@ func (x *MailboxControlCommand) GetResume() *MailboxControlCommand_Resume {
 	return nil
 }
 
+func (x *MailboxControlCommand) GetHoldings() *HoldingsUpdate {
+	if x != nil {
+		if x, ok := x.Command.(*MailboxControlCommand_Holdings); ok {
+			return x.Holdings
+		}
+	}
+	return nil
+}
+
 type isMailboxControlCommand_Command interface {
 	isMailboxControlCommand_Command()
 }
@@ -1376,6 +1386,10 @@ type MailboxControlCommand_Resume_ struct {
 	Resume *MailboxControlCommand_Resume `protobuf:"bytes,7,opt,name=resume,proto3,oneof"`
 }
 
+type MailboxControlCommand_Holdings struct {
+	Holdings *HoldingsUpdate `protobuf:"bytes,8,opt,name=holdings,proto3,oneof"`
+}
+
 func (*MailboxControlCommand_Open_) isMailboxControlCommand_Command() {}
 
 func (*MailboxControlCommand_Staged) isMailboxControlCommand_Command() {}
@@ -1389,6 +1403,8 @@ func (*MailboxControlCommand_Imported) isMailboxControlCommand_Command() {}
 func (*MailboxControlCommand_Evidence) isMailboxControlCommand_Command() {}
 
 func (*MailboxControlCommand_Resume_) isMailboxControlCommand_Command() {}
+
+func (*MailboxControlCommand_Holdings) isMailboxControlCommand_Command() {}
 
 // MailboxControlHead is the control group's state, apart from past decisions, hints and answers.
 type MailboxControlHead struct {
@@ -1423,7 +1439,9 @@ type MailboxControlHead struct {
 	// The end_answer_key of the last opened round.
 	NextAnswerKey []byte `protobuf:"bytes,31,opt,name=next_answer_key,json=nextAnswerKey,proto3" json:"next_answer_key,omitempty"`
 	// Absent until digests start.
-	Digests       *MailboxControlHead_Digests `protobuf:"bytes,32,opt,name=digests,proto3" json:"digests,omitempty"`
+	Digests *MailboxControlHead_Digests `protobuf:"bytes,32,opt,name=digests,proto3" json:"digests,omitempty"`
+	// By shard number. A record remains after its shard's removal.
+	Holdings      map[uint32]*HoldingsRecord `protobuf:"bytes,33,rep,name=holdings,proto3" json:"holdings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1598,13 @@ func (x *MailboxControlHead) GetNextAnswerKey() []byte {
 func (x *MailboxControlHead) GetDigests() *MailboxControlHead_Digests {
 	if x != nil {
 		return x.Digests
+	}
+	return nil
+}
+
+func (x *MailboxControlHead) GetHoldings() map[uint32]*HoldingsRecord {
+	if x != nil {
+		return x.Holdings
 	}
 	return nil
 }
@@ -1900,7 +1925,7 @@ type MailboxControlCommand_Open struct {
 	BucketBits uint32                 `protobuf:"varint,2,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
 	// Determines the round's dummy hints.
 	NoiseSeed []byte `protobuf:"bytes,3,opt,name=noise_seed,json=noiseSeed,proto3" json:"noise_seed,omitempty"`
-	// The plan's directory is unknown. bucket_bits is ignored, and the round aborts.
+	// The plan's directory is unknown, or the topology lacks a shard that holds chunks. bucket_bits is ignored, and the round aborts.
 	Invalid         bool     `protobuf:"varint,4,opt,name=invalid,proto3" json:"invalid,omitempty"`
 	TopologyVersion uint64   `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	ActiveShards    []uint32 `protobuf:"varint,6,rep,packed,name=active_shards,json=activeShards,proto3" json:"active_shards,omitempty"`
@@ -2407,7 +2432,7 @@ type MailboxShardCommand_Stage struct {
 
 func (x *MailboxShardCommand_Stage) Reset() {
 	*x = MailboxShardCommand_Stage{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2444,7 @@ func (x *MailboxShardCommand_Stage) String() string {
 func (*MailboxShardCommand_Stage) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2494,7 @@ type MailboxShardCommand_Decide struct {
 
 func (x *MailboxShardCommand_Decide) Reset() {
 	*x = MailboxShardCommand_Decide{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2506,7 @@ func (x *MailboxShardCommand_Decide) String() string {
 func (*MailboxShardCommand_Decide) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2556,7 @@ type MailboxShardCommand_Import struct {
 
 func (x *MailboxShardCommand_Import) Reset() {
 	*x = MailboxShardCommand_Import{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2568,7 @@ func (x *MailboxShardCommand_Import) String() string {
 func (*MailboxShardCommand_Import) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Import) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2621,7 @@ type MailboxShardCommand_Erase struct {
 
 func (x *MailboxShardCommand_Erase) Reset() {
 	*x = MailboxShardCommand_Erase{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2633,7 @@ func (x *MailboxShardCommand_Erase) String() string {
 func (*MailboxShardCommand_Erase) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2665,7 @@ type MailboxShardHead_Round struct {
 
 func (x *MailboxShardHead_Round) Reset() {
 	*x = MailboxShardHead_Round{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[35]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2677,7 @@ func (x *MailboxShardHead_Round) String() string {
 func (*MailboxShardHead_Round) ProtoMessage() {}
 
 func (x *MailboxShardHead_Round) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[35]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2739,7 @@ var File_hush_v1_mailbox_tier_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/mailbox_tier.proto\x12\ahush.v1\x1a\x15hush/v1/mailbox.proto\x1a\x13hush/v1/round.proto\"X\n" +
+	"\x1ahush/v1/mailbox_tier.proto\x12\ahush.v1\x1a\x19hush/v1/chunk_store.proto\x1a\x15hush/v1/mailbox.proto\x1a\x13hush/v1/round.proto\"X\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
@@ -2805,7 +2830,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vnext_owners\x18\x02 \x03(\rR\n" +
 	"nextOwners\x12%\n" +
-	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xf0\b\n" +
+	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xa7\t\n" +
 	"\x15MailboxControlCommand\x129\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenH\x00R\x04open\x12/\n" +
 	"\x06staged\x18\x02 \x01(\v2\x15.hush.v1.StagedReportH\x00R\x06staged\x12!\n" +
@@ -2814,7 +2839,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x04 \x01(\v2\x1c.hush.v1.WriteAnswersRequestH\x00R\aanswers\x125\n" +
 	"\bimported\x18\x05 \x01(\v2\x17.hush.v1.ImportedReportH\x00R\bimported\x12/\n" +
 	"\bevidence\x18\x06 \x01(\v2\x11.hush.v1.DecisionH\x00R\bevidence\x12?\n" +
-	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\x9a\x04\n" +
+	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x125\n" +
+	"\bholdings\x18\b \x01(\v2\x17.hush.v1.HoldingsUpdateH\x00R\bholdings\x1a\x9a\x04\n" +
 	"\x04Open\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -2839,7 +2865,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12&\n" +
 	"\x0flast_lost_round\x18\x04 \x01(\x04R\rlastLostRoundB\t\n" +
-	"\acommand\"\xad\x0f\n" +
+	"\acommand\"\xca\x10\n" +
 	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
@@ -2860,7 +2886,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\fstager_names\x18\x10 \x03(\v2,.hush.v1.MailboxControlHead.StagerNamesEntryR\vstagerNames\x12-\n" +
 	"\x06losses\x18\x1e \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x12&\n" +
 	"\x0fnext_answer_key\x18\x1f \x01(\fR\rnextAnswerKey\x12=\n" +
-	"\adigests\x18  \x01(\v2#.hush.v1.MailboxControlHead.DigestsR\adigests\x1a\x84\x02\n" +
+	"\adigests\x18  \x01(\v2#.hush.v1.MailboxControlHead.DigestsR\adigests\x12E\n" +
+	"\bholdings\x18! \x03(\v2).hush.v1.MailboxControlHead.HoldingsEntryR\bholdings\x1a\x84\x02\n" +
 	"\fPendingRound\x127\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenR\x04open\x12,\n" +
 	"\x12first_answer_round\x18\x02 \x01(\x04R\x10firstAnswerRound\x12#\n" +
@@ -2892,7 +2919,10 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x04load\x18\x03 \x01(\v2 .hush.v1.MailboxControlHead.LoadR\x04load\x12%\n" +
 	"\x0eunstored_round\x18\x04 \x01(\x04R\runstoredRound\x12,\n" +
 	"\x12stored_slice_count\x18\x05 \x01(\rR\x10storedSliceCount\x12*\n" +
-	"\x11first_index_round\x18\x06 \x01(\x04R\x0ffirstIndexRound\"\xd0\x06\n" +
+	"\x11first_index_round\x18\x06 \x01(\x04R\x0ffirstIndexRound\x1aT\n" +
+	"\rHoldingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.hush.v1.HoldingsRecordR\x05value:\x028\x01\"\xd0\x06\n" +
 	"\x13MailboxShardCommand\x12:\n" +
 	"\x05stage\x18\x01 \x01(\v2\".hush.v1.MailboxShardCommand.StageH\x00R\x05stage\x12=\n" +
 	"\x06decide\x18\x02 \x01(\v2#.hush.v1.MailboxShardCommand.DecideH\x00R\x06decide\x12<\n" +
@@ -2977,7 +3007,7 @@ func file_hush_v1_mailbox_tier_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_mailbox_tier_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	(WriteLimit)(0),                            // 0: hush.v1.WriteLimit
 	(*DiskReport)(nil),                         // 1: hush.v1.DiskReport
@@ -3011,99 +3041,105 @@ var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	(*MailboxControlHead_Load)(nil),    // 29: hush.v1.MailboxControlHead.Load
 	nil,                                // 30: hush.v1.MailboxControlHead.StagerNamesEntry
 	(*MailboxControlHead_Digests)(nil), // 31: hush.v1.MailboxControlHead.Digests
-	(*MailboxShardCommand_Stage)(nil),  // 32: hush.v1.MailboxShardCommand.Stage
-	(*MailboxShardCommand_Decide)(nil), // 33: hush.v1.MailboxShardCommand.Decide
-	(*MailboxShardCommand_Import)(nil), // 34: hush.v1.MailboxShardCommand.Import
-	(*MailboxShardCommand_Erase)(nil),  // 35: hush.v1.MailboxShardCommand.Erase
-	(*MailboxShardHead_Round)(nil),     // 36: hush.v1.MailboxShardHead.Round
-	nil,                                // 37: hush.v1.MailboxShardHead.ImportCursorsEntry
-	(*Decision)(nil),                   // 38: hush.v1.Decision
-	(*AnswerRecord)(nil),               // 39: hush.v1.AnswerRecord
-	(*RoundPlan)(nil),                  // 40: hush.v1.RoundPlan
-	(*AcceptedLoss)(nil),               // 41: hush.v1.AcceptedLoss
-	(*ReportRecord)(nil),               // 42: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),        // 43: hush.v1.WriteAnswersRequest
+	nil,                                // 32: hush.v1.MailboxControlHead.HoldingsEntry
+	(*MailboxShardCommand_Stage)(nil),  // 33: hush.v1.MailboxShardCommand.Stage
+	(*MailboxShardCommand_Decide)(nil), // 34: hush.v1.MailboxShardCommand.Decide
+	(*MailboxShardCommand_Import)(nil), // 35: hush.v1.MailboxShardCommand.Import
+	(*MailboxShardCommand_Erase)(nil),  // 36: hush.v1.MailboxShardCommand.Erase
+	(*MailboxShardHead_Round)(nil),     // 37: hush.v1.MailboxShardHead.Round
+	nil,                                // 38: hush.v1.MailboxShardHead.ImportCursorsEntry
+	(*Decision)(nil),                   // 39: hush.v1.Decision
+	(*AnswerRecord)(nil),               // 40: hush.v1.AnswerRecord
+	(*RoundPlan)(nil),                  // 41: hush.v1.RoundPlan
+	(*AcceptedLoss)(nil),               // 42: hush.v1.AcceptedLoss
+	(*ReportRecord)(nil),               // 43: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),        // 44: hush.v1.WriteAnswersRequest
+	(*HoldingsUpdate)(nil),             // 45: hush.v1.HoldingsUpdate
+	(*HoldingsRecord)(nil),             // 46: hush.v1.HoldingsRecord
 }
 var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	0,  // 0: hush.v1.DiskReport.write_limit:type_name -> hush.v1.WriteLimit
 	23, // 1: hush.v1.OpenedRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	38, // 2: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
-	39, // 3: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
-	38, // 4: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
-	38, // 5: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
+	39, // 2: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
+	40, // 3: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
+	39, // 4: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
+	39, // 5: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
 	17, // 6: hush.v1.WatchShardRoundsResponse.partition_map:type_name -> hush.v1.PartitionMap
 	7,  // 7: hush.v1.WatchShardRoundsResponse.assignment:type_name -> hush.v1.RoundAssignment
-	40, // 8: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
-	39, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
+	41, // 8: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
+	40, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
 	0,  // 10: hush.v1.RoundAssignment.write_limit:type_name -> hush.v1.WriteLimit
-	41, // 11: hush.v1.StagedReport.loss:type_name -> hush.v1.AcceptedLoss
-	41, // 12: hush.v1.StagedReport.losses:type_name -> hush.v1.AcceptedLoss
+	42, // 11: hush.v1.StagedReport.loss:type_name -> hush.v1.AcceptedLoss
+	42, // 12: hush.v1.StagedReport.losses:type_name -> hush.v1.AcceptedLoss
 	15, // 13: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
 	16, // 14: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
-	42, // 15: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
+	43, // 15: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
 	15, // 16: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
-	41, // 17: hush.v1.ExportRecordsResponse.losses:type_name -> hush.v1.AcceptedLoss
+	42, // 17: hush.v1.ExportRecordsResponse.losses:type_name -> hush.v1.AcceptedLoss
 	18, // 18: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
 	23, // 19: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
 	8,  // 20: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
-	43, // 21: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
+	44, // 21: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
 	10, // 22: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
-	38, // 23: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
+	39, // 23: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
 	24, // 24: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
-	38, // 25: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
-	26, // 26: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
-	27, // 27: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
-	17, // 28: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
-	28, // 29: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	38, // 30: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
-	29, // 31: hush.v1.MailboxControlHead.load:type_name -> hush.v1.MailboxControlHead.Load
-	23, // 32: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
-	30, // 33: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
-	41, // 34: hush.v1.MailboxControlHead.losses:type_name -> hush.v1.AcceptedLoss
-	31, // 35: hush.v1.MailboxControlHead.digests:type_name -> hush.v1.MailboxControlHead.Digests
-	32, // 36: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
-	33, // 37: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
-	17, // 38: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
-	34, // 39: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
-	35, // 40: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
-	38, // 41: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
-	36, // 42: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	36, // 43: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	17, // 44: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
-	37, // 45: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
-	41, // 46: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
-	41, // 47: hush.v1.MailboxShardHead.losses:type_name -> hush.v1.AcceptedLoss
-	40, // 48: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
-	25, // 49: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
-	38, // 50: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
-	17, // 51: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
-	0,  // 52: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
-	23, // 53: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	29, // 54: hush.v1.MailboxControlHead.Digests.load:type_name -> hush.v1.MailboxControlHead.Load
-	36, // 55: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	38, // 56: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	13, // 57: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	14, // 58: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	15, // 59: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	5,  // 60: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	8,  // 61: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	10, // 62: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	3,  // 63: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
-	1,  // 64: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
-	12, // 65: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	13, // 66: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	6,  // 67: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	9,  // 68: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	11, // 69: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	4,  // 70: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
-	2,  // 71: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
-	22, // 72: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	14, // 73: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	67, // [67:74] is the sub-list for method output_type
-	60, // [60:67] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	45, // 25: hush.v1.MailboxControlCommand.holdings:type_name -> hush.v1.HoldingsUpdate
+	39, // 26: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
+	26, // 27: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
+	27, // 28: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
+	17, // 29: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
+	28, // 30: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
+	39, // 31: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
+	29, // 32: hush.v1.MailboxControlHead.load:type_name -> hush.v1.MailboxControlHead.Load
+	23, // 33: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
+	30, // 34: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
+	42, // 35: hush.v1.MailboxControlHead.losses:type_name -> hush.v1.AcceptedLoss
+	31, // 36: hush.v1.MailboxControlHead.digests:type_name -> hush.v1.MailboxControlHead.Digests
+	32, // 37: hush.v1.MailboxControlHead.holdings:type_name -> hush.v1.MailboxControlHead.HoldingsEntry
+	33, // 38: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
+	34, // 39: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
+	17, // 40: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
+	35, // 41: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
+	36, // 42: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
+	39, // 43: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
+	37, // 44: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	37, // 45: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	17, // 46: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
+	38, // 47: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
+	42, // 48: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
+	42, // 49: hush.v1.MailboxShardHead.losses:type_name -> hush.v1.AcceptedLoss
+	41, // 50: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
+	25, // 51: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
+	39, // 52: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
+	17, // 53: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
+	0,  // 54: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
+	23, // 55: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	29, // 56: hush.v1.MailboxControlHead.Digests.load:type_name -> hush.v1.MailboxControlHead.Load
+	46, // 57: hush.v1.MailboxControlHead.HoldingsEntry.value:type_name -> hush.v1.HoldingsRecord
+	37, // 58: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	39, // 59: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	13, // 60: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	14, // 61: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	15, // 62: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	5,  // 63: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	8,  // 64: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	10, // 65: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	3,  // 66: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
+	1,  // 67: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
+	12, // 68: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	13, // 69: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	6,  // 70: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	9,  // 71: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	11, // 72: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	4,  // 73: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
+	2,  // 74: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
+	22, // 75: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	14, // 76: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	70, // [70:77] is the sub-list for method output_type
+	63, // [63:70] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }
@@ -3111,6 +3147,7 @@ func file_hush_v1_mailbox_tier_proto_init() {
 	if File_hush_v1_mailbox_tier_proto != nil {
 		return
 	}
+	file_hush_v1_chunk_store_proto_init()
 	file_hush_v1_mailbox_proto_init()
 	file_hush_v1_round_proto_init()
 	file_hush_v1_mailbox_tier_proto_msgTypes[2].OneofWrappers = []any{}
@@ -3122,6 +3159,7 @@ func file_hush_v1_mailbox_tier_proto_init() {
 		(*MailboxControlCommand_Imported)(nil),
 		(*MailboxControlCommand_Evidence)(nil),
 		(*MailboxControlCommand_Resume_)(nil),
+		(*MailboxControlCommand_Holdings)(nil),
 	}
 	file_hush_v1_mailbox_tier_proto_msgTypes[20].OneofWrappers = []any{
 		(*MailboxShardCommand_Stage_)(nil),
@@ -3136,7 +3174,7 @@ func file_hush_v1_mailbox_tier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_tier_proto_rawDesc), len(file_hush_v1_mailbox_tier_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

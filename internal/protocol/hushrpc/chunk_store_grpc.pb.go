@@ -210,17 +210,17 @@ var ChunkStore_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	ChunkHoldings_ReportHoldings_FullMethodName = "/hush.v1.ChunkHoldings/ReportHoldings"
+	ChunkHoldings_UpdateHoldings_FullMethodName = "/hush.v1.ChunkHoldings/UpdateHoldings"
 )
 
 // ChunkHoldingsClient is the client API for ChunkHoldings service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// ChunkHoldings is served by the control replicas to the draining shards.
+// ChunkHoldings is served by the control replicas to the shard replicas.
 type ChunkHoldingsClient interface {
-	// It concerns only the replica that is called.
-	ReportHoldings(ctx context.Context, in *HoldingsReport, opts ...grpc.CallOption) (*ReportHoldingsResponse, error)
+	// Returns the shard's committed record, which follows the update if that has taken effect.
+	UpdateHoldings(ctx context.Context, in *HoldingsUpdate, opts ...grpc.CallOption) (*HoldingsRecord, error)
 }
 
 type chunkHoldingsClient struct {
@@ -231,10 +231,10 @@ func NewChunkHoldingsClient(cc grpc.ClientConnInterface) ChunkHoldingsClient {
 	return &chunkHoldingsClient{cc}
 }
 
-func (c *chunkHoldingsClient) ReportHoldings(ctx context.Context, in *HoldingsReport, opts ...grpc.CallOption) (*ReportHoldingsResponse, error) {
+func (c *chunkHoldingsClient) UpdateHoldings(ctx context.Context, in *HoldingsUpdate, opts ...grpc.CallOption) (*HoldingsRecord, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReportHoldingsResponse)
-	err := c.cc.Invoke(ctx, ChunkHoldings_ReportHoldings_FullMethodName, in, out, cOpts...)
+	out := new(HoldingsRecord)
+	err := c.cc.Invoke(ctx, ChunkHoldings_UpdateHoldings_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -245,10 +245,10 @@ func (c *chunkHoldingsClient) ReportHoldings(ctx context.Context, in *HoldingsRe
 // All implementations must embed UnimplementedChunkHoldingsServer
 // for forward compatibility.
 //
-// ChunkHoldings is served by the control replicas to the draining shards.
+// ChunkHoldings is served by the control replicas to the shard replicas.
 type ChunkHoldingsServer interface {
-	// It concerns only the replica that is called.
-	ReportHoldings(context.Context, *HoldingsReport) (*ReportHoldingsResponse, error)
+	// Returns the shard's committed record, which follows the update if that has taken effect.
+	UpdateHoldings(context.Context, *HoldingsUpdate) (*HoldingsRecord, error)
 	mustEmbedUnimplementedChunkHoldingsServer()
 }
 
@@ -259,8 +259,8 @@ type ChunkHoldingsServer interface {
 // pointer dereference when methods are called.
 type UnimplementedChunkHoldingsServer struct{}
 
-func (UnimplementedChunkHoldingsServer) ReportHoldings(context.Context, *HoldingsReport) (*ReportHoldingsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ReportHoldings not implemented")
+func (UnimplementedChunkHoldingsServer) UpdateHoldings(context.Context, *HoldingsUpdate) (*HoldingsRecord, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateHoldings not implemented")
 }
 func (UnimplementedChunkHoldingsServer) mustEmbedUnimplementedChunkHoldingsServer() {}
 func (UnimplementedChunkHoldingsServer) testEmbeddedByValue()                       {}
@@ -283,20 +283,20 @@ func RegisterChunkHoldingsServer(s grpc.ServiceRegistrar, srv ChunkHoldingsServe
 	s.RegisterService(&ChunkHoldings_ServiceDesc, srv)
 }
 
-func _ChunkHoldings_ReportHoldings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(HoldingsReport)
+func _ChunkHoldings_UpdateHoldings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldingsUpdate)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ChunkHoldingsServer).ReportHoldings(ctx, in)
+		return srv.(ChunkHoldingsServer).UpdateHoldings(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ChunkHoldings_ReportHoldings_FullMethodName,
+		FullMethod: ChunkHoldings_UpdateHoldings_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ChunkHoldingsServer).ReportHoldings(ctx, req.(*HoldingsReport))
+		return srv.(ChunkHoldingsServer).UpdateHoldings(ctx, req.(*HoldingsUpdate))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -309,8 +309,8 @@ var ChunkHoldings_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*ChunkHoldingsServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "ReportHoldings",
-			Handler:    _ChunkHoldings_ReportHoldings_Handler,
+			MethodName: "UpdateHoldings",
+			Handler:    _ChunkHoldings_UpdateHoldings_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -94,9 +94,12 @@ func (c *fakeChain) buildRoles(env *role.Environment) ([]role.Role, error) {
 func buildMailboxRoles(env *role.Environment) (roles []role.Role, err error) {
 	for _, group := range role.ListGroups(env.Topology(), env.NodeName) {
 		var built role.Role
-		if group == role.ControlGroup {
+		switch {
+		case group.IsChunkStore():
+			continue
+		case group == role.ControlGroup:
 			built, err = mailbox.NewControl(env)
-		} else {
+		default:
 			built, err = mailbox.NewShard(env, group.Shard)
 		}
 		if err != nil {

@@ -36,7 +36,6 @@ type Control struct {
 	indexes         roundCache[[]*hushpb.Signed]
 	roundIndexes    roundCache[*hushpb.RoundIndexSet]
 	disks           diskReports
-	chunkHoldings   chunkHoldings
 	// indexLookupSlots leaves half of the cores to rounds when many members return at once.
 	indexLookupSlots *semaphore.Weighted
 	futurePlanCount  prometheus.Counter
@@ -65,8 +64,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 	hushrpc.RegisterMailboxDigestsServer(env.Server.AllowCallers(directory.Entry), newDigestService(c, config))
 	hushrpc.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), service)
 	hushrpc.RegisterMailboxControlServer(env.Server.AllowCallers(directory.Mailbox), service)
-	c.chunkHoldings.getTopology = env.Topology
-	hushrpc.RegisterChunkHoldingsServer(env.Server.AllowCallers(directory.Mailbox), &c.chunkHoldings)
+	hushrpc.RegisterChunkHoldingsServer(env.Server.AllowCallers(directory.Mailbox), service)
 
 	group.registerGauge(env, "hush_mailbox_decided_round", "The last decided round.",
 		func(head *controlstate.Head) uint64 { return head.LastDecision.GetRound() })
@@ -139,6 +137,7 @@ func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan, hasDige
 		ActiveShards:    topology.ListActiveShards(),
 		WriteLimits:     c.disks.collectWriteLimits(),
 		AnswerLimit:     controlstate.DeriveAnswerLimit(c.env.Network.RoundInterval),
+		Invalid:         lacksChunkHolder(c.group.head.Load(), topology),
 	}
 	rand.Read(open.NoiseSeed)
 	if roundDirectory := c.waitForDirectory(ctx, plan); roundDirectory != nil {

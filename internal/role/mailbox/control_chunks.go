@@ -2,41 +2,55 @@ package mailbox
 
 import (
 	"context"
-	"sync"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/protocol/hushrpc"
+	"hushmarket.example/hush/internal/role/mailbox/controlstate"
 )
 
-// chunkHoldings knows which draining shards have moved all of their chunks, and so may be removed.
-// It is not replicated state: such a shard repeats its report every second.
-type chunkHoldings struct {
-	hushrpc.UnimplementedChunkHoldingsServer
-	getTopology func() *directory.Topology
-	byShard     sync.Map // uint32 to holding
+// UpdateHoldings implements hushrpc.ChunkHoldingsServer.
+func (s controlService) UpdateHoldings(ctx context.Context, update *hushpb.HoldingsUpdate) (_ *hushpb.HoldingsRecord, err error) {
+	// The error is retryable, because a new shard's topology may still be spreading.
+	if s.env.Topology().FindShard(update.Shard) == nil {
+		return nil, status.Errorf(codes.Unavailable, "the topology lacks shard %d", update.Shard)
+	}
+	if err := s.checkAvailable(); err != nil {
+		return nil, err
+	}
+	if !controlstate.HasEffect(s.group.head.Load(), update) {
+		err = s.group.ReadBarrier(ctx)
+	}
+	head := s.group.head.Load()
+	if err == nil && controlstate.HasEffect(head, update) {
+		err = s.executeCommand(ctx, &controlstate.Command{Command: &hushpb.MailboxControlCommand_Holdings{Holdings: update}})
+		head = s.group.head.Load()
+	}
+	return controlstate.GetHoldings(head, update.Shard), err
 }
 
-// holding is a shard's last report, and the version of the topology when it arrived.
-type holding struct {
-	holdsChunks     bool
-	topologyVersion uint64
+// listChunkHolders returns the shards that may hold chunks, whether topology lists them or not.
+// A listed shard that has been in use counts until its store has first reported, as after an upgrade.
+func listChunkHolders(head *controlstate.Head, topology *directory.Topology) (shards []uint32) {
+	for shard, record := range head.Holdings {
+		if record.HoldsChunks {
+			shards = append(shards, shard)
+		}
+	}
+	for _, shard := range topology.Shards {
+		if head.Holdings[shard.Number] == nil && head.FirstCommittedRounds[shard.Number] != 0 {
+			shards = append(shards, shard.Number)
+		}
+	}
+	return shards
 }
 
-// ReportHoldings implements hushrpc.ChunkHoldingsServer.
-func (h *chunkHoldings) ReportHoldings(_ context.Context, report *hushpb.HoldingsReport) (*hushpb.ReportHoldingsResponse, error) {
-	h.byShard.Store(report.Shard, holding{report.HoldsChunks, h.getTopology().Version})
-	return &hushpb.ReportHoldingsResponse{}, nil
-}
-
-// holdsChunks reports whether the shard's last report said so.
-func (h *chunkHoldings) holdsChunks(shard uint32) bool {
-	reported, found := h.byShard.Load(shard)
-	return found && reported.(holding).holdsChunks
-}
-
-// isKnownEmpty is false for a silent shard. A report from an earlier topology may precede a time in which the shard was active.
-func (h *chunkHoldings) isKnownEmpty(shard uint32) bool {
-	reported, _ := h.byShard.Load(shard)
-	return reported == holding{topologyVersion: h.getTopology().Version}
+// lacksChunkHolder reports whether topology is current and omits a shard that holds chunks, as after a restore from before
+// the shard's removal. No round may then commit, or a download would be told that its chunks are absent.
+func lacksChunkHolder(head *controlstate.Head, topology *directory.Topology) bool {
+	return topology.Version >= head.TopologyVersion &&
+		slices.ContainsFunc(listChunkHolders(head, topology), func(shard uint32) bool { return topology.FindShard(shard) == nil })
 }

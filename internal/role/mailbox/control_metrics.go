@@ -29,10 +29,8 @@ func (c partitionCollector) Collect(samples chan<- prometheus.Metric) {
 			counts[migration.NextOwners[partition]]++
 		}
 	}
-	for _, shard := range c.env.Topology().Shards {
-		if c.group.head.Load().FirstCommittedRounds[shard.Number] != 0 && !c.chunkHoldings.isKnownEmpty(shard.Number) {
-			counts[shard.Number] = max(counts[shard.Number], 1)
-		}
+	for _, shard := range listChunkHolders(c.group.head.Load(), c.env.Topology()) {
+		counts[shard] = max(counts[shard], 1)
 	}
 	for shard, count := range counts {
 		samples <- prometheus.MustNewConstMetric(shardPartitionsDesc, prometheus.GaugeValue, count, fmt.Sprint(shard))

@@ -15,8 +15,9 @@ var _ role.ShardUser = (*Control)(nil)
 
 // NeedsShard implements role.ShardUser. A state that is empty, or may have been rolled back, rules out no shard.
 func (c *Control) NeedsShard(number uint32) bool {
-	return c.checkAvailable() != nil || c.chunkHoldings.holdsChunks(number) ||
-		mayHoldRecords(c.group.head.Load(), number, c.env.Network.CountRounds(directory.ReportWindow))
+	head := c.group.head.Load()
+	return c.checkAvailable() != nil || slices.Contains(listChunkHolders(head, c.env.Topology()), number) ||
+		mayHoldRecords(head, number, c.env.Network.CountRounds(directory.ReportWindow))
 }
 
 func (s controlService) ListUnusedShards(ctx context.Context, _ *hushpb.ListUnusedShardsRequest) (*hushpb.ListUnusedShardsResponse, error) {

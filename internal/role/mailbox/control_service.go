@@ -27,6 +27,7 @@ type controlService struct {
 	hushrpc.UnimplementedMailboxRoundsServer
 	hushrpc.UnimplementedMailboxAnswersServer
 	hushrpc.UnimplementedMailboxControlServer
+	hushrpc.UnimplementedChunkHoldingsServer
 	*Control
 }
 

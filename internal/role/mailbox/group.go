@@ -23,8 +23,9 @@ import (
 
 // groupVersion is the replica.GroupConfig.Version of the control group and the shards. Version 1 stores other
 // dummy hints, and neither records accepted losses nor defers imported ones. Version 2 announces only the
-// committed rounds that a shard has skipped. Version 3 has no digests, and its shards report no tokens.
-const groupVersion = 4
+// committed rounds that a shard has skipped. Version 3 has no digests, and its shards report no tokens. Version 4 does not
+// record the holdings of the chunk stores.
+const groupVersion = 5
 
 var (
 	errNotReady = status.Error(codes.Unavailable, "the mailbox replica is recovering or has no leader")

@@ -7,7 +7,6 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/chunkstate"
 	"hushmarket.example/hush/internal/role/mailbox/chunkstore"
@@ -17,7 +16,7 @@ import (
 )
 
 var (
-	_ role.ReplicaOwner    = (*Shard)(nil)
+	_ role.Waiter          = (*Shard)(nil)
 	_ role.ProblemReporter = (*Shard)(nil)
 )
 
@@ -88,13 +87,8 @@ func (s *Shard) startChunkReads(
 	}
 }
 
-// ListOwnReplicas implements role.ReplicaOwner.
-func (s *Shard) ListOwnReplicas() ([]replica.Status, []string) { return s.chunks.ListReplicas() }
-
-// CheckRemoval implements role.ReplicaOwner.
-func (s *Shard) CheckRemoval(ctx context.Context, nodeName string) error {
-	return s.chunks.CheckRemoval(ctx, nodeName)
-}
+// DescribeWait implements role.Waiter.
+func (s *Shard) DescribeWait() string { return s.chunks.DescribeWait() }
 
 // DescribeProblem implements role.ProblemReporter.
 func (s *Shard) DescribeProblem() string { return s.chunks.DescribeProblem() }

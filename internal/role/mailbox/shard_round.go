@@ -36,7 +36,7 @@ func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignme
 				return err
 			}
 			head := s.group.head.Load()
-			report.Loss, report.Losses = head.OwnLoss, s.chunks.AppendLosses(head.Losses)
+			report.Loss, report.Losses = head.OwnLoss, head.Losses
 			for _, part := range controlstate.SplitReport(report) {
 				_, err = role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
 					return hushrpc.NewMailboxControlClient(connection).ReportStaged(ctx, part)

@@ -129,8 +129,9 @@ func (c *conversation) checkReportVerifies(messageID string) {
 	}
 }
 
-// runUnderLoad calls change while conversations exchange messages, all of which must arrive.
+// runUnderLoad calls change while conversations exchange messages, all of which must arrive, as must a file from before.
 func (f fixture) runUnderLoad(inviteCode string, change func()) {
+	file := f.storeFile(inviteCode)
 	var conversations []*conversation
 	var senders sync.WaitGroup
 	ctx, stopSenders := context.WithCancel(f.ctx)
@@ -152,6 +153,7 @@ func (f fixture) runUnderLoad(inviteCode string, change func()) {
 	for _, c := range conversations {
 		c.checkReceived()
 	}
+	file.checkDownload()
 }
 
 func (f fixture) createInvite(cluster *localcluster.Cluster) string {

@@ -131,7 +131,7 @@ data directory, and copies the state of its peers.`,
 		Example: "  hush node bootstrap --config /etc/hush/node.toml\n  hush node bootstrap --config /etc/hush/node.toml --incarnation 2 --discard-state",
 	}
 	options := daemon.BootstrapOptions{RepeatsUntilStart: true}
-	command.Flags().StringSliceVar(&options.RaftGroups, "raft-group", nil, "only this `group`: control, rounds or shard-NUMBER")
+	command.Flags().StringSliceVar(&options.RaftGroups, "raft-group", nil, "only this `group`: control, rounds, shard-NUMBER or shard-NUMBER/chunks")
 	command.Flags().Uint64Var(&options.Incarnation, "incarnation", daemon.FirstIncarnation, "a `number` that the group has never used, the same on each replica")
 	command.Flags().BoolVar(&options.DiscardState, "discard-state", false, "first delete what the groups have stored on this node")
 	command.Flags().BoolVar(&options.KeepState, "keep-state", false, "start the groups from this node's state; use it on exactly one replica")
@@ -216,6 +216,9 @@ func writeNodeStatus(output io.Writer, status *daemon.Status) {
 	for _, replica := range status.Replicas {
 		fmt.Fprintf(output, "Group %s\tleader %s, voters %s, scrubbed %t\n",
 			replica.RaftGroup, cmp.Or(replica.Leader, "unknown"), strings.Join(replica.Voters, " "), replica.Scrubbed)
+	}
+	for _, name := range status.StartingGroups {
+		fmt.Fprintf(output, "Group %s\tnot started, scrubbed false\n", name)
 	}
 	for _, task := range status.Tasks {
 		fmt.Fprintf(output, "Round %d\t%v\n", task.Round, task)

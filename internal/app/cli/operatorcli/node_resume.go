@@ -95,12 +95,10 @@ func explainIncompleteResume(status daemon.Status) string {
 	switch {
 	case isRestarting || len(status.Replicas) > 0:
 		return status.ExplainRecovery()
-	case len(status.StartingGroups) == 0:
+	case len(status.StartingGroups) == 0 || status.RoleWait != "": // A chunk store that waits for its creation has no disk to trust.
 		return ""
-	case status.RoleProblem != "":
-		return status.StartingGroups[0] + " has not started; the node " + status.RoleProblem
 	}
-	return status.StartingGroups[0] + " has not started"
+	return status.ExplainStart()
 }
 
 // trustedDisks has the result of replica.TrustDisk for each Raft group's name.

@@ -11,6 +11,7 @@ import (
 func TestRestartsWhileOneReplicaIsDead(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
+	file := f.storeFile(f.createInvite(cluster))
 	c := f.startConversation(f.createInvite(cluster))
 	for _, operator := range []directory.Operator{directory.Entry, directory.Mailbox} {
 		names := cluster.Store.Topology(operator).Control
@@ -32,11 +33,13 @@ func TestRestartsWhileOneReplicaIsDead(t *testing.T) {
 	f.runCommand(append([]string{"node", "resume", "--disk-is-current"}, flags...)...)
 	c.deliverMessage()
 	c.checkReceived()
+	file.checkDownload()
 }
 
 func TestResumeSucceedsOnOneReplicaAtATime(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
+	file := f.storeFile(f.createInvite(cluster))
 	names := cluster.Store.Topology(directory.Mailbox).Control
 	for _, name := range names {
 		testutil.PanicOnError(cluster.KillNode(name))
@@ -53,4 +56,5 @@ func TestResumeSucceedsOnOneReplicaAtATime(t *testing.T) {
 	for _, name := range running {
 		f.runCommand("node", "status", "--config", cluster.Deployment.GetNodeConfigPath(name), "--wait", "1m")
 	}
+	file.checkDownload()
 }

@@ -28,6 +28,7 @@ func wipeDisks(cluster *localcluster.Cluster, operator directory.Operator) {
 func TestRebootstrapHops(t *testing.T) {
 	f := newFixture(t)
 	cluster, directoryFlag := f.startCluster()
+	file := f.storeFile(f.createInvite(cluster))
 	c := f.startConversation(f.createInvite(cluster))
 	earlierID := c.deliverMessage()
 	for _, operator := range []directory.Operator{directory.Hops[2], directory.Entry} {
@@ -44,6 +45,7 @@ func TestRebootstrapHops(t *testing.T) {
 	c.checkReceived()
 	c.checkReportVerifies(earlierID)
 	c.checkReportVerifies(laterID)
+	file.checkDownload()
 }
 
 func TestRebootstrapModerationWithKeyBackup(t *testing.T) {
@@ -63,6 +65,7 @@ func TestRebootstrapModerationWithKeyBackup(t *testing.T) {
 func TestOperatorsResumeFromOneSurvivor(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
+	file := f.storeFile(f.createInvite(cluster))
 	c := f.startConversation(f.createInvite(cluster))
 	earlierID := c.deliverMessage()
 	for _, operator := range []directory.Operator{directory.Moderation, directory.Hops[2], directory.Entry} {
@@ -82,11 +85,13 @@ func TestOperatorsResumeFromOneSurvivor(t *testing.T) {
 	c.deliverMessage()
 	c.checkReceived()
 	c.checkReportVerifies(earlierID) // Moderation has its opening keys without import-keys.
+	file.checkDownload()
 }
 
 func TestMailboxResumesAfterAcceptedLoss(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
+	file := f.storeRepeatableFile(f.createInvite(cluster))
 	c := f.startConversation(f.createInvite(cluster))
 	c.deliverMessage()
 	c.checkReceived()
@@ -114,11 +119,13 @@ func TestMailboxResumesAfterAcceptedLoss(t *testing.T) {
 		c.deliverMessage()
 		c.checkReceived()
 	}
+	file.checkDownload()
 }
 
 func TestAcceptedLossOfOneShardIsSentAgain(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
+	file := f.storeRepeatableFile(f.createInvite(cluster))
 	inviteCode := f.createInvite(cluster)
 	c := &conversation{fixture: f, sender: f.startConversation(inviteCode).sender}
 	c.recipient = testutil.RequireValue(client.Join(f.ctx, client.Options{}, inviteCode, "Absent"))
@@ -134,6 +141,7 @@ func TestAcceptedLossOfOneShardIsSentAgain(t *testing.T) {
 			t.Errorf("the notices are %v, expected one of the loss", notices)
 		}
 	}
+	file.checkDownload()
 }
 
 // acceptLoss waits for the mailbox tier to halt, and resumes it.

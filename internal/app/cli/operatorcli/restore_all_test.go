@@ -36,6 +36,7 @@ func (f fixture) backUpEveryNode(cluster *localcluster.Cluster) (restore func())
 func TestRestoreFromBeforeNewHopKeys(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
+	file := f.storeFile(f.createInvite(cluster))
 	c := f.startConversation(f.createInvite(cluster))
 	c.deliverMessage()
 	restore := f.backUpEveryNode(cluster)
@@ -46,12 +47,14 @@ func TestRestoreFromBeforeNewHopKeys(t *testing.T) {
 	c.sentTexts = append(c.sentTexts, "after the restore")
 	c.checkReceived()
 	c.checkReportVerifies(id)
+	file.checkDownload()
 }
 
 func TestRestoreFromBeforeAShardRemoval(t *testing.T) {
 	f := newFixture(t)
 	cluster, directoryFlag := f.startCluster()
 	changeTopology := func(edit func(*hushpb.Topology)) error { return cluster.ChangeTopology(f.ctx, directory.Mailbox, edit) }
+	file := f.storeFile(f.createInvite(cluster))
 	c := f.startConversation(f.createInvite(cluster))
 	c.deliverMessage()
 	testutil.PanicOnError(changeTopology(func(topology *hushpb.Topology) {
@@ -84,4 +87,5 @@ func TestRestoreFromBeforeAShardRemoval(t *testing.T) {
 	removeShard()
 	c.deliverMessage()
 	c.checkReceived()
+	file.checkDownload()
 }

@@ -23,6 +23,7 @@ func TestAcceptedLossKeepsARestoredShard(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
 	changeTopology := func(edit func(*hushpb.Topology)) error { return cluster.ChangeTopology(f.ctx, directory.Mailbox, edit) }
+	file := f.storeFile(f.createInvite(cluster))
 	inviteCode := f.createInvite(cluster)
 	c := &conversation{fixture: f, sender: f.startConversation(inviteCode).sender}
 	c.recipient = testutil.RequireValue(client.Join(f.ctx, client.Options{}, inviteCode, "Absent"))
@@ -70,4 +71,5 @@ func TestAcceptedLossKeepsARestoredShard(t *testing.T) {
 	testutil.PanicOnError(cluster.WaitReady(f.ctx))
 	go func() { _ = c.recipient.Run(f.ctx) }()
 	c.checkReceived()
+	file.checkDownload()
 }

@@ -76,12 +76,13 @@ func hasKeys(reader *kv.Reader, table byte, firstRound, endRound uint64) bool {
 // FindLoss compares a current state with a marker of an earlier one. It returns nil unless chunks may have been lost.
 // Another incarnation may lack any of the last commands. Upload rounds reach the log up to overlapRounds out of order.
 func (c Config) FindLoss(reader *kv.Reader, marker *hushpb.ChunkMarker, incarnationID, overlapRounds, currentRound uint64) *Loss {
-	loss := &Loss{FirstRound: 1, EvidenceRound: marker.StoredRound, LastRound: currentRound}
-	if LoadHead(reader).ImportCount < marker.ImportCount {
+	head, loss := LoadHead(reader), &Loss{FirstRound: 1, EvidenceRound: marker.StoredRound, LastRound: max(currentRound, marker.StoredRound)}
+	if head.ImportCount < marker.ImportCount {
 		return loss
 	}
 	endRound := marker.StoredRound + 1
-	isIntact := marker.IncarnationId == incarnationID && hasKeys(reader, verdictTable, marker.StoredRound, endRound)
+	isIntact := marker.IncarnationId == incarnationID && head.UploadCount >= marker.UploadCount &&
+		hasKeys(reader, verdictTable, marker.StoredRound, endRound)
 	if isIntact || marker.StoredRound == 0 || marker.StoredRound+c.LifetimeRounds < currentRound {
 		return nil
 	}

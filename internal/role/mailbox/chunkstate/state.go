@@ -29,8 +29,11 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// Version is the replica.GroupConfig.Version of a chunk group.
-const Version = 1
+// Version is the replica.GroupConfig.Version of a chunk group. Version 1 counts no uploads and has no export serial.
+const Version = 2
+
+// uploadCountVersion is the first Command.Version that maintains Head.UploadCount.
+const uploadCountVersion = 2
 
 // Key tables.
 const (
@@ -104,7 +107,8 @@ func IsPadding(chunk *Chunk) bool {
 type transaction struct {
 	Config
 	kv.Writer
-	head *Head
+	head    *Head
+	version uint32
 }
 
 // Apply implements pebblestate.Config.Apply. Only a Store command has a result.
@@ -114,7 +118,8 @@ func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []b
 		return nil, err
 	}
 	err = kv.Write(batch, func(writer kv.Writer) {
-		t := transaction{c, writer, LoadHead(writer.Reader)}
+		t := transaction{c, writer, LoadHead(writer.Reader), command.Version}
+		t.head.ExportSerial = max(t.head.ExportSerial, command.ExportSerial)
 		switch command := command.Command.(type) {
 		case *hushpb.ChunkCommand_Store_:
 			result = []byte(t.storeRound(command.Store))
@@ -155,8 +160,9 @@ func (t transaction) storeRound(store *hushpb.ChunkCommand_Store) (verdict strin
 	if verdict == Accepted {
 		t.head.StoredRound = max(t.head.StoredRound, store.Round)
 		for _, chunk := range store.Chunks {
-			if !IsPadding(chunk) {
-				t.addChunk(chunk, indexEntry{store.Round, max(store.Round, t.head.ClosedRound+1)})
+			isAdded := !IsPadding(chunk) && t.addChunk(chunk, indexEntry{store.Round, max(store.Round, t.head.ClosedRound+1)})
+			if isAdded && t.version >= uploadCountVersion {
+				t.head.UploadCount++
 			}
 		}
 	}

@@ -23,8 +23,6 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// nodetest bootstraps no chunk store, so in every test it creates itself, as it does after an upgrade.
-
 var replicatedMailbox = nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Mailbox}}
 
 func getChunkDirectory(cluster *nodetest.Cluster, nodeName string) string {
@@ -42,7 +40,8 @@ func waitForChunkCount(t *testing.T, cluster *nodetest.Cluster, expected int, no
 }
 
 func findChunkLeader(cluster *nodetest.Cluster, nodeName string) string {
-	return cluster.GetNode(nodeName).GetStatus().OwnGroups[0].Leader
+	groups := cluster.GetNode(nodeName).GetStatus().Groups
+	return groups[len(groups)-1].Leader
 }
 
 func TestUploadSurvivesTheLeaderAndAnEmptyDiskIsRepaired(t *testing.T) {

@@ -2,10 +2,8 @@ package chunkstore
 
 import (
 	"context"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/net/transport"
@@ -20,7 +18,8 @@ const handoverChunkCount = 4 * commandChunkCount
 
 func (s *Store) isDraining() bool { return s.Env.Topology().FindShard(s.Shard).GetDraining() }
 
-// handOverChunks makes one pass over the chunks of a draining shard that owns no address. It removes each once its owner has synced it.
+// handOverChunks makes one pass over the chunks of a draining shard that owns no address.
+// It removes each once control has recorded that its owner has synced it, and then that this store may remove it.
 func (s *Store) handOverChunks(ctx context.Context) error {
 	running := s.current.Load()
 	for last := (*chunkstate.Chunk)(nil); s.isDraining(); {
@@ -46,7 +45,12 @@ func (s *Store) handOverChunks(ctx context.Context) error {
 		if err := calls.Wait(); err != nil {
 			return err
 		}
-		if _, err := running.proposeCommand(ctx, &chunkstate.Command{Command: &hushpb.ChunkCommand_Remove{Remove: removed}}); err != nil {
+		serial := max(running.head.Load().ExportSerial, running.holdings.Load().GetExportSerial()) + 1
+		if _, err := s.syncHoldings(ctx, running, serial); err != nil {
+			return err
+		}
+		command := &chunkstate.Command{Command: &hushpb.ChunkCommand_Remove{Remove: removed}, ExportSerial: serial}
+		if _, err := running.proposeCommand(ctx, command); err != nil {
 			return err
 		}
 	}
@@ -61,25 +65,4 @@ func (s *Store) sendChunks(ctx context.Context, shard uint32, chunks []*chunksta
 		return hushrpc.NewChunkStoreClient(attempt.Connection).ImportChunks(ctx, &hushpb.ChunkList{Chunks: chunks})
 	})
 	return err
-}
-
-// reportHoldings tells every control replica whether a draining shard holds chunks. It ignores failures, because it is repeated.
-func (s *Store) reportHoldings(ctx context.Context) error {
-	running, err := s.getReadyInstance()
-	if err != nil || !s.isDraining() {
-		return nil
-	}
-	report := &hushpb.HoldingsReport{Shard: s.Shard, HoldsChunks: running.head.Load().ChunkCount > 0}
-	ctx, cancel := context.WithTimeout(ctx, checkInterval)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, name := range s.Env.Topology().Control {
-		calls.Go(func() {
-			_, _ = transport.Call(ctx, s.Env.Pool, []string{name}, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
-				return hushrpc.NewChunkHoldingsClient(connection).ReportHoldings(ctx, report)
-			})
-		})
-	}
-	calls.Wait()
-	return nil
 }

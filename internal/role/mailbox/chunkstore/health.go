@@ -3,16 +3,20 @@ package chunkstore
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/mailbox/chunkstate"
 )
 
 // maxUnreadyDuration covers a start and an election, which need no operator.
 const maxUnreadyDuration = 30 * time.Second
+
+// probeInterval separates the calls of probeDisks.
+const probeInterval = 5 * time.Second
 
 // health remembers why and since when the replica has not been ready.
 type health struct {
@@ -41,6 +45,15 @@ func (s *Store) checkHealth(context.Context) error {
 	return nil
 }
 
+// probeDisks commits a command without effect, so that a failed or hung disk shows while nobody uploads.
+func (i *instance) probeDisks(ctx context.Context) error {
+	if err := notify.Sleep(ctx, probeInterval); err != nil {
+		return err
+	}
+	_, err := i.proposeCommand(ctx, &chunkstate.Command{Command: &hushpb.ChunkCommand_CloseRound{}})
+	return err
+}
+
 // DescribeProblem is as in role.ProblemReporter.
 func (s *Store) DescribeProblem() string {
 	if fullNodes := s.listFullNodes(); len(fullNodes) > 0 {
@@ -48,39 +61,27 @@ func (s *Store) DescribeProblem() string {
 	}
 	s.health.mutex.Lock()
 	defer s.health.mutex.Unlock()
-	switch {
+	switch running := s.current.Load(); {
+	case running != nil && running.Status().IsStalled:
+		return fmt.Sprintf("cannot write %s on %s: its disk has stalled", s.group.Name, s.Env.NodeName)
 	case s.health.lastFailure != nil:
 		return fmt.Sprintf("cannot run %s on %s: %v", s.group.Name, s.Env.NodeName, s.health.lastFailure)
 	case s.health.unreadySince.IsZero() || time.Since(s.health.unreadySince) < maxUnreadyDuration:
 		return ""
-	case s.current.Load() == nil:
-		return fmt.Sprintf("creates %s once all replicas of the shard run this release", s.group.Name)
+	case s.isCreating.Load():
+		return s.describeCreation()
 	}
 	return fmt.Sprintf("has a replica of %s that is recovering or has no leader, on %s", s.group.Name, s.Env.NodeName)
 }
 
-// ListReplicas is role.ReplicaOwner.ListOwnReplicas.
-func (s *Store) ListReplicas() (_ []replica.Status, startingNames []string) {
-	if running := s.current.Load(); running != nil {
-		return []replica.Status{running.Status()}, nil
-	}
+// DescribeWait is as in role.Waiter.
+func (s *Store) DescribeWait() string {
 	if s.isCreating.Load() {
-		return nil, nil
+		return s.describeCreation()
 	}
-	return nil, []string{s.group.Name}
+	return ""
 }
 
-// CheckRemoval is as in role.ReplicaOwner.
-func (s *Store) CheckRemoval(ctx context.Context, nodeName string) error {
-	running, err := s.getReadyInstance()
-	if err == nil {
-		err = running.ReadBarrier(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if status := running.Status(); !status.Scrubbed || slices.Contains(slices.Concat(status.Voters, status.Learners), nodeName) {
-		return fmt.Errorf("group %q is not scrubbed, or has not committed the removal of node %s", s.group.Name, nodeName)
-	}
-	return nil
+func (s *Store) describeCreation() string {
+	return fmt.Sprintf("creates %s once all replicas of the shard run this release", s.group.Name)
 }

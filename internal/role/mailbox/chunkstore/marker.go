@@ -6,24 +6,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/base/durable"
-	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
-	"hushmarket.example/hush/internal/replica/kv"
-	"hushmarket.example/hush/internal/role/mailbox/chunkstate"
 )
 
-// Each replica that has been ready keeps a marker beside its directory, on the disk of the shard's records. Without a marker on any
-// replica the group is new, and creates itself. A marker that is ahead of the group's state shows that the group has lost chunks.
-// If the markers are lost too, then so are the records of those rounds, and the shard announces that loss.
+// Each replica that has been ready keeps a marker file beside its directory, on the disk of the shard's records. Without one on any
+// replica the group is new, and creates itself. If it was lost instead, its record at control shows that (holdings.go).
 
 const (
 	markerSuffix  = ".marker"
@@ -93,69 +87,24 @@ func (s *Store) checkIsNew(ctx context.Context, members []string) (isNew bool, f
 	return failure == nil, failure
 }
 
-// markerKeeper maintains the marker during one start of the replica.
-type markerKeeper struct {
-	store   *Store
-	running *instance
-	// saved is nil until the earlier marker has been checked.
-	saved *hushpb.ChunkMarker
-}
-
-// maintainMarker saves the marker in each checkInterval, and once more when ctx ends.
-func (k *markerKeeper) maintainMarker(ctx context.Context) {
-	if k.store.repeatStep(ctx, "save the chunk store's marker", k.saveMarker); k.saved != nil {
-		_ = k.saveMarker(ctx) // The previous marker stays valid.
-	}
-}
-
-func (k *markerKeeper) saveMarker(ctx context.Context) error {
-	if k.saved == nil {
-		if err := k.checkMarker(ctx); err != nil {
-			return err
-		}
-	}
-	head := k.running.head.Load()
-	marker := &hushpb.ChunkMarker{
-		Version: markerVersion, IncarnationId: k.running.Status().IncarnationID, StoredRound: head.StoredRound, ImportCount: head.ImportCount,
-	}
-	if !proto.Equal(marker, k.saved) {
-		if err := durable.WriteFile(k.store.directory+markerSuffix, hushpb.Marshal(marker)); err != nil {
-			return err
-		}
-	}
-	k.saved = marker
-	k.running.hasMarker.Store(true)
-	return nil
-}
-
-// checkMarker commits the loss that the marker of the previous start shows, if any.
-func (k *markerKeeper) checkMarker(ctx context.Context) error {
-	env := k.store.Env
-	if err := errors.Join(env.Clock.WaitUntil(ctx, env.Network.OpenTime(0)), k.running.WaitReady(ctx)); err != nil {
-		return err
-	}
-	if err := k.running.ReadBarrier(ctx); err != nil {
-		return err
-	}
-	// The other replicas have markers too, so a damaged one is replaced.
-	encoded, _ := os.ReadFile(k.store.directory + markerSuffix)
-	marker, err := hushpb.Unmarshal[hushpb.ChunkMarker](encoded)
-	if err != nil || marker.Version != markerVersion {
+// createMarker writes the marker file, unless it exists.
+func (s *Store) createMarker() error {
+	if HasMarker(s.directory) {
 		return nil
 	}
-	var loss *hushpb.ChunkCommand_Loss
-	overlapRounds := env.Network.CountRoundsCeil(dataflow.GetLaneTimeout(env.Network)) + 1
-	if err := k.running.readState(func(reader *kv.Reader) {
-		loss = k.store.rules.FindLoss(reader, marker, k.running.Status().IncarnationID, overlapRounds, env.CurrentRound())
-	}); err != nil || loss == nil {
-		return err
-	}
-	env.Logger.Warn("the chunk store may have lost chunks, and announces that", "first_round", loss.FirstRound, "last_round", loss.LastRound)
-	_, err = k.running.proposeCommand(ctx, &chunkstate.Command{Command: &hushpb.ChunkCommand_Loss_{Loss: loss}})
-	return err
+	return s.resetMarker()
 }
 
-// AppendLosses returns losses and the ranges of upload rounds whose chunks may be lost. It does not modify losses.
-func (s *Store) AppendLosses(losses []*hushpb.AcceptedLoss) []*hushpb.AcceptedLoss {
-	return slices.Concat(losses, s.getHead().GetLosses())
+// resetMarker writes a marker file that describes no state.
+func (s *Store) resetMarker() error {
+	return durable.WriteFile(s.directory+markerSuffix, hushpb.Marshal(&hushpb.ChunkMarker{Version: markerVersion}))
+}
+
+// loadMarker returns the state that the marker file describes, or nil. Only version 1 of the store has recorded its state there.
+func (s *Store) loadMarker() *hushpb.ChunkMarker {
+	encoded, _ := os.ReadFile(s.directory + markerSuffix) // The other replicas have markers too.
+	if marker, err := hushpb.Unmarshal[hushpb.ChunkMarker](encoded); err == nil && marker.Version == markerVersion && marker.IncarnationId != 0 {
+		return marker
+	}
+	return nil
 }

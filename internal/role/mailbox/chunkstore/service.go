@@ -19,7 +19,8 @@ type service struct {
 }
 
 func (s service) GetChunkMarker(context.Context, *hushpb.GetChunkMarkerRequest) (*hushpb.GetChunkMarkerResponse, error) {
-	return &hushpb.GetChunkMarkerResponse{HasMarker: HasMarker(s.directory)}, nil
+	_, err := s.getReadyInstance() // The file follows.
+	return &hushpb.GetChunkMarkerResponse{HasMarker: err == nil || HasMarker(s.directory)}, nil
 }
 
 // ReadChunks first closes the round, so that no later command changes the answer (invariant I5).
@@ -53,6 +54,9 @@ func (s service) ImportChunks(ctx context.Context, list *hushpb.ChunkList) (*hus
 	case len(s.listFullNodes()) > 0:
 		return nil, status.Errorf(codes.FailedPrecondition, "the chunk store of shard %d is full", s.Shard)
 	}
-	_, err = running.proposeCommand(ctx, &chunkstate.Command{Command: &hushpb.ChunkCommand_Import{Import: list}})
+	err = s.addChunks(ctx, running, func() error {
+		_, err := running.proposeCommand(ctx, &chunkstate.Command{Command: &hushpb.ChunkCommand_Import{Import: list}})
+		return err
+	})
 	return &hushpb.ImportChunksResponse{}, err
 }

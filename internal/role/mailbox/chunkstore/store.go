@@ -1,14 +1,16 @@
 // Package chunkstore runs a mailbox shard's store of file chunks.
 //
-// The store is a Raft group on the shard's replicas, with its own log, database and replica.Host. So no failure of it
+// The store is a Raft group on the shard's replicas, with its own log and database. It is isolated, so no failure of it
 // restarts the node, and no round of the write class waits for it. A chunk goes to the shard that owns its address when
 // it is uploaded. It moves only if that shard is drained (handover.go), so a lookup that misses asks the other shards (lookup.go).
+// The control group records what each store holds, and announces its losses (holdings.go).
 //
 // The replicated logic is in chunkstate. docs/attachments.md describes the store.
 package chunkstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -68,7 +70,6 @@ type Store struct {
 	group     role.Group
 	directory string
 	rules     chunkstate.Config
-	service   *replicaService
 	metrics   metrics
 	health    health
 	// silentShards maps a shard number to the time.Time until which lookups skip it.
@@ -85,8 +86,10 @@ type instance struct {
 	state *pebblestate.State
 	// head is the head after the last applied command, and is immutable.
 	head atomic.Pointer[chunkstate.Head]
-	// hasMarker is set once the replica has checked and saved its marker. It answers nothing before.
-	hasMarker atomic.Bool
+	// holdings is the store's record at control as of the last call, or nil. It is immutable.
+	holdings atomic.Pointer[hushpb.HoldingsRecord]
+	// isChecked is set once the replica has compared the store with that record.
+	isChecked atomic.Bool
 }
 
 // New registers the store's services and metrics. Run starts the replica.
@@ -94,8 +97,7 @@ func New(config Config) *Store {
 	env, group := config.Env, role.ChunkGroup(config.Shard)
 	s := &Store{
 		Config: config, group: group, directory: filepath.Join(env.DataDirectory, group.Name),
-		rules:   chunkstate.Config{LifetimeRounds: env.Network.CountRounds(directory.ChunkLifetime)},
-		service: newReplicaService(env.Server.AllowCallers(directory.Mailbox)),
+		rules: chunkstate.Config{LifetimeRounds: env.Network.CountRounds(directory.ChunkLifetime)},
 	}
 	s.metrics = newMetrics(s)
 	hushrpc.RegisterChunkStoreServer(env.Server.AllowCallers(directory.Mailbox), service{Store: s})
@@ -107,7 +109,6 @@ func New(config Config) *Store {
 func (s *Store) Run(ctx context.Context) {
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
-	monitor.Go(func() { s.repeatStep(ctx, "report the chunks of a draining shard", s.reportHoldings) })
 	monitor.Go(func() { s.repeatStep(ctx, "check the chunk store's health", s.checkHealth) })
 	s.repeatStep(ctx, "run the chunk store's replica", func(ctx context.Context) error {
 		err := s.runReplica(ctx)
@@ -127,40 +128,47 @@ func (s *Store) repeatStep(ctx context.Context, description string, step func(co
 
 func (s *Store) listMembers() []string { return s.group.ListMembers(s.Env.Topology()) }
 
-// runReplica returns when ctx ends or the replica fails.
-func (s *Store) runReplica(ctx context.Context) error {
+// runReplica returns when the replica has failed and is closed, or when ctx ends. The node then closes it with its others.
+func (s *Store) runReplica(ctx context.Context) (err error) {
 	if err := s.bootstrapIfNew(ctx); err != nil {
 		return err
 	}
-	env, running := *s.Env, new(instance)
-	env.Replicas = replica.NewHost(replica.HostConfig{NodeName: env.NodeName, Dial: renameCalls(env.Pool.Dial), Logger: env.Logger})
-	defer env.Replicas.Close()
-	env.Replicas.Register(s.service)
-	var err error
-	if running.Group, err = env.StartGroup(s.group, chunkstate.Version, func(directory string) (replica.StateMachine, error) {
+	running := new(instance)
+	if running.Group, err = s.Env.StartGroup(s.group, chunkstate.Version, func(directory string) (replica.StateMachine, error) {
 		return running.openState(directory, s)
 	}); err != nil {
 		return err
 	}
+	if err = s.runSteps(ctx, running); err != nil {
+		s.health.recordFailure(err) // Closing waits for a disk that cannot be written.
+		err = errors.Join(err, s.Env.Replicas.StopGroup(running.Group))
+	}
+	return err
+}
+
+// runSteps serves with running until it fails or ctx ends.
+func (s *Store) runSteps(ctx context.Context, running *instance) error {
 	s.current.Store(running)
 	defer s.current.Store(nil)
-
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workers.Go(func() { (&markerKeeper{store: s, running: running}).maintainMarker(ctx) })
+	workers.Go(func() {
+		s.repeatStep(ctx, "report the chunk store's holdings", func(ctx context.Context) error { return s.reportHoldings(ctx, running) })
+	})
 	workers.Go(func() { s.repeatStep(ctx, "check the chunk store's free disk space", s.checkDisk) })
 	workers.Go(func() {
 		running.RunAsLeader(ctx, func(ctx context.Context) {
 			var steps sync.WaitGroup
 			steps.Go(func() { s.repeatStep(ctx, "erase expired chunks", s.eraseExpired) })
 			steps.Go(func() { s.repeatStep(ctx, "hand over the chunks of a draining shard", s.handOverChunks) })
+			steps.Go(func() { s.repeatStep(ctx, "probe the chunk store's disks", running.probeDisks) })
 			steps.Wait()
 		})
 	})
 	select {
-	case err := <-env.Replicas.Failed():
+	case err := <-running.Failed():
 		return err
 	case <-ctx.Done():
 		return nil
@@ -191,14 +199,17 @@ func (i *instance) readState(read func(*kv.Reader)) error {
 func (i *instance) proposeCommand(ctx context.Context, command *chunkstate.Command) (result string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	command.Version = chunkstate.Version
 	encoded, err := i.Propose(ctx, hushpb.Marshal(command))
 	return string(encoded), err
 }
 
 // getReadyInstance fails with an error that sends a caller to another replica (invariant I8).
 func (s *Store) getReadyInstance() (*instance, error) {
-	if running := s.current.Load(); running != nil && running.hasMarker.Load() && running.Status().Ready {
-		return running, nil
+	if running := s.current.Load(); running != nil {
+		if status := running.Status(); status.Ready && !status.IsStalled {
+			return running, nil
+		}
 	}
 	return nil, errNotReady
 }
@@ -211,8 +222,9 @@ func (s *Store) getHead() *chunkstate.Head {
 	return nil
 }
 
-// StoreRound returns once a quorum has synced the shard's chunks of an upload round. For each, it returns the round that first
-// stored it, or 0 if the store is full or the address holds other data. Any replica gives the same result for the same arguments.
+// StoreRound returns once a quorum has synced the shard's chunks of an upload round, and control has recorded that. For each, it returns
+// the round that first stored it, or 0 if the store is full or the address holds other data.
+// Any replica gives the same result for the same arguments.
 // It commits a round without chunks too, so that a round's outcome does not depend on the shards to which its slots went.
 func (s *Store) StoreRound(ctx context.Context, round uint64, chunks []*chunkstate.Chunk) (storedRounds []uint64, err error) {
 	storedRounds = make([]uint64, len(chunks))
@@ -221,27 +233,12 @@ func (s *Store) StoreRound(ctx context.Context, round uint64, chunks []*chunksta
 		return nil, err
 	}
 	startTime := time.Now()
-	var isRefused atomic.Bool
-	proposeStore := func(ctx context.Context, store *hushpb.ChunkCommand_Store) error {
-		verdict, err := running.proposeCommand(ctx, &chunkstate.Command{Command: &hushpb.ChunkCommand_Store_{Store: store}})
-		if verdict == chunkstate.Refused {
-			isRefused.Store(true)
-		}
+	var isRefused bool
+	err = s.addChunks(ctx, running, func() (err error) {
+		isRefused, err = s.proposeRound(ctx, running, round, chunks)
 		return err
-	}
-	// Another replica may have accepted the round, and this one must then complete it.
-	if isFull := len(s.listFullNodes()) > 0; isFull || len(chunks) == 0 {
-		err = proposeStore(ctx, &hushpb.ChunkCommand_Store{Round: round, IsRefused: isFull})
-	}
-	if err == nil && !isRefused.Load() {
-		proposers, ctx := errgroup.WithContext(ctx)
-		proposers.SetLimit(maxConcurrentCommands)
-		for batch := range slices.Chunk(chunks, commandChunkCount) {
-			proposers.Go(func() error { return proposeStore(ctx, &hushpb.ChunkCommand_Store{Round: round, Chunks: batch}) })
-		}
-		err = proposers.Wait()
-	}
-	if err == nil && !isRefused.Load() {
+	})
+	if err == nil && !isRefused {
 		err = running.readState(func(reader *kv.Reader) {
 			for index, chunk := range chunks {
 				storedRounds[index] = chunkstate.FindStoredRound(reader, chunk)
@@ -253,6 +250,30 @@ func (s *Store) StoreRound(ctx context.Context, round uint64, chunks []*chunksta
 	}
 	s.metrics.recordRound(chunks, storedRounds, time.Since(startTime))
 	return storedRounds, nil
+}
+
+func (s *Store) proposeRound(ctx context.Context, running *instance, round uint64, chunks []*chunkstate.Chunk) (isRefused bool, err error) {
+	var hasRefusal atomic.Bool
+	proposeStore := func(ctx context.Context, store *hushpb.ChunkCommand_Store) error {
+		verdict, err := running.proposeCommand(ctx, &chunkstate.Command{Command: &hushpb.ChunkCommand_Store_{Store: store}})
+		if verdict == chunkstate.Refused {
+			hasRefusal.Store(true)
+		}
+		return err
+	}
+	// Another replica may have accepted the round, and this one must then complete it.
+	if isFull := len(s.listFullNodes()) > 0; isFull || len(chunks) == 0 {
+		err = proposeStore(ctx, &hushpb.ChunkCommand_Store{Round: round, IsRefused: isFull})
+	}
+	if err == nil && !hasRefusal.Load() {
+		proposers, ctx := errgroup.WithContext(ctx)
+		proposers.SetLimit(maxConcurrentCommands)
+		for batch := range slices.Chunk(chunks, commandChunkCount) {
+			proposers.Go(func() error { return proposeStore(ctx, &hushpb.ChunkCommand_Store{Round: round, Chunks: batch}) })
+		}
+		err = proposers.Wait()
+	}
+	return hasRefusal.Load(), err
 }
 
 // eraseExpired proposes one command in each round. Its lookups go to the disk, and later commands wait for it.

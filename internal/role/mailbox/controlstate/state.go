@@ -1,8 +1,8 @@
 // Package controlstate is the replicated state machine of the mailbox control group.
 //
 // It makes one decision for each opened round, in round order, and stores the decisions, the hints and
-// digests of committed rounds, the partition map and moderation's queued answers. It uses no clock, socket or
-// randomness. Applying a command again, at any later time, is harmless.
+// digests of committed rounds, the partition map, the chunk stores' holdings and moderation's queued answers. It uses no
+// clock, socket or randomness. Applying a command again, at any later time, is harmless.
 package controlstate
 
 import (
@@ -103,6 +103,8 @@ func (t transaction) executeCommand(command *Command) (isAccepted bool) {
 		t.haltIfLost(command.Evidence)
 	case *hushpb.MailboxControlCommand_Resume_:
 		t.resumeAfterLoss(command.Resume)
+	case *hushpb.MailboxControlCommand_Holdings:
+		t.updateHoldings(command.Holdings)
 	default:
 		t.SetError(errors.New("mailbox control command has an unknown type: upgrade this node"))
 	}
