@@ -203,6 +203,9 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 	if !task.existsIn(plan) || GetClass(plan) != e.class {
 		return nil, newUnknownTaskError(task)
 	}
+	if err := checkCapacity(plan, e.store.Topology(e.operator)); err != nil {
+		return nil, err
+	}
 	digest := HashPlan(plan)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

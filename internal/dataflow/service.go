@@ -43,6 +43,9 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 	if err != nil || request.Stripe >= request.StripeCount || request.StripeCount > maxStripeCount {
 		return status.Errorf(codes.InvalidArgument, "expected a FetchRequest with stripe < stripe_count <= %d", maxStripeCount)
 	}
+	if err := CheckPlan(request.Plan, e.class); err != nil {
+		return err
+	}
 	task := Task{e.operator, request.Stage, request.Partition}
 	caller, nodeName := transport.GetCaller(ctx)
 	// A hop's intermediate parts would reveal its permutation to a neighbor.

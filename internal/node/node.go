@@ -55,6 +55,8 @@ type Config struct {
 	// BuildRoles constructs the roles that the topology assigns to the node.
 	BuildRoles func(*role.Environment) ([]role.Role, error)
 	Logger     *slog.Logger
+	// OnHandlerPanic is transport.Server.OnPanic. Tests leave it nil, so that a panic fails them.
+	OnHandlerPanic func(description string)
 }
 
 // Node is one server process.
@@ -186,6 +188,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	}
 	env.Pool.NodeName, env.Pool.Dialer = config.Name, transport.GetDialer(ctx)
 	defer env.Pool.Close()
+	env.Server.OnPanic = config.OnHandlerPanic
 	env.Dataflow = dataflow.NewEngine(config.Name, n.operator, env.Store, env.Server, env.Pool, metrics)
 	env.Replicas = replica.NewHost(replica.HostConfig{NodeName: config.Name, Dial: env.Pool.Dial, Logger: config.Logger, Metrics: metrics})
 	env.Replicas.Register(env.Server.AllowCallers(n.operator))

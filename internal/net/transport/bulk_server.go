@@ -57,7 +57,8 @@ func (s *Server) RegisterBulkService(service BulkService, handler BulkHandler, o
 	s.bulkRoutes[service], s.callers[name] = bulkRoute{handler, operators}, append(s.callers[name], operators...)
 }
 
-func (s *Server) routeBulkRequest(ctx context.Context, request []byte, response *BulkConn) error {
+func (s *Server) routeBulkRequest(ctx context.Context, request []byte, response *BulkConn) (err error) {
+	defer s.recoverPanic(&err)
 	service := DefaultService
 	if len(request) > 0 && request[0] != byte(DefaultService) && request[0] < bulkServiceCount && s.bulkRoutes[request[0]].handler != nil {
 		service, request = BulkService(request[0]), request[1:]

@@ -26,6 +26,9 @@ import (
 
 // Server serves each gRPC service, and each bulk service, only to the operators that it was registered for.
 type Server struct {
+	// OnPanic, if not nil, receives the description of a handler's panic, which then fails only that call. Set it before Serve.
+	OnPanic func(description string)
+
 	store      *directory.Store
 	server     *grpc.Server
 	health     *health.Server
@@ -71,7 +74,12 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 			return s.admitCall(ctx, info.FullMethodName)
 		}),
-		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+			defer s.recoverPanic(&err)
+			return handler(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+			defer s.recoverPanic(&err)
 			operator, nodeName := GetCaller(stream.Context())
 			return handler(service, revocableStream{stream, s, operator, nodeName, info.IsClientStream})
 		}),

@@ -55,6 +55,9 @@ func Run(ctx context.Context, config *provision.NodeConfig, options Options) err
 		DataDirectory: config.DataDirectory, ListenAddress: config.ListenAddress, PublicListenAddress: config.PublicListenAddress,
 		WebSocketListenAddress: config.WebSocketListenAddress, WebSocketCertificate: config.GetWebSocketCertificate(),
 		BuildRoles: d.buildRoles, Logger: logger,
+		OnHandlerPanic: func(description string) {
+			logger.Error("a call's handler panicked: report this bug", "panic", description)
+		},
 	})
 	if err != nil {
 		return err

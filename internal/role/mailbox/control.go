@@ -14,12 +14,14 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
+	"hushmarket.example/hush/onion"
 )
 
 // Control is a replica of the mailbox control group.
@@ -124,6 +126,14 @@ func (c *Control) followPlans(ctx context.Context) error {
 }
 
 func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan, hasDigests bool) error {
+	if err := dataflow.CheckPlan(plan, onion.ClassWrite); err != nil {
+		return fmt.Errorf("the entry's plan of round %d: %w", plan.Round, err)
+	}
+	// Each pending round is in the head, and each is decided by its deadline.
+	hasCapacity := func(head *controlstate.Head) bool { return len(head.PendingRounds) < maxPendingRoundCount }
+	if _, err := c.group.waitForHead(ctx, hasCapacity); err != nil {
+		return err
+	}
 	if plan.Round > c.env.Network.RoundAt(c.env.Clock.Now().Add(maxClockSkew)) {
 		c.futurePlanCount.Inc()
 		return fmt.Errorf("the entry opened round %d, which is in the future: check both operators' clocks", plan.Round)

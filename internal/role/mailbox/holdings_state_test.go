@@ -20,7 +20,8 @@ func TestHoldingsUpdateNeedsTheCurrentRecord(t *testing.T) {
 	first := &hushpb.HoldingsUpdate{Previous: new(hushpb.HoldingsRecord), Next: &hushpb.HoldingsRecord{Round: 2}}
 	empty := applyUpdate(first)
 	holding := applyUpdate(&hushpb.HoldingsUpdate{Previous: empty, Next: &hushpb.HoldingsRecord{HoldsChunks: true, ExportSerial: 1}})
-	for _, stale := range []*hushpb.HoldingsUpdate{first, {Previous: empty, Next: empty}, {Previous: holding, Next: holding, ExportSerial: 1}} {
+	unchanged := &hushpb.HoldingsUpdate{Previous: holding, Next: holding, ExportSerial: 1}
+	for _, stale := range []*hushpb.HoldingsUpdate{first, {Previous: empty, Next: empty}, unchanged} {
 		if record := applyUpdate(stale); !record.HoldsChunks || !proto.Equal(record, holding) || len(h.Head.Losses) > 0 {
 			t.Fatalf("update %v left record %v and losses %v, expected no change", stale, record, h.Head.Losses)
 		}

@@ -36,6 +36,8 @@ const (
 
 	exportTimeout         = 30 * time.Second
 	maxIndexResponseBytes = 256 << 10
+	// maxPendingRoundCount exceeds the undecided rounds of an entry that follows the protocol, also after a rollback.
+	maxPendingRoundCount = 64
 	// maxConcurrentChunks bounds the Stage commands that one round has in flight.
 	maxConcurrentChunks = 16
 )

@@ -131,7 +131,8 @@ data directory, and copies the state of its peers.`,
 		Example: "  hush node bootstrap --config /etc/hush/node.toml\n  hush node bootstrap --config /etc/hush/node.toml --incarnation 2 --discard-state",
 	}
 	options := daemon.BootstrapOptions{RepeatsUntilStart: true}
-	command.Flags().StringSliceVar(&options.RaftGroups, "raft-group", nil, "only this `group`: control, rounds, shard-NUMBER or shard-NUMBER/chunks")
+	command.Flags().StringSliceVar(&options.RaftGroups, "raft-group", nil,
+		"only this `group`: control, rounds, shard-NUMBER or shard-NUMBER/chunks")
 	command.Flags().Uint64Var(&options.Incarnation, "incarnation", daemon.FirstIncarnation, "a `number` that the group has never used, the same on each replica")
 	command.Flags().BoolVar(&options.DiscardState, "discard-state", false, "first delete what the groups have stored on this node")
 	command.Flags().BoolVar(&options.KeepState, "keep-state", false, "start the groups from this node's state; use it on exactly one replica")

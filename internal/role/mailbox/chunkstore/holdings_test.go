@@ -203,7 +203,7 @@ func TestNodeIsNeitherReadyNorScrubbedBeforeItsChunkStoreIsRebuilt(t *testing.T)
 		return len(status.Groups) == 3 && status.Groups[0].Scrubbed && status.Groups[1].Scrubbed && status.HasAgreedTime && status.HasDirectory
 	})
 	if status := cluster.GetNode("mailbox-1").GetStatus(); status.Ready || status.Groups[2].Scrubbed {
-		t.Errorf("with an empty chunk store, Ready is %t and the replica is %+v, expected neither ready nor scrubbed", status.Ready, status.Groups[2])
+		t.Errorf("Ready is %t and the empty replica is %+v, expected neither ready nor scrubbed", status.Ready, status.Groups[2])
 	}
 	if cluster.GetNode("mailbox-2").GetStatus().Ready {
 		t.Error("a node whose chunk store cannot start is ready")

@@ -103,7 +103,8 @@ func (s *Store) resetMarker() error {
 // loadMarker returns the state that the marker file describes, or nil. Only version 1 of the store has recorded its state there.
 func (s *Store) loadMarker() *hushpb.ChunkMarker {
 	encoded, _ := os.ReadFile(s.directory + markerSuffix) // The other replicas have markers too.
-	if marker, err := hushpb.Unmarshal[hushpb.ChunkMarker](encoded); err == nil && marker.Version == markerVersion && marker.IncarnationId != 0 {
+	marker, err := hushpb.Unmarshal[hushpb.ChunkMarker](encoded)
+	if err == nil && marker.Version == markerVersion && marker.IncarnationId != 0 {
 		return marker
 	}
 	return nil

@@ -35,14 +35,18 @@ func (t transaction) recordLoss(report *hushpb.StagedReport) {
 
 // announceLoss lists loss, which may be nil, in the indexes of announcedRound, unless a listed loss contains it.
 func (t transaction) announceLoss(loss *hushpb.AcceptedLoss, announcedRound uint64) {
-	t.head.Losses = slices.DeleteFunc(t.head.Losses, func(loss *hushpb.AcceptedLoss) bool { return loss.LastRound < t.head.FirstRetainedRound })
+	isErased := func(loss *hushpb.AcceptedLoss) bool { return loss.LastRound < t.head.FirstRetainedRound }
+	t.head.Losses = slices.DeleteFunc(t.head.Losses, isErased)
 	if needsAnnouncement(t.head, loss) {
 		t.head.Losses = append(t.head.Losses, copyLoss(loss, announcedRound))
 	}
 }
 
 func needsAnnouncement(head *Head, loss *hushpb.AcceptedLoss) bool {
-	return loss != nil && loss.LastRound >= head.FirstRetainedRound && !slices.ContainsFunc(head.Losses, func(listed *hushpb.AcceptedLoss) bool {
+	if loss == nil || loss.LastRound < head.FirstRetainedRound {
+		return false
+	}
+	return !slices.ContainsFunc(head.Losses, func(listed *hushpb.AcceptedLoss) bool {
 		return listed.FirstRound <= loss.FirstRound && loss.LastRound <= listed.LastRound && (loss.IsChunksOnly || !listed.IsChunksOnly)
 	})
 }
