@@ -328,7 +328,7 @@ func (p *Posts) applyPinCopy(conversation *schema.Conversation, post receivedPos
 func (p *Posts) verifyPost(conversation *schema.Conversation, post receivedPost) *schema.Message {
 	message := p.verifier.VerifyContent(post.ReceivedEnvelope, post.payload, post.author.MemberKey)
 	if message != nil && message.Content.Kind.IsMessage() {
-		message.TimerSeconds = p.findPostTimer(conversation.Group, post)
+		message.TimerSeconds = p.findPostTimer(conversation, post)
 	}
 	if message != nil && post.IsResponse {
 		message.VersionID = schema.DeriveKeyID(post.state.Key)

@@ -1,7 +1,10 @@
 package groupchanges
 
 import (
+	"slices"
+
 	"hushmarket.example/hush/client/internal/component/conversations"
+	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/component/grouprepair"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
@@ -34,7 +37,19 @@ func (c *Changes) finishSupersededRequests(conversation *schema.Conversation, pr
 			c.welcomer.AnswerSupersededRequest(conversation, i.Member, i.WelcomeRoute)
 		}
 	}
+	c.welcomer.SendWelcomes(conversation, func(i schema.Intent) bool {
+		return isSuperseded(i) && c.isAdditionReproposed(conversation, i.Member)
+	})
 	c.outcomes.FinishIntents(conversation, "", isSuperseded)
+}
+
+// isAdditionReproposed reports whether the roster has member, whom a discarded change had added. The admin who has proposed that
+// again may lack the request, and then sends no welcome.
+func (c *Changes) isAdditionReproposed(conversation *schema.Conversation, member group.Member) bool {
+	return conversation.Group.State.FindRole(member) != group.RoleNone &&
+		slices.ContainsFunc(grouphistory.ResolveGroup(c.Environment, conversation).Discarded, func(version *group.Version) bool {
+			return version.FindRole(member) != group.RoleNone && version.Parent.FindRole(member) == group.RoleNone
+		})
 }
 
 // welcomeAfterRestore ends the schema.Author.Request of each member whom the change from previous has added. If isOtherCopy,

@@ -1,12 +1,19 @@
 package groupchanges
 
 import (
+	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 )
 
 // findPostTimer takes a post whose earlier changes have been read.
-func (p *Posts) findPostTimer(g *schema.Group, post receivedPost) uint32 {
+func (p *Posts) findPostTimer(conversation *schema.Conversation, post receivedPost) uint32 {
+	g := conversation.Group
+	if len(g.RetainedChannels) > 0 { // A retransmitted change counts from its first round, as it does for the post's author.
+		if resolution := grouphistory.ResolveGroup(p.Environment, conversation); post.CompletionRound > resolution.Chain[0].Round {
+			return group.FindPostTimer(post.state, resolution.ListVersionsSince(post.CompletionRound)[0].State)
+		}
+	}
 	for _, retired := range g.Retired {
 		if retired.State != nil && post.CompletionRound <= p.Clock.GetChangeRound(&retired) {
 			return group.FindPostTimer(post.state, retired.State)
