@@ -24,7 +24,10 @@ const (
 )
 
 type GetChunkMarkerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The sorted voters with which the caller would create the group.
+	Voters        []string `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -59,9 +62,24 @@ func (*GetChunkMarkerRequest) Descriptor() ([]byte, []int) {
 	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetChunkMarkerRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GetChunkMarkerRequest) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type GetChunkMarkerResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HasMarker     bool                   `protobuf:"varint,1,opt,name=has_marker,json=hasMarker,proto3" json:"has_marker,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica has been ready, or was created with other voters.
+	HasMarker     bool `protobuf:"varint,1,opt,name=has_marker,json=hasMarker,proto3" json:"has_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +125,7 @@ type ReadChunksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AsOf          uint64                 `protobuf:"varint,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	Addresses     [][]byte               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +172,13 @@ func (x *ReadChunksRequest) GetAddresses() [][]byte {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *ReadChunksRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 type ChunkList struct {
@@ -260,6 +286,58 @@ func (x *StoredChunk) GetData() []byte {
 	return nil
 }
 
+type ImportChunksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunks        []*StoredChunk         `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportChunksRequest) Reset() {
+	*x = ImportChunksRequest{}
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportChunksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportChunksRequest) ProtoMessage() {}
+
+func (x *ImportChunksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportChunksRequest.ProtoReflect.Descriptor instead.
+func (*ImportChunksRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ImportChunksRequest) GetChunks() []*StoredChunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *ImportChunksRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 type ImportChunksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -268,7 +346,7 @@ type ImportChunksResponse struct {
 
 func (x *ImportChunksResponse) Reset() {
 	*x = ImportChunksResponse{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[5]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +358,7 @@ func (x *ImportChunksResponse) String() string {
 func (*ImportChunksResponse) ProtoMessage() {}
 
 func (x *ImportChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[5]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +371,7 @@ func (x *ImportChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunksResponse.ProtoReflect.Descriptor instead.
 func (*ImportChunksResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{6}
 }
 
 // HoldingsRecord is what the control group knows of one shard's chunk store. It outlives that store, and so shows a loss.
@@ -313,7 +391,7 @@ type HoldingsRecord struct {
 
 func (x *HoldingsRecord) Reset() {
 	*x = HoldingsRecord{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[6]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +403,7 @@ func (x *HoldingsRecord) String() string {
 func (*HoldingsRecord) ProtoMessage() {}
 
 func (x *HoldingsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[6]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +416,7 @@ func (x *HoldingsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsRecord.ProtoReflect.Descriptor instead.
 func (*HoldingsRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HoldingsRecord) GetRevision() uint64 {
@@ -392,7 +470,7 @@ type HoldingsUpdate struct {
 
 func (x *HoldingsUpdate) Reset() {
 	*x = HoldingsUpdate{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[7]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +482,7 @@ func (x *HoldingsUpdate) String() string {
 func (*HoldingsUpdate) ProtoMessage() {}
 
 func (x *HoldingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[7]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +495,7 @@ func (x *HoldingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingsUpdate.ProtoReflect.Descriptor instead.
 func (*HoldingsUpdate) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HoldingsUpdate) GetShard() uint32 {
@@ -478,7 +556,7 @@ type ChunkCommand struct {
 
 func (x *ChunkCommand) Reset() {
 	*x = ChunkCommand{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[8]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +568,7 @@ func (x *ChunkCommand) String() string {
 func (*ChunkCommand) ProtoMessage() {}
 
 func (x *ChunkCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[8]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +581,7 @@ func (x *ChunkCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkCommand.ProtoReflect.Descriptor instead.
 func (*ChunkCommand) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChunkCommand) GetCommand() isChunkCommand_Command {
@@ -661,7 +739,7 @@ type ChunkHead struct {
 
 func (x *ChunkHead) Reset() {
 	*x = ChunkHead{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[9]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +751,7 @@ func (x *ChunkHead) String() string {
 func (*ChunkHead) ProtoMessage() {}
 
 func (x *ChunkHead) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[9]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +764,7 @@ func (x *ChunkHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkHead.ProtoReflect.Descriptor instead.
 func (*ChunkHead) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkHead) GetClosedRound() uint64 {
@@ -760,7 +838,7 @@ type ChunkMarker struct {
 
 func (x *ChunkMarker) Reset() {
 	*x = ChunkMarker{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[10]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +850,7 @@ func (x *ChunkMarker) String() string {
 func (*ChunkMarker) ProtoMessage() {}
 
 func (x *ChunkMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[10]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +863,7 @@ func (x *ChunkMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkMarker.ProtoReflect.Descriptor instead.
 func (*ChunkMarker) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChunkMarker) GetVersion() uint32 {
@@ -835,7 +913,7 @@ type ChunkCommand_Store struct {
 
 func (x *ChunkCommand_Store) Reset() {
 	*x = ChunkCommand_Store{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[11]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +925,7 @@ func (x *ChunkCommand_Store) String() string {
 func (*ChunkCommand_Store) ProtoMessage() {}
 
 func (x *ChunkCommand_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[11]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +938,7 @@ func (x *ChunkCommand_Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkCommand_Store.ProtoReflect.Descriptor instead.
 func (*ChunkCommand_Store) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{8, 0}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *ChunkCommand_Store) GetRound() uint64 {
@@ -894,7 +972,7 @@ type ChunkCommand_DiskState struct {
 
 func (x *ChunkCommand_DiskState) Reset() {
 	*x = ChunkCommand_DiskState{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[12]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +984,7 @@ func (x *ChunkCommand_DiskState) String() string {
 func (*ChunkCommand_DiskState) ProtoMessage() {}
 
 func (x *ChunkCommand_DiskState) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[12]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +997,7 @@ func (x *ChunkCommand_DiskState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkCommand_DiskState.ProtoReflect.Descriptor instead.
 func (*ChunkCommand_DiskState) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{8, 1}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *ChunkCommand_DiskState) GetNodeName() string {
@@ -948,7 +1026,7 @@ type ChunkCommand_Loss struct {
 
 func (x *ChunkCommand_Loss) Reset() {
 	*x = ChunkCommand_Loss{}
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[13]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1038,7 @@ func (x *ChunkCommand_Loss) String() string {
 func (*ChunkCommand_Loss) ProtoMessage() {}
 
 func (x *ChunkCommand_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_chunk_store_proto_msgTypes[13]
+	mi := &file_hush_v1_chunk_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1051,7 @@ func (x *ChunkCommand_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkCommand_Loss.ProtoReflect.Descriptor instead.
 func (*ChunkCommand_Loss) Descriptor() ([]byte, []int) {
-	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{8, 2}
+	return file_hush_v1_chunk_store_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *ChunkCommand_Loss) GetFirstRound() uint64 {
@@ -1001,20 +1079,26 @@ var File_hush_v1_chunk_store_proto protoreflect.FileDescriptor
 
 const file_hush_v1_chunk_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19hush/v1/chunk_store.proto\x12\ahush.v1\x1a\x15hush/v1/mailbox.proto\"\x17\n" +
-	"\x15GetChunkMarkerRequest\"7\n" +
+	"\x19hush/v1/chunk_store.proto\x12\ahush.v1\x1a\x15hush/v1/mailbox.proto\"E\n" +
+	"\x15GetChunkMarkerRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\tR\x06voters\"7\n" +
 	"\x16GetChunkMarkerResponse\x12\x1d\n" +
 	"\n" +
-	"has_marker\x18\x01 \x01(\bR\thasMarker\"F\n" +
+	"has_marker\x18\x01 \x01(\bR\thasMarker\"\\\n" +
 	"\x11ReadChunksRequest\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x04R\x04asOf\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\fR\taddresses\"9\n" +
+	"\taddresses\x18\x02 \x03(\fR\taddresses\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"9\n" +
 	"\tChunkList\x12,\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x14.hush.v1.StoredChunkR\x06chunks\"Q\n" +
 	"\vStoredChunk\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x16\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"Y\n" +
+	"\x13ImportChunksRequest\x12,\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x14.hush.v1.StoredChunkR\x06chunks\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x16\n" +
 	"\x14ImportChunksResponse\"\xb8\x01\n" +
 	"\x0eHoldingsRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12,\n" +
@@ -1071,13 +1155,13 @@ const file_hush_v1_chunk_store_proto_rawDesc = "" +
 	"\x0eincarnation_id\x18\x02 \x01(\x04R\rincarnationId\x12!\n" +
 	"\fstored_round\x18\x03 \x01(\x04R\vstoredRound\x12!\n" +
 	"\fimport_count\x18\x04 \x01(\x04R\vimportCount\x12!\n" +
-	"\fupload_count\x18\x05 \x01(\x04R\vuploadCount2\xe0\x01\n" +
+	"\fupload_count\x18\x05 \x01(\x04R\vuploadCount2\xea\x01\n" +
 	"\n" +
 	"ChunkStore\x12Q\n" +
 	"\x0eGetChunkMarker\x12\x1e.hush.v1.GetChunkMarkerRequest\x1a\x1f.hush.v1.GetChunkMarkerResponse\x12<\n" +
 	"\n" +
-	"ReadChunks\x12\x1a.hush.v1.ReadChunksRequest\x1a\x12.hush.v1.ChunkList\x12A\n" +
-	"\fImportChunks\x12\x12.hush.v1.ChunkList\x1a\x1d.hush.v1.ImportChunksResponse2S\n" +
+	"ReadChunks\x12\x1a.hush.v1.ReadChunksRequest\x1a\x12.hush.v1.ChunkList\x12K\n" +
+	"\fImportChunks\x12\x1c.hush.v1.ImportChunksRequest\x1a\x1d.hush.v1.ImportChunksResponse2S\n" +
 	"\rChunkHoldings\x12B\n" +
 	"\x0eUpdateHoldings\x12\x17.hush.v1.HoldingsUpdate\x1a\x17.hush.v1.HoldingsRecordB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
@@ -1093,50 +1177,52 @@ func file_hush_v1_chunk_store_proto_rawDescGZIP() []byte {
 	return file_hush_v1_chunk_store_proto_rawDescData
 }
 
-var file_hush_v1_chunk_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_hush_v1_chunk_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_hush_v1_chunk_store_proto_goTypes = []any{
 	(*GetChunkMarkerRequest)(nil),  // 0: hush.v1.GetChunkMarkerRequest
 	(*GetChunkMarkerResponse)(nil), // 1: hush.v1.GetChunkMarkerResponse
 	(*ReadChunksRequest)(nil),      // 2: hush.v1.ReadChunksRequest
 	(*ChunkList)(nil),              // 3: hush.v1.ChunkList
 	(*StoredChunk)(nil),            // 4: hush.v1.StoredChunk
-	(*ImportChunksResponse)(nil),   // 5: hush.v1.ImportChunksResponse
-	(*HoldingsRecord)(nil),         // 6: hush.v1.HoldingsRecord
-	(*HoldingsUpdate)(nil),         // 7: hush.v1.HoldingsUpdate
-	(*ChunkCommand)(nil),           // 8: hush.v1.ChunkCommand
-	(*ChunkHead)(nil),              // 9: hush.v1.ChunkHead
-	(*ChunkMarker)(nil),            // 10: hush.v1.ChunkMarker
-	(*ChunkCommand_Store)(nil),     // 11: hush.v1.ChunkCommand.Store
-	(*ChunkCommand_DiskState)(nil), // 12: hush.v1.ChunkCommand.DiskState
-	(*ChunkCommand_Loss)(nil),      // 13: hush.v1.ChunkCommand.Loss
-	(*AcceptedLoss)(nil),           // 14: hush.v1.AcceptedLoss
+	(*ImportChunksRequest)(nil),    // 5: hush.v1.ImportChunksRequest
+	(*ImportChunksResponse)(nil),   // 6: hush.v1.ImportChunksResponse
+	(*HoldingsRecord)(nil),         // 7: hush.v1.HoldingsRecord
+	(*HoldingsUpdate)(nil),         // 8: hush.v1.HoldingsUpdate
+	(*ChunkCommand)(nil),           // 9: hush.v1.ChunkCommand
+	(*ChunkHead)(nil),              // 10: hush.v1.ChunkHead
+	(*ChunkMarker)(nil),            // 11: hush.v1.ChunkMarker
+	(*ChunkCommand_Store)(nil),     // 12: hush.v1.ChunkCommand.Store
+	(*ChunkCommand_DiskState)(nil), // 13: hush.v1.ChunkCommand.DiskState
+	(*ChunkCommand_Loss)(nil),      // 14: hush.v1.ChunkCommand.Loss
+	(*AcceptedLoss)(nil),           // 15: hush.v1.AcceptedLoss
 }
 var file_hush_v1_chunk_store_proto_depIdxs = []int32{
 	4,  // 0: hush.v1.ChunkList.chunks:type_name -> hush.v1.StoredChunk
-	10, // 1: hush.v1.HoldingsRecord.marker:type_name -> hush.v1.ChunkMarker
-	6,  // 2: hush.v1.HoldingsUpdate.previous:type_name -> hush.v1.HoldingsRecord
-	6,  // 3: hush.v1.HoldingsUpdate.next:type_name -> hush.v1.HoldingsRecord
-	14, // 4: hush.v1.HoldingsUpdate.losses:type_name -> hush.v1.AcceptedLoss
-	11, // 5: hush.v1.ChunkCommand.store:type_name -> hush.v1.ChunkCommand.Store
-	3,  // 6: hush.v1.ChunkCommand.import:type_name -> hush.v1.ChunkList
-	3,  // 7: hush.v1.ChunkCommand.remove:type_name -> hush.v1.ChunkList
-	12, // 8: hush.v1.ChunkCommand.disk_state:type_name -> hush.v1.ChunkCommand.DiskState
-	13, // 9: hush.v1.ChunkCommand.loss:type_name -> hush.v1.ChunkCommand.Loss
-	14, // 10: hush.v1.ChunkHead.losses:type_name -> hush.v1.AcceptedLoss
-	4,  // 11: hush.v1.ChunkCommand.Store.chunks:type_name -> hush.v1.StoredChunk
-	0,  // 12: hush.v1.ChunkStore.GetChunkMarker:input_type -> hush.v1.GetChunkMarkerRequest
-	2,  // 13: hush.v1.ChunkStore.ReadChunks:input_type -> hush.v1.ReadChunksRequest
-	3,  // 14: hush.v1.ChunkStore.ImportChunks:input_type -> hush.v1.ChunkList
-	7,  // 15: hush.v1.ChunkHoldings.UpdateHoldings:input_type -> hush.v1.HoldingsUpdate
-	1,  // 16: hush.v1.ChunkStore.GetChunkMarker:output_type -> hush.v1.GetChunkMarkerResponse
-	3,  // 17: hush.v1.ChunkStore.ReadChunks:output_type -> hush.v1.ChunkList
-	5,  // 18: hush.v1.ChunkStore.ImportChunks:output_type -> hush.v1.ImportChunksResponse
-	6,  // 19: hush.v1.ChunkHoldings.UpdateHoldings:output_type -> hush.v1.HoldingsRecord
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 1: hush.v1.ImportChunksRequest.chunks:type_name -> hush.v1.StoredChunk
+	11, // 2: hush.v1.HoldingsRecord.marker:type_name -> hush.v1.ChunkMarker
+	7,  // 3: hush.v1.HoldingsUpdate.previous:type_name -> hush.v1.HoldingsRecord
+	7,  // 4: hush.v1.HoldingsUpdate.next:type_name -> hush.v1.HoldingsRecord
+	15, // 5: hush.v1.HoldingsUpdate.losses:type_name -> hush.v1.AcceptedLoss
+	12, // 6: hush.v1.ChunkCommand.store:type_name -> hush.v1.ChunkCommand.Store
+	3,  // 7: hush.v1.ChunkCommand.import:type_name -> hush.v1.ChunkList
+	3,  // 8: hush.v1.ChunkCommand.remove:type_name -> hush.v1.ChunkList
+	13, // 9: hush.v1.ChunkCommand.disk_state:type_name -> hush.v1.ChunkCommand.DiskState
+	14, // 10: hush.v1.ChunkCommand.loss:type_name -> hush.v1.ChunkCommand.Loss
+	15, // 11: hush.v1.ChunkHead.losses:type_name -> hush.v1.AcceptedLoss
+	4,  // 12: hush.v1.ChunkCommand.Store.chunks:type_name -> hush.v1.StoredChunk
+	0,  // 13: hush.v1.ChunkStore.GetChunkMarker:input_type -> hush.v1.GetChunkMarkerRequest
+	2,  // 14: hush.v1.ChunkStore.ReadChunks:input_type -> hush.v1.ReadChunksRequest
+	5,  // 15: hush.v1.ChunkStore.ImportChunks:input_type -> hush.v1.ImportChunksRequest
+	8,  // 16: hush.v1.ChunkHoldings.UpdateHoldings:input_type -> hush.v1.HoldingsUpdate
+	1,  // 17: hush.v1.ChunkStore.GetChunkMarker:output_type -> hush.v1.GetChunkMarkerResponse
+	3,  // 18: hush.v1.ChunkStore.ReadChunks:output_type -> hush.v1.ChunkList
+	6,  // 19: hush.v1.ChunkStore.ImportChunks:output_type -> hush.v1.ImportChunksResponse
+	7,  // 20: hush.v1.ChunkHoldings.UpdateHoldings:output_type -> hush.v1.HoldingsRecord
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_chunk_store_proto_init() }
@@ -1145,7 +1231,7 @@ func file_hush_v1_chunk_store_proto_init() {
 		return
 	}
 	file_hush_v1_mailbox_proto_init()
-	file_hush_v1_chunk_store_proto_msgTypes[8].OneofWrappers = []any{
+	file_hush_v1_chunk_store_proto_msgTypes[9].OneofWrappers = []any{
 		(*ChunkCommand_Store_)(nil),
 		(*ChunkCommand_CloseRound)(nil),
 		(*ChunkCommand_EraseBeforeRound)(nil),
@@ -1160,7 +1246,7 @@ func file_hush_v1_chunk_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_chunk_store_proto_rawDesc), len(file_hush_v1_chunk_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -24,7 +24,9 @@ const (
 type FindChunksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1024.
-	Addresses     [][]byte `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses [][]byte `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// A node of another shard refuses the call. Moderation is upgraded later, and until then sends 0, for any shard.
+	Shard         uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,13 +68,21 @@ func (x *FindChunksRequest) GetAddresses() [][]byte {
 	return nil
 }
 
+func (x *FindChunksRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 var File_hush_v1_report_copies_proto protoreflect.FileDescriptor
 
 const file_hush_v1_report_copies_proto_rawDesc = "" +
 	"\n" +
-	"\x1bhush/v1/report_copies.proto\x12\ahush.v1\x1a\x19hush/v1/chunk_store.proto\"1\n" +
+	"\x1bhush/v1/report_copies.proto\x12\ahush.v1\x1a\x19hush/v1/chunk_store.proto\"G\n" +
 	"\x11FindChunksRequest\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\fR\taddresses2L\n" +
+	"\taddresses\x18\x01 \x03(\fR\taddresses\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard2L\n" +
 	"\fReportCopies\x12<\n" +
 	"\n" +
 	"FindChunks\x12\x1a.hush.v1.FindChunksRequest\x1a\x12.hush.v1.ChunkListB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"

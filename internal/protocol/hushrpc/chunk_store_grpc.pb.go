@@ -33,12 +33,12 @@ const (
 //
 // ChunkStore is served by the shard replicas to one another.
 type ChunkStoreClient interface {
-	// Reports whether the called replica has ever been ready.
+	// Reports whether the called replica belongs to a group that the caller must not create again.
 	GetChunkMarker(ctx context.Context, in *GetChunkMarkerRequest, opts ...grpc.CallOption) (*GetChunkMarkerResponse, error)
 	// Gives the same answer for one request on every replica of a shard, and at every later time.
 	ReadChunks(ctx context.Context, in *ReadChunksRequest, opts ...grpc.CallOption) (*ChunkList, error)
 	// Returns once a quorum has synced the chunks of a draining shard.
-	ImportChunks(ctx context.Context, in *ChunkList, opts ...grpc.CallOption) (*ImportChunksResponse, error)
+	ImportChunks(ctx context.Context, in *ImportChunksRequest, opts ...grpc.CallOption) (*ImportChunksResponse, error)
 }
 
 type chunkStoreClient struct {
@@ -69,7 +69,7 @@ func (c *chunkStoreClient) ReadChunks(ctx context.Context, in *ReadChunksRequest
 	return out, nil
 }
 
-func (c *chunkStoreClient) ImportChunks(ctx context.Context, in *ChunkList, opts ...grpc.CallOption) (*ImportChunksResponse, error) {
+func (c *chunkStoreClient) ImportChunks(ctx context.Context, in *ImportChunksRequest, opts ...grpc.CallOption) (*ImportChunksResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ImportChunksResponse)
 	err := c.cc.Invoke(ctx, ChunkStore_ImportChunks_FullMethodName, in, out, cOpts...)
@@ -85,12 +85,12 @@ func (c *chunkStoreClient) ImportChunks(ctx context.Context, in *ChunkList, opts
 //
 // ChunkStore is served by the shard replicas to one another.
 type ChunkStoreServer interface {
-	// Reports whether the called replica has ever been ready.
+	// Reports whether the called replica belongs to a group that the caller must not create again.
 	GetChunkMarker(context.Context, *GetChunkMarkerRequest) (*GetChunkMarkerResponse, error)
 	// Gives the same answer for one request on every replica of a shard, and at every later time.
 	ReadChunks(context.Context, *ReadChunksRequest) (*ChunkList, error)
 	// Returns once a quorum has synced the chunks of a draining shard.
-	ImportChunks(context.Context, *ChunkList) (*ImportChunksResponse, error)
+	ImportChunks(context.Context, *ImportChunksRequest) (*ImportChunksResponse, error)
 	mustEmbedUnimplementedChunkStoreServer()
 }
 
@@ -107,7 +107,7 @@ func (UnimplementedChunkStoreServer) GetChunkMarker(context.Context, *GetChunkMa
 func (UnimplementedChunkStoreServer) ReadChunks(context.Context, *ReadChunksRequest) (*ChunkList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadChunks not implemented")
 }
-func (UnimplementedChunkStoreServer) ImportChunks(context.Context, *ChunkList) (*ImportChunksResponse, error) {
+func (UnimplementedChunkStoreServer) ImportChunks(context.Context, *ImportChunksRequest) (*ImportChunksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ImportChunks not implemented")
 }
 func (UnimplementedChunkStoreServer) mustEmbedUnimplementedChunkStoreServer() {}
@@ -168,7 +168,7 @@ func _ChunkStore_ReadChunks_Handler(srv interface{}, ctx context.Context, dec fu
 }
 
 func _ChunkStore_ImportChunks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ChunkList)
+	in := new(ImportChunksRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -180,7 +180,7 @@ func _ChunkStore_ImportChunks_Handler(srv interface{}, ctx context.Context, dec 
 		FullMethod: ChunkStore_ImportChunks_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ChunkStoreServer).ImportChunks(ctx, req.(*ChunkList))
+		return srv.(ChunkStoreServer).ImportChunks(ctx, req.(*ImportChunksRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

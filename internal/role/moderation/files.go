@@ -6,6 +6,7 @@ package moderation
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,14 +93,24 @@ type chunkReader struct {
 }
 
 // readChunks asks every shard, because a chunk stays where it was stored when its address gets another owner.
+// It asks the draining shards first, so that it finds a chunk which one of them hands over meanwhile.
 func (r chunkReader) readChunks(ctx context.Context, addresses []filecopy.Address) (map[filecopy.Address][]byte, error) {
-	request := new(hushpb.FindChunksRequest)
+	var encoded [][]byte
 	for _, address := range addresses {
-		request.Addresses = append(request.Addresses, address[:])
+		encoded = append(encoded, address[:])
 	}
+	chunks, shards := map[filecopy.Address][]byte{}, r.env.Store.Topology(directory.Mailbox).Shards
+	for _, isDraining := range []bool{true, false} {
+		selected := slices.DeleteFunc(slices.Clone(shards), func(shard *hushpb.Shard) bool { return shard.Draining != isDraining })
+		r.askShards(ctx, selected, encoded, chunks)
+	}
+	return chunks, ctx.Err()
+}
+
+// askShards adds to chunks what shards hold at addresses.
+func (r chunkReader) askShards(ctx context.Context, shards []*hushpb.Shard, addresses [][]byte, chunks map[filecopy.Address][]byte) {
 	shardContext, cancel := context.WithTimeout(ctx, shardReadTimeout)
 	defer cancel()
-	shards := r.env.Store.Topology(directory.Mailbox).Shards
 	lists, failures := make([]*hushpb.ChunkList, len(shards)), make([]error, len(shards))
 	var calls sync.WaitGroup
 	for index, shard := range shards {
@@ -107,13 +118,12 @@ func (r chunkReader) readChunks(ctx context.Context, addresses []filecopy.Addres
 			calls.Go(func() {
 				lists[index], failures[index] = transport.Call(shardContext, r.env.Pool, shard.Replicas,
 					func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.ChunkList, error) {
-						return hushrpc.NewReportCopiesClient(connection).FindChunks(ctx, request)
+						return hushrpc.NewReportCopiesClient(connection).FindChunks(ctx, &hushpb.FindChunksRequest{Shard: shard.Number, Addresses: addresses})
 					})
 			})
 		}
 	}
 	calls.Wait()
-	chunks := map[filecopy.Address][]byte{}
 	for index, shard := range shards {
 		if failures[index] != nil {
 			r.failures[shard.Number] = failures[index]
@@ -124,7 +134,6 @@ func (r chunkReader) readChunks(ctx context.Context, addresses []filecopy.Addres
 			}
 		}
 	}
-	return chunks, ctx.Err()
 }
 
 // retainOverdueFiles is a step of the leader. It reads in random order, which does not show the order of the reports.

@@ -24,11 +24,16 @@ type fakeChunkStore struct {
 	hushrpc.UnimplementedReportCopiesServer
 	chunks    sync.Map
 	callCount atomic.Int64
+	// holdsChunks, if set, reports whether a shard holds the chunks during a call.
+	holdsChunks atomic.Pointer[func(shard uint32) bool]
 }
 
 func (s *fakeChunkStore) FindChunks(_ context.Context, request *hushpb.FindChunksRequest) (*hushpb.ChunkList, error) {
 	s.callCount.Add(1)
 	list := new(hushpb.ChunkList)
+	if holdsChunks := s.holdsChunks.Load(); holdsChunks != nil && !(*holdsChunks)(request.Shard) {
+		return list, nil
+	}
 	for _, address := range request.Addresses {
 		if data, isStored := s.chunks.Load([32]byte(address)); isStored {
 			list.Chunks = append(list.Chunks, &hushpb.StoredChunk{Address: address, Data: data.([]byte)})

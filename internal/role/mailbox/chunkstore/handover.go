@@ -62,7 +62,7 @@ func (s *Store) sendChunks(ctx context.Context, shard uint32, chunks []*chunksta
 	defer cancel()
 	replicas := s.Env.Topology().FindShard(shard).GetReplicas()
 	_, err := transport.Hedge(ctx, s.Env.Pool, replicas, nil, func(ctx context.Context, attempt *transport.Attempt) (any, error) {
-		return hushrpc.NewChunkStoreClient(attempt.Connection).ImportChunks(ctx, &hushpb.ChunkList{Chunks: chunks})
+		return hushrpc.NewChunkStoreClient(attempt.Connection).ImportChunks(ctx, &hushpb.ImportChunksRequest{Shard: shard, Chunks: chunks})
 	})
 	return err
 }

@@ -1,7 +1,6 @@
 package chunkstore_test
 
 import (
-	"errors"
 	"os"
 	"testing"
 	"time"
@@ -22,9 +21,10 @@ func TestEmptyNodeCreatesNoChunkStoreFromItsBundle(t *testing.T) {
 	}
 	testutil.RequireNoError(t, os.RemoveAll(cluster.GetDataDirectory(nodeName)))
 	cluster.StartNode(nodeName)
-	var err error
-	if testutil.PollUntil(15*time.Second, 20*time.Millisecond, func() bool { return chunkstore.HasMarker(getChunkDirectory(cluster, nodeName)) }) {
-		err = errors.New("the node has created a chunk store, although its shard's replica is empty and no peer has answered")
+	isCreated := func() bool {
+		return chunkstore.HasMarker(getChunkDirectory(cluster, nodeName)) || len(cluster.GetNode(nodeName).GetStatus().Groups) == 3
 	}
-	testutil.ExpectFailure(t, "a node with an empty disk creates a second chunk store if its bundle lists it as the only replica", err)
+	if testutil.PollUntil(5*time.Second, 20*time.Millisecond, isCreated) {
+		t.Error("the node has created a chunk store, although its shard's replica is empty and no peer has answered")
+	}
 }

@@ -92,7 +92,8 @@ func (l *lookup) askShard(ctx context.Context, shard *hushpb.Shard, addresses []
 		}
 		list, err := transport.Call(ctx, s.Env.Pool, transport.PreferNode(shard.GetReplicas(), s.Env.NodeName),
 			func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.ChunkList, error) {
-				return hushrpc.NewChunkStoreClient(connection).ReadChunks(ctx, &hushpb.ReadChunksRequest{AsOf: l.asOf, Addresses: batch})
+				request := &hushpb.ReadChunksRequest{Shard: shard.GetNumber(), AsOf: l.asOf, Addresses: batch}
+				return hushrpc.NewChunkStoreClient(connection).ReadChunks(ctx, request)
 			})
 		if err != nil {
 			s.silentShards.Store(shard.GetNumber(), time.Now().Add(silenceDuration))

@@ -3,9 +3,11 @@ package chunkstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -14,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/role"
 )
 
 // Each replica that has been ready keeps a marker file beside its directory, on the disk of the shard's records. Without one on any
@@ -59,7 +62,7 @@ func (s *Store) bootstrapIfNew(ctx context.Context) error {
 	topology, isNew := s.Env.Topology(), false
 	s.Env.RetryStep(ctx, "ask whether the chunk store exists", func(ctx context.Context) (err error) {
 		topology = s.Env.Topology()
-		isNew, err = s.checkIsNew(ctx, s.group.ListMembers(topology))
+		isNew, err = s.checkIsNew(ctx, slices.Sorted(slices.Values(s.group.ListMembers(topology))))
 		return err
 	})
 	if !isNew {
@@ -71,20 +74,31 @@ func (s *Store) bootstrapIfNew(ctx context.Context) error {
 	return s.group.Bootstrap(topology, s.Env.NodeName, s.Env.DataDirectory, firstIncarnation)
 }
 
-// checkIsNew fails unless one of members has a marker, or all have answered. A node of an earlier release does not answer.
+// checkIsNew fails unless one of the sorted members has a marker, or all have answered and are the shard's committed voters.
+// The topology alone may be that of an old bundle. A node of an earlier release does not answer.
 func (s *Store) checkIsNew(ctx context.Context, members []string) (isNew bool, failure error) {
+	request := &hushpb.GetChunkMarkerRequest{Shard: s.Shard, Voters: members}
 	for _, name := range members {
 		ctx, cancel := context.WithTimeout(ctx, checkInterval)
 		response, err := transport.Call(ctx, s.Env.Pool, []string{name},
 			func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetChunkMarkerResponse, error) {
-				return hushrpc.NewChunkStoreClient(connection).GetChunkMarker(ctx, new(hushpb.GetChunkMarkerRequest))
+				return hushrpc.NewChunkStoreClient(connection).GetChunkMarker(ctx, request)
 			})
 		if cancel(); response.GetHasMarker() {
 			return false, nil
 		}
 		failure = errors.Join(failure, err)
 	}
-	return failure == nil, failure
+	if failure != nil {
+		return false, failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkInterval)
+	defer cancel()
+	shard, err := s.Env.Replicas.ReadCommittedStatus(ctx, role.ShardGroup(s.Shard).Name)
+	if err == nil && (!shard.Ready || !slices.Equal(shard.Voters, members)) {
+		err = fmt.Errorf("the shard's replica is not ready with the voters %v", members)
+	}
+	return err == nil, err
 }
 
 // createMarker writes the marker file, unless it exists.

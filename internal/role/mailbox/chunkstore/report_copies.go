@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -22,7 +23,7 @@ func (s reportCopyService) FindChunks(ctx context.Context, request *hushpb.FindC
 		return nil, status.Errorf(codes.InvalidArgument, "addresses has %d elements, the limit is %d", len(request.Addresses), maxCallAddresses)
 	}
 	running, err := s.getReadyInstance()
-	if err != nil {
+	if err = cmp.Or(s.checkShard(cmp.Or(request.Shard, s.Shard)), err); err != nil {
 		return nil, err
 	}
 	if err := running.ReadBarrier(ctx); err != nil {

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,9 +19,28 @@ type service struct {
 	*Store
 }
 
-func (s service) GetChunkMarker(context.Context, *hushpb.GetChunkMarkerRequest) (*hushpb.GetChunkMarkerResponse, error) {
-	_, err := s.getReadyInstance() // The file follows.
-	return &hushpb.GetChunkMarkerResponse{HasMarker: err == nil || HasMarker(s.directory)}, nil
+// checkShard refuses a caller whose topology gives this node to another shard. That one's chunks could be removed, or reported absent.
+func (s *Store) checkShard(number uint32) error {
+	if number != s.Shard {
+		return status.Errorf(codes.NotFound, "node %s holds the chunks of shard %d, not %d", s.Env.NodeName, s.Shard, number)
+	}
+	return nil
+}
+
+func (s service) GetChunkMarker(_ context.Context, request *hushpb.GetChunkMarkerRequest) (*hushpb.GetChunkMarkerResponse, error) {
+	if err := s.checkShard(request.Shard); err != nil {
+		return nil, err
+	}
+	if hasMarker := HasMarker(s.directory); hasMarker || s.isCreating.Load() {
+		return &hushpb.GetChunkMarkerResponse{HasMarker: hasMarker}, nil
+	}
+	running := s.current.Load()
+	if running == nil {
+		return nil, errNotReady
+	}
+	current := running.Status()
+	hasOtherVoters := len(current.Voters) > 0 && !slices.Equal(current.Voters, request.Voters)
+	return &hushpb.GetChunkMarkerResponse{HasMarker: current.Ready || hasOtherVoters}, nil
 }
 
 // ReadChunks first closes the round, so that no later command changes the answer (invariant I5).
@@ -29,7 +49,7 @@ func (s service) ReadChunks(ctx context.Context, request *hushpb.ReadChunksReque
 		return nil, status.Errorf(codes.InvalidArgument, "addresses has %d elements, the limit is %d", len(request.Addresses), maxCallAddresses)
 	}
 	running, err := s.getReadyInstance()
-	if err != nil {
+	if err = cmp.Or(s.checkShard(request.Shard), err); err != nil {
 		return nil, err
 	}
 	if running.head.Load().ClosedRound >= request.AsOf {
@@ -44,9 +64,10 @@ func (s service) ReadChunks(ctx context.Context, request *hushpb.ReadChunksReque
 	return &hushpb.ChunkList{Chunks: chunks}, err
 }
 
-func (s service) ImportChunks(ctx context.Context, list *hushpb.ChunkList) (*hushpb.ImportChunksResponse, error) {
+func (s service) ImportChunks(ctx context.Context, request *hushpb.ImportChunksRequest) (*hushpb.ImportChunksResponse, error) {
+	list := &hushpb.ChunkList{Chunks: request.Chunks}
 	running, err := s.getReadyInstance()
-	switch {
+	switch err = cmp.Or(s.checkShard(request.Shard), err); {
 	case slices.ContainsFunc(list.Chunks, func(chunk *chunkstate.Chunk) bool { return !chunkstate.IsWellFormed(chunk) }):
 		return nil, status.Error(codes.InvalidArgument, "a chunk's address or data has the wrong size")
 	case err != nil:
