@@ -137,7 +137,8 @@ func TestOldBackupLosesTheTextsThatWereDeletedForEveryone(t *testing.T) {
 }
 
 func TestRestoreKeepsAnAgreedTimerWhileTheContactIsOffline(t *testing.T) {
-	forEachBackupTime(t, []string{"before the timer", "33 days before", "33 days before, with the timer"}, func(t *testing.T, backupTime string) {
+	backupTimes := []string{"before the timer", "33 days before", "33 days before, with the timer"}
+	forEachBackupTime(t, backupTimes, func(t *testing.T, backupTime string) {
 		s, alice, bob, id := newContactPair(t)
 		backup := bob.takeBackup()
 		s.exchangeTexts(id, "text ", 4, alice, bob)
@@ -176,7 +177,8 @@ func TestRestoreKeepsTheLockAndThePinnedChats(t *testing.T) {
 	s.runDays(33)
 	bob = s.replaceProfile(bob, backup)
 	expectEqual(t, "lock seconds", bob.GetStatus().LockSeconds, 60)
-	expectEqual(t, "pinned chats", [2]bool{bob.findConversation(directID).IsPinned, bob.findConversation(groupID).IsPinned}, [2]bool{false, true})
+	expectEqual(t, "the direct chat is pinned", bob.findConversation(directID).IsPinned, false)
+	expectEqual(t, "the group is pinned", bob.findConversation(groupID).IsPinned, true)
 }
 
 func TestRestoredAdminSendsItsPinsToANewMember(t *testing.T) {
@@ -242,16 +244,19 @@ func TestRestoreKeepsTheOrderOfChatsAndWhatWasRead(t *testing.T) {
 	expectEqual(t, "chats", describeChats(s.replaceProfile(bob, backup)), describeChats(bob))
 }
 
-func TestEntryThatAnOutageDelaysIsNotAnotherCopys(t *testing.T) {
-	s, _, bob, id := newContactPair(t)
-	bob.takeBackup()
-	s.runUntilIdle()
-	s.chooseFault = func(*member) fault { return faultAborted }
-	testutil.PanicOnError(bob.SetMuted(id, true))
-	s.runRounds(4)
-	s.skipTime(33 * 24 * time.Hour)
-	s.runRounds(4)
-	s.chooseFault = nil
-	s.runRounds(20)
-	expectEqual(t, "another copy is reported", bob.hasNoticeKind(NoticeOtherCopy), false)
+func TestSnapshotOfAnUploadDoesNotSendItsFileAgain(t *testing.T) {
+	for roundCount := range 4 {
+		s, alice, bob, id := newFilePair(t)
+		bob.takeBackup()
+		s.runUntilIdle()
+		bob.sendFile(id, generatePhoto(1), "once")
+		s.runRounds(roundCount)
+		files := bob.copyItems()
+		s.runUntilIdle()
+		bob.isOffline = true
+		s.skipTime(25 * time.Hour)
+		s.openFileCopy(files)
+		s.runRounds(60)
+		s.expectTexts(alice, id, "once")
+	}
 }

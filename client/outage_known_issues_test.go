@@ -11,8 +11,7 @@ import (
 
 func TestLogEntryFromBeforeAnOutageIsNotAnotherCopy(t *testing.T) {
 	testutil.RequireNoError(t, checkLogEntryAfterOutage(t, 28*24*time.Hour))
-	testutil.ExpectFailure(t, "a client attributes its own log entry to another copy if that is stored over 32 days late",
-		checkLogEntryAfterOutage(t, directory.ReportWindow+24*time.Hour))
+	testutil.RequireNoError(t, checkLogEntryAfterOutage(t, directory.ReportWindow+24*time.Hour))
 }
 
 // checkLogEntryAfterOutage aborts the writes of a profile log entry, and lets the next one commit after duration.

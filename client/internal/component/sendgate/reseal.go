@@ -27,6 +27,7 @@ func (g *Gate) resealEntry(conversation *schema.Conversation, entry *schema.Outb
 	}
 	g.Account.RecordFact(buildDeletionKey(entry), true)
 	if !entry.MessageID.IsZero() {
+		entry.ReplacedID = entry.MessageID
 		g.sender.ResealText(conversation, entry)
 		return
 	}

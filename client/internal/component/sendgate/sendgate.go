@@ -75,6 +75,11 @@ func (g *Gate) DecideSlot(entry *schema.OutboxEntry, round uint64) sendpolicy.Ve
 		facts.IsWithdrawn = true
 	}
 	verdict := sendpolicy.Decide(facts)
+	// Files that were copied during the upload would seal the message again a day later, unless the log shows this run since.
+	if message := g.outbox.FindEntryMessage(entry); verdict == sendpolicy.Write && entry.Route.Kind == schema.RouteContact &&
+		message != nil && !message.FileID.IsZero() && !entry.IsAttempted() {
+		g.log.RequestEntry()
+	}
 	g.applyVerdict(entry, verdict)
 	return verdict
 }

@@ -1,9 +1,7 @@
 package browsertest
 
 import (
-	"errors"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -90,10 +88,7 @@ func TestScreenLockKeepsARecordedVoiceNote(t *testing.T) {
 	runCall[bool](page, "(await call('lockScreen', {}), true)") // It replaces a timeout of at least a minute.
 	page.fillField("Passphrase", passphrase)
 	page.clickControls("Unlock")
-	page.waitUntil("findField('Write a message')")
-	var err error
-	if !testutil.PollUntil(time.Second, pollInterval, func() bool { return evaluateScript[bool](page, "Boolean(document.querySelector('audio[src]'))") }) {
-		err = errors.New("the recording is gone after the unlock")
-	}
-	testutil.ExpectFailure(t, "The screen lock discards a recorded voice note", err)
+	page.waitUntil("document.querySelector('dialog audio[src]')")
+	page.submitDialog("Send")
+	page.waitUntil("document.querySelector('.message.out')")
 }

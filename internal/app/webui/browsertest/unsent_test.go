@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -81,6 +82,20 @@ func TestMoveKeepsTheScreenLock(t *testing.T) {
 		t.Errorf("the erasure from an outdated tab has the error code %q, expected not_allowed", errorCode)
 	}
 	chat.waitForText(".banners", "Your account is now on this device")
+}
+
+func TestRestoredGroupIsNoRequestUntilItsAnswerIsRead(t *testing.T) {
+	_, console := startNetwork(t)
+	admin, member := joinMember(t, console, "Admin"), joinMember(t, console, "Member")
+	link := testutil.RequireValue(admin.CreateLink(client.LinkOptions{GroupID: testutil.RequireValue(admin.CreateGroup("Tenants")).ID}))
+	testutil.RequireValue(member.JoinGroup(link.Code, "", ""))
+	var backup bytes.Buffer
+	testutil.PanicOnError(member.WriteBackup(&backup, passphrase))
+	api := memberapi.New(t.TempDir(), testutil.RequireValue(client.Restore(client.Options{}, &backup, passphrase)))
+	page := openTab(t, webui.MemberPage, api)
+	page.waitUntil("hasText('body', 'Restoring group') && !hasText('body', 'Waiting to be accepted')")
+	runAPI(t, api)
+	page.waitUntil("hasText('body', 'Request to join') && hasText('body', 'Waiting to be accepted')")
 }
 
 func TestWebAppWarnsUntilAWithdrawalIsSent(t *testing.T) {

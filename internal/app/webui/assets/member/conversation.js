@@ -19,7 +19,7 @@ import { getConversationName, renderContactId, renderConversationAvatar } from '
 import { renderPinBar } from './pins.js';
 import { renderJoinRequestsBanner } from './requests.js';
 import { renderSelectionBar } from './selection.js';
-import { findConversation, getDraft, state } from './state.js';
+import { findConversation, getDraft, isRestoringGroup, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation } from './api.js' */
@@ -49,6 +49,7 @@ export function renderConversation() {
 export function describeConversation(conversation) {
   const { own_timer_seconds, peer_timer_seconds } = conversation;
   if (conversation.is_blocked) return strings.blocked;
+  if (isRestoringGroup(conversation)) return strings.catchingUp;
   if (conversation.state !== 'active') return strings.conversationStates[conversation.state];
   const parts = conversation.is_group
     ? [
@@ -105,6 +106,7 @@ function isAwaitingAdmin({ is_group, state }) {
 
 /** Nobody answers a request to a revoked link, so the page cannot tell that from a slow admin. */
 function renderPendingRequest() {
+  if (isRestoringGroup(findConversation(state.chat?.id))) return h('div', { class: 'empty waiting' }, h('h2', {}, strings.catchingUp));
   return h('div', { class: 'empty waiting' },
     renderIcon('clock'), h('h2', {}, strings.waitingForAdmin), h('p', {}, strings.waitingForAdminHint),
     isClientInPage && h('p', {}, strings.checkBackHint), h('small', {}, strings.deadLinkHint),

@@ -9,6 +9,7 @@ import { loadDrafts, saveDrafts } from './drafts.js';
 import { showOpenedLink } from './home.js';
 import { summarizeMessage } from './message_summary.js';
 import { describeMember, getSenderName, showsSenderId } from './names.js';
+import { resumeRecorder } from './recorder.js';
 import { findConversation, hasUnsentWork, state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute, unloadState, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
@@ -40,6 +41,7 @@ export async function loadSession() {
   await Promise.all([loadDrafts(), loadStateAndRoute()]).finally(() => void followEvents()); // After a failure, the stream says why.
   void saveDrafts();
   showOpenedLink();
+  resumeRecorder();
 }
 
 /** The chat list takes clicks as soon as it is rendered, so nothing is awaited between that and the restoration of the route. */

@@ -4,6 +4,7 @@ import { renderIcon } from '../shared/icons.js';
 import { isolateText, renderText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
 import { needsId } from './confusable_names.js';
+import { isRestoringGroup } from './state.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, Message } from './api.js' */
 
@@ -15,7 +16,8 @@ const shortIdLength = 16;
 
 /** @param {Conversation | undefined} conversation */
 export function getConversationName(conversation) {
-  const groupLabel = conversation?.state === 'pending' ? strings.requestedGroup : strings.unnamedGroup;
+  const pendingLabel = isRestoringGroup(conversation) ? strings.restoringGroup : strings.requestedGroup;
+  const groupLabel = conversation?.state === 'pending' ? pendingLabel : strings.unnamedGroup;
   return conversation?.name || conversation?.display_name ||
     (conversation?.is_group ? `${groupLabel} ${conversation.id.slice(0, 4)}` : strings.unnamedContact);
 }

@@ -9,6 +9,7 @@ import { showSentMessage } from './composer.js';
 import { sendDraftFile } from './file_sending.js';
 import { reportActivity } from './screen_lock.js';
 import { openSendDialog } from './send_dialog.js';
+import { findConversation, state } from './state.js';
 import { strings } from './strings/index.js';
 /** @import { MessageQueuer } from './send_dialog.js' */
 
@@ -51,7 +52,7 @@ class Recording {
       const updateClock = () => {
         this.durationMs = performance.now() - startTime;
         if (this.durationMs >= maxDurationMs) void this.stopRecording();
-        reportActivity(); // A lock of the screen would discard the recording.
+        reportActivity(); // A lock of the screen would end the recording.
         renderPage();
       };
       recorder.start();
@@ -69,9 +70,18 @@ class Recording {
   }
 }
 
+/** @type {{conversationId: string, recording: Recording} | undefined} A recording whose dialog the screen lock has closed. */
+let interrupted;
+
+/** Follows an unlock. */
+export function resumeRecorder() {
+  const resumed = interrupted;
+  interrupted = undefined;
+  if (resumed && findConversation(resumed.conversationId)) void openRecorder(resumed.conversationId, resumed.recording);
+}
+
 /** @param {string} conversationId */
-export async function openRecorder(conversationId) {
-  const recording = new Recording();
+export async function openRecorder(conversationId, recording = new Recording()) {
   /** @type {(values: unknown, queueMessage: MessageQueuer) => Promise<void>} */
   const onSubmit = async (_, queueMessage) => {
     if (recording.phase === 'starting') throw new InputError(strings.awaitingMicrophone);
@@ -83,6 +93,7 @@ export async function openRecorder(conversationId) {
   };
   const isSent = await openSendDialog(strings.attachmentKinds.voice, { conversationId, onSubmit }, () => renderRecording(recording));
   void recording.stopRecording();
+  if (!isSent && state.session?.phase === 'screen_locked') interrupted = { conversationId, recording };
   if (isSent) await showSentMessage(conversationId);
 }
 

@@ -1,6 +1,6 @@
 // The page's state. Only the view and a conversation's route_key are written to the browser's history.
 
-/** @import { Details, History, Message, Overview, SearchResults, Session, Status } from './api.js' */
+/** @import { Conversation, Details, History, Message, Overview, SearchResults, Session, Status } from './api.js' */
 
 /** @typedef {'home' | 'conversation' | 'requests' | 'links' | 'reports' | 'settings'} View */
 /**
@@ -50,6 +50,16 @@ export const state = {
 export function hasUnsentWork() {
   const { unsent_text_count = 0, unsent_control_count = 0, is_suspended } = state.status ?? {};
   return unsent_text_count + unsent_control_count > 0 && !is_suspended;
+}
+
+/**
+ * A restore recovers a group from this member's request, and only then reads whether an admin has accepted that.
+ * @param {Conversation | undefined} conversation
+ */
+export function isRestoringGroup(conversation) {
+  const { status, overview: { profile } } = state;
+  return Boolean(conversation?.is_group && conversation.state === 'pending' && profile.restored_from && !profile.is_moved &&
+    (status?.state !== 'online' || status.is_catching_up));
 }
 
 /** @param {string | undefined} id */

@@ -16,6 +16,7 @@ export const english = {
   memberId: 'Member ID',
   onlyYouSeeThis: 'Only you see this.',
   unnamedContact: 'New contact',
+  restoringGroup: 'Restoring group',
   requestedGroup: 'Request to join',
   unnamedGroup: 'Unnamed group',
   unnamedMember: 'Member',

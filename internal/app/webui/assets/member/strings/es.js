@@ -14,6 +14,7 @@ export const spanish = {
   memberId: 'ID de miembro',
   onlyYouSeeThis: 'Solo tú lo ves.',
   unnamedContact: 'Contacto nuevo',
+  restoringGroup: 'Restaurando grupo',
   requestedGroup: 'Solicitud de ingreso',
   unnamedGroup: 'Grupo sin nombre',
   unnamedMember: 'Miembro',
