@@ -59,9 +59,10 @@ func (t *Tokens) StorePriority(record PriorityRecord) {
 // All attempts of one day share a token's scope. The credential is checked against the attempt's own
 // directory, because a token under a key that other members do not use would mark the report.
 func (t *Tokens) createToken(report *schema.Report, plan *schedule.Plan) *hushpb.PriorityToken {
-	record, category, day := t.LoadPriority(), report.Filing.Category, reportwire.ComputeTokenDay(t.Network, plan.Round)
-	if report.TokenScope != nil && report.HasVerdict() && !report.IsAnswerLost {
-		day = max(report.TokenScope.Day, reportwire.ComputeRenewalDay(t.Network, plan.Round))
+	record, category, today := t.LoadPriority(), report.Filing.Category, reportwire.ComputeTokenDay(t.Network, plan.Round)
+	day := today
+	if report.HasVerdict() { // A resend after a loss is a renewal too, because the day's tokens are for new reports.
+		day = uint32(max(getTokenDay(report), int64(reportwire.ComputeRenewalDay(t.Network, plan.Round))))
 	}
 	if !category.HasBudget() || t.isRestoredSince(day) || t.isPastWindow(report, plan.Round) {
 		return nil
@@ -77,7 +78,7 @@ func (t *Tokens) createToken(report *schema.Report, plan *schedule.Plan) *hushpb
 		scope = &reportwire.TokenScope{Day: day, Category: category, Rank: record.SpentCounts[category]}
 		record.SpentCounts[category]++
 	}
-	if scope.Rank >= reportwire.PriorityRanks {
+	if scope.Rank >= reportwire.PriorityRanks || scope != report.TokenScope && report.HasVerdict() && day == today && scope.Rank > 0 {
 		return nil
 	}
 	proof, err := ratelimit.NewHolder(t.Profile.MemberSeed[:]).CreateToken(plan.Keys.PriorityKey, record.Credential,
@@ -88,6 +89,14 @@ func (t *Tokens) createToken(report *schema.Report, plan *schedule.Plan) *hushpb
 	report.TokenScope = scope
 	t.StorePriority(record)
 	return &hushpb.PriorityToken{Day: scope.Day, Rank: scope.Rank, Proof: proof}
+}
+
+// getTokenDay returns the day of the newest token of report, or -1 if it has had none.
+func getTokenDay(report *schema.Report) int64 {
+	if report.TokenScope == nil {
+		return -1
+	}
+	return int64(report.TokenScope.Day)
 }
 
 // isPastWindow reports whether an attempt of report in round is too late to open a case. Moderation would ignore its token.
@@ -104,18 +113,22 @@ func (t *Tokens) isRestoredSince(day uint32) bool {
 // isResubmissionDue reports whether an unresolved report should be filed again in round, with the first token of the renewal day.
 // The queue serves newer tokens first, so a flood's would otherwise pass it on the second day after its own. For most
 // of a day the renewal day is the previous one, which leaves the first token to a new report.
+// The reports take turns, from the one with the oldest token or with none.
 func (t *Tokens) isResubmissionDue(report *schema.Report, round uint64) bool {
-	scope, day := report.TokenScope, reportwire.ComputeRenewalDay(t.Network, round)
-	if scope == nil || scope.Day >= day || reportwire.ComputeRenewalDay(t.Network, report.SubmittedRound) == day ||
-		t.isPastWindow(report, round) {
+	category, day := report.Filing.Category, reportwire.ComputeRenewalDay(t.Network, round)
+	needsToken := func(other *schema.Report) bool {
+		return other.HasVerdict() && !other.Answer.IsFinal() && getTokenDay(other) < int64(day) &&
+			reportwire.ComputeRenewalDay(t.Network, other.SubmittedRound) != day && !t.isPastWindow(other, round)
+	}
+	if !category.HasBudget() || t.isRestoredSince(day) || !needsToken(report) {
 		return false
 	}
 	record := t.LoadPriority()
-	isRenewing := func(other *schema.Report) bool {
-		return other.LostRound != 0 && other.Filing.Category == scope.Category
+	precedes := func(other *schema.Report) bool {
+		return other.Filing.Category == category && (other.LostRound != 0 || getTokenDay(other) < getTokenDay(report) && needsToken(other))
 	}
-	return (record.Day < day || record.Day == day && record.SpentCounts[scope.Category] == 0) &&
-		!slices.ContainsFunc(t.reports.Open, isRenewing)
+	return len(record.Credential) > 0 && (record.Day < day || record.Day == day && record.SpentCounts[category] == 0) &&
+		!slices.ContainsFunc(t.reports.Open, precedes)
 }
 
 // isCredentialUsable is false if credential is missing, or invalid under the current directory's key: the entry relays

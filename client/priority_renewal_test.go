@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -16,7 +15,7 @@ import (
 
 func TestThreatOfARestoredProfileGetsALaterToken(t *testing.T) {
 	testutil.RequireNoError(t, checkThreatGetsToken(t, false))
-	testutil.ExpectFailure(t, "a report that was first sent without a priority token is never renewed", checkThreatGetsToken(t, true))
+	testutil.RequireNoError(t, checkThreatGetsToken(t, true))
 }
 
 // checkThreatGetsToken fails unless some attempt of an unresolved threat has a token within three days.
@@ -53,11 +52,27 @@ func TestFirstThreatAfterALossHasTheFirstToken(t *testing.T) {
 		s.runUntil(func() bool { return len(s.intake) > index })
 		s.answerReport(index, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
 	}
-	var err error
-	if token := s.reportThreat(alice, bob, id).Attachments.GetToken(); token == nil {
-		err = errors.New("the day's first new threat has no token")
-	} else if token.Rank != 0 {
-		err = fmt.Errorf("the day's first new threat has rank %d, expected 0", token.Rank)
+	if token := s.reportThreat(alice, bob, id).Attachments.GetToken(); token == nil || token.Rank != 0 {
+		t.Errorf("the day's first new threat has the token %v, expected one of rank 0", token)
 	}
-	testutil.ExpectFailure(t, "the resends after a loss by the servers spend the day's priority tokens", err)
+}
+
+func TestThreatBeyondTheDaysTokensIsRenewedFirst(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.issueCredential(bob)
+	var last receivedReport
+	for range reportwire.PriorityRanks + 1 {
+		last = s.reportThreat(alice, bob, id)
+	}
+	expectEqual(t, "the last threat has a token", last.Attachments.GetToken() != nil, false)
+	firstRenewalIndex := len(s.intake)
+	for hourCount := 0; len(s.intake) == firstRenewalIndex && hourCount < 48; hourCount += 2 {
+		s.skipTime(2 * time.Hour)
+		s.runRounds(200)
+	}
+	if !slices.ContainsFunc(s.intake[firstRenewalIndex:], func(renewal receivedReport) bool {
+		return renewal.AnswerSecret == last.AnswerSecret && renewal.Attachments.GetToken() != nil
+	}) {
+		t.Errorf("none of %d renewals is of the threat without a token, expected the first", len(s.intake)-firstRenewalIndex)
+	}
 }
