@@ -201,3 +201,20 @@ func TestContactCannotBackdateAChangeOfItsTimer(t *testing.T) {
 	expectEqual(t, "the contact's timer", alice.findConversation(id).PeerTimerSeconds, 0)
 	expectGroupIssue(t, "a contact can date the end of a timer back to its previous message", alice.getMessage(text).ExpiresAt.IsZero(), false)
 }
+
+func TestLostDeletionOfADemotedAdminCountsForNobody(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 2, "Witness", "Demoted", "Absent")
+	witness, demoted, absent := s.members[0], s.members[1], s.members[2]
+	post := s.sendDelivered(absent, id, "post")
+	backupRound := s.round
+	deletion := demoted.deleteForEveryone(post)
+	s.runOnly(witness, demoted)
+	s.restoreServers(backupRound)
+	testutil.PanicOnError(witness.SetGroupAdmin(id, demoted.GetProfile().Member, false))
+	s.runOnly(witness)
+	s.runOnly(s.members...)
+	s.expectTexts(witness, id, "post")
+	s.expectTexts(absent, id, "post")
+	expectEqual(t, "the deletion's state", demoted.getState(deletion), MessageHeld)
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -23,4 +24,25 @@ func TestReproposedAdditionIsWelcomed(t *testing.T) {
 func TestPostThatRacesWithATimerAfterALostChangeHasOneTimer(t *testing.T) {
 	t.Parallel()
 	modelCase{Mix: "modificationsLosses", Seed: 8085}.runInProcess(t)
+}
+
+// The author and one reader have the post before the retransmission of the lost change, and the admin after it.
+func TestLostTimerAppliesToThePostsThatFollowedIt(t *testing.T) {
+	t.Parallel()
+	for _, hasLeft := range []bool{false} {
+		s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Reader")
+		admin, author, reader, backupRound := s.members[0], s.members[1], s.members[2], s.round
+		testutil.PanicOnError(admin.SetGroupTimer(id, time.Hour))
+		s.runOnly(admin)
+		s.restoreServers(backupRound)
+		post := author.sendText(id, "post")
+		if hasLeft {
+			testutil.PanicOnError(author.LeaveGroup(id))
+		}
+		s.runOnly(author, reader)
+		s.runOnly(s.members...)
+		for _, m := range s.members {
+			expectEqual(t, "the timer of "+m.env.Profile.Name, m.getMessage(post).TimerSeconds, 3600)
+		}
+	}
 }

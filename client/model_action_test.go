@@ -202,6 +202,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 			w.answerRequests(m, true)
 		}
 	case "toggleAdmin":
+		o.modifications.hasRoleChange = true
 		isAdmin := !findModelConversation(target, o.groupID).IsAdmin
 		w.recordCall(actor.SetGroupAdmin(o.groupID, fingerprint, isAdmin), "%v makes %v an admin: %t", getModelName(actor),
 			getModelName(target), isAdmin)

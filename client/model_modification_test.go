@@ -45,6 +45,7 @@ type modelModifications struct {
 	isMuted        map[*member]bool
 	hasEverBlocked map[modelPair]bool
 	losses         []*modelLoss
+	hasRoleChange  bool
 }
 
 // modelLoss is a range of rounds that the servers have lost. settledRound is the first since in which all members were settled, or 0.
@@ -143,11 +144,6 @@ func (o *modelOracle) listAllowedValues(viewer, actor *member, target Message, k
 	return values
 }
 
-// isModelIncomplete reports whether viewer is told that it may lack actions on post.
-func isModelIncomplete(viewer *member, post Message) bool {
-	return post.LacksActions || post.IsDeleted && findModelConversation(viewer, post.ConversationID).State != ConversationActive
-}
-
 // findLastRound returns a round that no fragment of the first transmission of a delivered action follows.
 func (o *modelOracle) findLastRound(action Message) uint64 {
 	if len(action.Text) < 100 {
@@ -157,18 +153,20 @@ func (o *modelOracle) findLastRound(action Message) uint64 {
 }
 
 // mayLackModification reports whether viewer need not show action, a delivered modification of kind by actor: it has blocked actor, it
-// is told that target is incomplete, or the servers have lost action and the membership of actor has ended.
+// is told that target is incomplete, or the servers have lost action and actor has lost the role for it.
 func (o *modelOracle) mayLackModification(viewer, actor *member, target, action Message, kind string) bool {
 	hasBlocked := o.modifications.hasEverBlocked[modelPair{viewer, actor}]
 	if target.ConversationID == o.groupID {
-		isRevoked := o.hasEnded[actor] && slices.ContainsFunc(o.modifications.losses, func(lost *modelLoss) bool {
+		mayLackRole := o.hasEnded[actor] || kind != "react" && kind != "vote" &&
+			(o.hasRestricted || target.Sender != actor.GetProfile().Member && o.modifications.hasRoleChange)
+		isRevoked := mayLackRole && slices.ContainsFunc(o.modifications.losses, func(lost *modelLoss) bool {
 			lastRound := lost.LastRound
 			if kind == "react" || kind == "vote" { // Its author may have lacked a lost change.
 				lastRound = cmp.Or(lost.settledRound, action.Round)
 			}
 			return action.Round <= lastRound && lost.FirstRound <= o.findLastRound(action)
 		})
-		return hasBlocked && (kind == "edit" || kind == "react") || isModelIncomplete(viewer, target) || isRevoked
+		return hasBlocked && (kind == "edit" || kind == "react") || target.LacksActions || isRevoked
 	}
 	gaps, _ := viewer.ListGaps(target.ConversationID)
 	return hasBlocked || o.modifications.hasEverBlocked[modelPair{actor, viewer}] ||
@@ -258,7 +256,7 @@ func (o *modelOracle) listCompleteCopies(post Message) map[*member]Message {
 	copies := map[*member]Message{}
 	for _, m := range o.network.members {
 		if copied, _ := m.GetMessage(post.ID); copied.State == MessageDelivered && copied.ConversationID == o.groupID &&
-			!isModelIncomplete(m, copied) {
+			!copied.LacksActions {
 			copies[m] = copied
 		}
 	}

@@ -123,7 +123,7 @@ func newModelOracle(network *simulation) *modelOracle {
 		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{}, mayBeAhead: map[*member]bool{}, mayLackLead: map[*member]bool{},
 		hasEnded: map[*member]bool{},
 		modifications: modelModifications{
-			map[string][]*modelModification{}, map[string]string{}, map[*member]bool{}, map[modelPair]bool{}, nil,
+			map[string][]*modelModification{}, map[string]string{}, map[*member]bool{}, map[modelPair]bool{}, nil, false,
 		},
 	}
 }

@@ -33,10 +33,10 @@ func (p *presenter) applyActions(message *Message, stored *schema.Message) {
 			message.ReportableUntil, message.IsLate = p.messages.FindReportDeadline(shown), shown.IsLate
 		}
 	}
+	message.LacksActions = p.messages.LacksActions(conversation, stored)
 	if !message.IsDeleted {
 		message.MentionsMe = stored.IsMention
 		message.Reactions = presentReactions(stored.Annotations)
-		message.LacksActions = p.messages.LacksActions(conversation, stored)
 		message.LacksResponses = (message.Poll != nil || message.Reactions != nil) && (message.LacksActions || p.lacksResponses(conversation))
 	}
 	if id := stored.UnsentActionID; !id.IsZero() {

@@ -2,7 +2,7 @@
 
 **Found by** a model, as an independent tester, and the narrowed model found a second cause.
 
-**Symptom.** The servers lost an edit and a deletion, and an admin removed their author. A witness showed both, and an absent member neither. In the model, a member voted on a version that a lost change had superseded, and left. Only some members counted that vote.
+**Symptom.** The servers lost an edit and a deletion, and an admin removed their author. A witness showed both, and an absent member neither. In the model, a member voted on a version that a lost change had superseded, and left. Only some members counted that vote. A demoted admin's lost deletion split them too.
 
 **Cause.** Only reactions and votes were revoked, only for a lost round, and never restored.
 

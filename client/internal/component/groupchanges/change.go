@@ -49,6 +49,9 @@ type Changes struct {
 func (c *Changes) applyVersion(conversation *schema.Conversation, next *group.Version, isSwitch bool) {
 	g, round, isRepeated := conversation.Group, next.Round, next.Round < next.StoredRound
 	previous, deadline, heardRound := g.State, schema.PostDeadline{Key: g.State.Key, Round: next.StoredRound}, g.HeardRound
+	if isRepeated || isSwitch {
+		c.reviseTimers(conversation, round+1)
+	}
 	if next.RemovesSelf {
 		g.Removal = &schema.Removal{Admin: next.Author, Deadline: deadline, OriginalRound: round}
 		c.DB.SaveRecord(conversation)
@@ -248,8 +251,8 @@ func (c *Changes) InsertRosterEvents(
 // ApplyRosterChanges takes the entries that previous has and the current version lacks. It reports whether any is new.
 func (c *Changes) ApplyRosterChanges(conversation *schema.Conversation, previous *group.State) (hasAddition bool) {
 	g := conversation.Group
-	removed, added := grouprepair.ListRosterChanges(previous, g.State)
-	if len(removed) > 0 {
+	_, added := grouprepair.ListRosterChanges(previous, g.State)
+	if hasLoweredRole(previous, g.State) {
 		c.reviseLostActions(conversation)
 	}
 	return len(added) > 0

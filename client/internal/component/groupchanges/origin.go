@@ -23,7 +23,10 @@ func (p *Posts) receiveOrigins(conversation *schema.Conversation, post receivedP
 			continue
 		}
 		origin := messages.PostOrigin{ID: schema.ID(stated.Id), Round: stated.Round}
-		if p.hadTimer(conversation, stated.Round, stated.TimerSeconds) {
+		resolution := grouphistory.ResolveGroup(p.Environment, conversation)
+		if seconds := resolution.ListVersionsSince(stated.Round)[0].TimerSeconds; seconds != 0 && stated.Round > resolution.Chain[0].Round {
+			origin.TimerSeconds = &seconds // Its author may have lacked the change that set it.
+		} else if p.hadTimer(conversation, stated.Round, stated.TimerSeconds) {
 			origin.TimerSeconds = &stated.TimerSeconds
 		}
 		origins = append(origins, origin)

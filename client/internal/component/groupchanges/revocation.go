@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/component/conversations"
 	"hushmarket.example/hush/client/internal/component/grouphistory"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
@@ -13,8 +14,8 @@ import (
 // members share, and is applied again whenever either changes:
 //
 //   - Its author had the required role in its round. A lost change can reveal later that it had not.
-//   - Only its author can repeat a lost action, and only while it is a member. So an action of a lost round counts for nobody once
-//     that membership has ended. A repetition has a later round. A response on a channel that other members had left counts as lost.
+//   - Only its author can repeat a lost action, and only while it has that role. So an action of a lost round counts for nobody once
+//     the role has ended. A repetition has a later round. A response on a channel that other members had left counts as lost.
 
 // isActionRevoked takes a stored or a newly read action.
 func (c *Changes) isActionRevoked(conversation *schema.Conversation, action *schema.Message) bool {
@@ -23,11 +24,11 @@ func (c *Changes) isActionRevoked(conversation *schema.Conversation, action *sch
 		return action.IsRevoked
 	}
 	versions := resolution.ListVersionsSince(round)
-	lacksAuthor := func(version *group.Version) bool {
-		_, isInRoster := version.FindMember(action.Author)
-		return !isInRoster
+	lacksRole := func(version *group.Version) bool {
+		author, _ := version.FindMember(action.Author)
+		return version.FindRole(author) < action.FindRequiredRole()
 	}
-	if slices.ContainsFunc(versions, lacksAuthor) && (c.messages.IsActionLost(action) || c.isChannelAbandoned(resolution, action)) {
+	if slices.ContainsFunc(versions, lacksRole) && (c.messages.IsActionLost(action) || c.isChannelAbandoned(resolution, action)) {
 		return true
 	}
 	if round <= resolution.Chain[0].Round { // The versions that decided it are no longer retained.
@@ -56,7 +57,7 @@ func (c *Changes) reviseActions(conversation *schema.Conversation, firstRound ui
 	c.reviseRounds(conversation, schema.RoundRange{FirstRound: firstRound, LastRound: c.Clock.GetOpenRound()})
 }
 
-// reviseLostActions follows a loss, a removal or a switch of branches.
+// reviseLostActions follows a loss, the end of a role, or a switch of branches.
 func (c *Changes) reviseLostActions(conversation *schema.Conversation) {
 	for _, lost := range grouphistory.LoadLosses(c.Environment) {
 		lost.LastRound += c.Network.CountRoundsCeil(schema.MaxGroupLag) // An edit can begin in a loss, and end after it.
@@ -78,4 +79,13 @@ func findFirstRetainedRound(g *schema.Group) uint64 {
 
 func (c *Changes) reviseRounds(conversation *schema.Conversation, rounds schema.RoundRange) {
 	c.messages.ReviseActions(conversation, rounds, func(action *schema.Message) bool { return c.isActionRevoked(conversation, action) })
+}
+
+// hasLoweredRole reports whether a member of previous is missing from next, or has a lower role there.
+func hasLoweredRole(previous, next *group.State) bool {
+	nextMembers := conversations.MapRoster(next)
+	return next.IsAnnouncementOnly && !previous.IsAnnouncementOnly || slices.ContainsFunc(previous.Roster, func(member group.Member) bool {
+		entry := nextMembers[member.MemberKey]
+		return entry.AuthorKey != member.AuthorKey || member.IsAdmin && !entry.IsAdmin
+	})
 }
