@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -183,6 +184,7 @@ func TestReplacedNameStaysReportable(t *testing.T) {
 func TestAbsencePastRetention(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	groupID := s.createGroup(alice, bob)
+	alice.getGroup(groupID).NextAnnouncementRound = math.MaxUint64 // A renewed announcement would confirm Bob's version.
 	bob.isOffline = true
 	alice.sendText(id, "too old")
 	s.runUntilIdle()
@@ -197,8 +199,9 @@ func TestAbsencePastRetention(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(bob, id, "29 days old")
 	expectEqual(t, "Alice's notice count", len(testutil.RequireValue(alice.ListNotices())), 0)
-	expectEqual(t, "Bob's write count", bob.operationCount[onion.OperationWrite], 1)
-	expectEqual(t, "Alice's deduplication entries after that write", len(alice.env.DB.ListKeys(schema.TableReceived.BuildKey())), 1)
+	expectEqual(t, "Bob's write count", bob.operationCount[onion.OperationWrite], 2) // A version check and a ContactState.
+	// Alice also marks her answer.
+	expectEqual(t, "Alice's deduplication entries after those writes", len(alice.env.DB.ListKeys(schema.TableReceived.BuildKey())), 3)
 	notice := testutil.RequireValue(bob.ListNotices())[0]
 	expectEqual(t, "notice", notice.Kind, NoticeMissedMessages)
 	testutil.PanicOnError(bob.DismissNotice(notice.ID))

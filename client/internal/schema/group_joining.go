@@ -32,6 +32,9 @@ type Joining struct {
 	ApprovalCommitment onion.GuardCommitment `cbor:",omitzero"`
 	// AdminBucketValue is that of the link.
 	AdminBucketValue uint32 `cbor:",omitzero"`
+	// MayLackAnswer means that an answer may have expired unread. QueryRound is when this member last asked for it again, or 0.
+	MayLackAnswer bool   `cbor:",omitzero"`
+	QueryRound    uint64 `cbor:",omitzero"`
 }
 
 func (j *Joining) IsShared() bool { return j.ApprovalCommitment != onion.GuardCommitment{} }

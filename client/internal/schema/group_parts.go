@@ -25,6 +25,12 @@ type Announcement struct {
 	IsAnnouncementOwed bool `cbor:",omitzero"`
 	// AnnouncedRound stored the newest separate announcement, and AnnouncementCount is the number of those in its series.
 	AnnouncedRound, AnnouncementCount uint64 `cbor:",omitzero"`
+	// NextProofRound is the round from which a text carries this member's proof even if that takes another record.
+	NextProofRound uint64 `cbor:",omitzero"`
+	// NameRenewalRound is when this admin last renewed the group's name, or 0.
+	NameRenewalRound uint64 `cbor:",omitzero"`
+	// HasWithheldPosts is set while TableWithheldPosts may have a post of the group.
+	HasWithheldPosts bool `cbor:",omitzero"`
 }
 
 type Removal struct {

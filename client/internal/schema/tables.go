@@ -54,6 +54,9 @@ const (
 	TableExpiredParts     Table = 91  // the same -> messages.expiredParts
 	TableBufferedRecords  Table = 70  // the key in TableCursors, index -> onion.Record
 	TableGroupPins        Table = 120 // conversation, group.Pin -> groupannounce.pinRecord
+	TableWithheldPosts    Table = 125 // conversation, member key, author key, round, envelope -> transient groupchanges.withheldPost
+	TableRelayedPosts     Table = 126 // conversation, group.Pin or zeros for the group's name -> groupannounce.relayedPost
+	TableWelcomes         Table = 127 // conversation, member key -> groupannounce.SentWelcome
 	TableDrafts           Table = 80  // conversation -> Draft
 
 	// The values of the remaining tables are database.Transients.

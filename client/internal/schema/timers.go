@@ -16,6 +16,8 @@ type timerHistory struct {
 	EndedTimers []projection.TimerInterval `cbor:",omitempty"`
 	// IsPeerTimerStale is set while this client may have missed a change. It then promises no timer.
 	IsPeerTimerStale bool `cbor:",omitzero"`
+	// StateQueryRound is when this member last asked for the contact's state because records had expired, or 0.
+	StateQueryRound uint64 `cbor:",omitzero"`
 }
 
 func (r *Contact) GetPeerTimer() uint32 {

@@ -123,6 +123,7 @@ func (a *Applier) importMembership(groupID schema.ID, start membershipStart) {
 	}
 	for _, logged := range append(start.EarlierJoinings, start.Joining) {
 		if !slices.ContainsFunc(g.ListJoinings(), func(own *schema.Joining) bool { return own.WelcomeKey == logged.WelcomeKey }) {
+			logged.MayLackAnswer = a.Clock.IsExpired(logged.RequestRound)
 			g.SetJoinings(append(g.ListJoinings(), logged))
 			a.readers.AddConversation(conversation)
 			a.readers.ProbeAnswers(conversation, logged, start.Round, a.Clock.IndexRound)

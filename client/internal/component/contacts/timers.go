@@ -87,14 +87,15 @@ func (s *Sync) projectOwnTimers(conversation *schema.Conversation, previous []pr
 	}
 }
 
-// ResynchronizeTimer follows the expiry of the conversation's unread records, which may have held a contact's withdrawal.
-func (s *Sync) ResynchronizeTimer(conversation *schema.Conversation) {
+// ResynchronizeState follows the expiry of the conversation's unread records, which may have held a contact's name, timer or acceptance.
+func (s *Sync) ResynchronizeState(conversation *schema.Conversation) {
 	switch contact := conversation.Contact; {
-	case contact == nil || contact.GetPeerTimer() == 0:
+	case contact == nil || contact.GetPeerTimer() == 0 && contact.StateQueryRound > s.Clock.GetFirstTimelyRound(s.Clock.GetCurrentRound()):
 	case s.Profile.Replay != nil || s.Profile.IsBlocked(contact.MemberKey): // The end of either asks for the state.
 		contact.IsPeerTimerStale = true
 		s.conversations.SaveConversation(conversation)
 	default:
+		contact.StateQueryRound = s.Clock.GetCurrentRound()
 		s.resynchronizeContact(conversation)
 	}
 }

@@ -51,7 +51,7 @@ func (e *Eraser) deleteAllContent(conversation *schema.Conversation) {
 	for _, t := range []schema.Table{
 		schema.TableUpdates, schema.TableGaps, schema.TableHeld, schema.TableAuthors, schema.TableSentEnvelopes,
 		schema.TableHistoryEvents, schema.TableGroupOutcomes, schema.TableGroupPins, schema.TableDrafts,
-		schema.TableExpiredTexts, schema.TableExpiredParts,
+		schema.TableExpiredTexts, schema.TableExpiredParts, schema.TableWithheldPosts, schema.TableRelayedPosts,
 	} {
 		e.DB.DeletePrefix(t.BuildKey(id[:]))
 	}
@@ -61,6 +61,7 @@ func (e *Eraser) DeleteConversation(conversation *schema.Conversation) {
 	id := conversation.ID
 	e.deleteAllContent(conversation)
 	e.outbox.RemoveEntries(e.outbox.ListEntries(conversation)...)
+	e.DB.DeletePrefix(schema.TableWelcomes.BuildKey(id[:]))
 	e.readers.SetWatches(id)
 	e.conversations.RemoveConversation(conversation)
 }

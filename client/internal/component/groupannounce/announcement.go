@@ -3,6 +3,7 @@ package groupannounce
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/authentication"
 	"hushmarket.example/hush/client/internal/channel"
@@ -14,7 +15,6 @@ import (
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -24,6 +24,9 @@ import (
 
 // MaxEagerGroupSize is the largest group whose members announce their names after each addition. See also backoff.go.
 const MaxEagerGroupSize = 16
+
+// proofInterval bounds the age of the proof that precedes a text without one, and so the time by which that proof expires first.
+const proofInterval = time.Hour
 
 // Announcer tells groups this member's name and author proof.
 type Announcer struct {
@@ -79,8 +82,9 @@ func (a *Announcer) AnnounceName(conversation *schema.Conversation) {
 
 // scheduleAnnouncement follows an announcement.
 func (a *Announcer) scheduleAnnouncement(g *schema.Group) {
-	g.IsAnnouncementOwed = false
-	g.NextAnnouncementRound, g.HasSentProof = a.Clock.GetCurrentRound()+a.Network.CountRounds(directory.MessageLifetime/2), true
+	round := a.Clock.GetCurrentRound()
+	g.IsAnnouncementOwed, g.NextProofRound = false, round+a.Network.CountRounds(proofInterval)
+	g.NextAnnouncementRound, g.HasSentProof = round+a.Network.CountRounds(RenewalInterval), true
 }
 
 // AttachAnnouncement adds this member's name and proof to the payload of a text if they are due, and reports whether it did.
@@ -103,8 +107,12 @@ func (a *Announcer) AttachAnnouncement(conversation *schema.Conversation, payloa
 		}
 		payload.PairedName, payload.IsNameOptional = nil, false
 	}
-	if a.countPostRecords(payload) > recordCount {
+	switch round := a.Clock.GetCurrentRound(); {
+	case a.countPostRecords(payload) == recordCount:
+	case round < g.NextProofRound:
 		payload.AuthorProof = nil
+	default:
+		g.NextProofRound = round + a.Network.CountRounds(proofInterval)
 	}
 	return false
 }

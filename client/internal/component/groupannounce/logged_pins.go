@@ -25,7 +25,8 @@ func (p *Pins) ExportPins(conversation *schema.Conversation) (logged []LoggedPin
 		if text == nil || text.TimerSeconds != 0 {
 			continue
 		}
-		if copied := p.messages.FindMessage(p.loadRecord(conversation, pin).MessageID); copied != nil {
+		if copied := p.messages.FindMessage(p.loadRecord(conversation, pin).MessageID); copied != nil &&
+			(pin.Author != p.Profile.MemberKey || copied.ID == text.ID) {
 			copied.FileID = schema.ID{}
 			logged = append(logged, LoggedPin{pin, *copied, p.messages.LoadEvidence(copied)})
 		} else if pin.Author == p.Profile.MemberKey {
@@ -54,7 +55,8 @@ func (p *Pins) buildOwnCopy(conversation *schema.Conversation, pin group.Pin, te
 func (p *Pins) ImportPins(conversation *schema.Conversation, logged []LoggedPin) {
 	for _, text := range logged {
 		// This copy may have read the group further, and another member's record then has the newer text.
-		isKnown := slices.Contains(conversation.Group.State.Pins, text.Pin) && p.FindText(conversation, text.Pin) != nil
+		known := p.FindText(conversation, text.Pin)
+		isKnown := slices.Contains(conversation.Group.State.Pins, text.Pin) && known != nil && !p.hasLaterEdit(&text.Copy, known)
 		if !isKnown && p.messages.FindMessage(text.Copy.ID) == nil {
 			text.Copy.Evidence = text.Evidence
 			p.ReceiveCopy(conversation, text.Pin, &text.Copy)

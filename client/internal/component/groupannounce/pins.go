@@ -21,13 +21,14 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// A version names its pins, and each pin's author posts a copy of the text: after the pinning, an edit, an addition or a loss.
+// A version names its pins, and each pin's author posts a copy of the text: after the pinning, an edit, an addition or a loss,
+// and after each RenewalInterval.
 // Nobody relays a copy, because whoever knows its seed can forge its sender binding. So a new member holds evidence against
 // the real author, with a whole reporting window. All members show the newest copy, so admins see what new members see.
 
 // pinRecord is what a member holds of one pin's text.
 type pinRecord struct {
-	// MessageID is that of the newest copy by another member, or of an own post that a restored profile lacks.
+	// MessageID is that of the newest copy by another member, or of an own post or edit that a restored profile lacks.
 	MessageID schema.ID `cbor:",omitzero"`
 	// Deferred is the newest copy that a block hides, and DeferredEvidence its evidence.
 	Deferred         *schema.Message `cbor:",omitzero"`
@@ -37,6 +38,8 @@ type pinRecord struct {
 	DescriptionMs int64  `cbor:",omitzero"`
 	// SentDigest is the SHA-256 of the content of this member's newest copy. It is zero if some member may lack that.
 	SentDigest [sha256.Size]byte `cbor:",omitzero"`
+	// SentRound is when this member queued that copy.
+	SentRound uint64 `cbor:",omitzero"`
 	// IsErased means that this member has deleted the post. It outlasts the register of that deletion.
 	IsErased bool `cbor:",omitzero"`
 	// UnpinnedRound is that of the first sweep since the group last had the pin, or 0.
@@ -135,11 +138,21 @@ func (p *Pins) FindText(conversation *schema.Conversation, pin group.Pin) *schem
 		}
 	default:
 		post, copied := p.FindPost(conversation, pin), p.messages.FindMessage(record.MessageID)
-		if copied == nil || post != nil && p.buildCopyContent(post) == copied.Content && !p.Clock.IsExpired(post.Round) {
+		if copied == nil || post != nil && p.buildCopyContent(post) == copied.Content && !p.Clock.IsExpired(post.Round) ||
+			post != nil && pin.Author == p.Profile.MemberKey && !p.hasLaterEdit(copied, post) {
 			return post
 		}
 		return copied
 	}
+}
+
+// hasLaterEdit reports whether copied has another text than known, a post or a copy, from an edit that known lacks.
+func (p *Pins) hasLaterEdit(copied, known *schema.Message) bool {
+	knownMs := known.EditedMs
+	if known.IsInHistory() {
+		knownMs = p.Network.CloseTime(p.findStoredVersion(known).Round).UnixMilli()
+	}
+	return copied.EditedMs > knownMs && copied.Content != p.buildCopyContent(known)
 }
 
 // buildCopyContent returns what a copy holds of message, a post or a description.
@@ -170,16 +183,21 @@ func (p *Pins) findStoredVersion(message *schema.Message) *schema.Message {
 
 // ReceiveCopy takes copied, the verified copy of pin. A replaced copy with another text stays reportable.
 func (p *Pins) ReceiveCopy(conversation *schema.Conversation, pin group.Pin, copied *schema.Message) {
-	switch isOwn := pin.Author == p.Profile.MemberKey; {
+	isOwn := pin.Author == p.Profile.MemberKey
+	switch post := p.FindPost(conversation, pin); {
 	case isOwn && pin.IsDescription: // Another copy of the profile may have set it.
 		p.StoreDescription(conversation, pin, copied.Content.Text, copied.TimeMs)
 		return
-	case isOwn && p.FindPost(conversation, pin) != nil: // Otherwise a restored profile makes its copies from this one.
+	case isOwn && post != nil && !p.hasLaterEdit(copied, post): // Otherwise a restored profile makes its copies from this one.
 		return
 	}
 	record := p.loadRecord(conversation, pin)
 	previous := p.messages.FindMessage(record.MessageID)
-	if p.IsDeleted(conversation, pin) || previous != nil && previous.Sequence >= copied.Sequence {
+	isOutdated := previous != nil && previous.Sequence >= copied.Sequence
+	if previous != nil && isOwn { // A restored profile gives an earlier text a later sequence number.
+		isOutdated = isOutdated && !p.hasLaterEdit(copied, previous) || p.hasLaterEdit(previous, copied)
+	}
+	if p.IsDeleted(conversation, pin) || isOutdated {
 		return
 	}
 	if p.Profile.IsBlocked(pin.Author) {
@@ -223,6 +241,7 @@ func (p *Pins) EraseCopies(conversation *schema.Conversation, post *schema.Messa
 	if !p.DB.HasKey(buildPinKey(conversation, pin)) {
 		return
 	}
+	p.DB.Delete(buildRelayKey(conversation, pin))
 	p.eraseCopies(conversation, func(copied *schema.Message) bool { return copied.Target == post.GetReference() })
 	p.DB.PutValue(buildPinKey(conversation, pin), pinRecord{IsErased: post.IsDeleted() || p.isErased(conversation, pin)})
 	p.withdrawCopies(conversation, func(queued group.Pin) bool { return queued == pin })
@@ -297,14 +316,16 @@ func (p *Pins) buildCopyPayload(conversation *schema.Conversation, pin group.Pin
 }
 
 // SendCopies queues the copies that are due. The caller must have read the posts that may edit or delete their originals.
-func (p *Pins) SendCopies(conversation *schema.Conversation) {
+// With mayRenew, a copy is also due once it is older than RenewalInterval.
+func (p *Pins) SendCopies(conversation *schema.Conversation, mayRenew bool) {
+	round := p.Clock.GetCurrentRound()
 	for _, pin := range p.listOwnPins(conversation) {
 		record, payload := p.loadRecord(conversation, pin), p.buildCopyPayload(conversation, pin)
 		digest := sha256.Sum256(payload.GetContent())
-		if record.SentDigest == digest {
+		if record.SentDigest == digest && (!mayRenew || round < record.SentRound+p.Network.CountRounds(RenewalInterval)) {
 			continue
 		}
-		record.SentDigest = digest
+		record.SentDigest, record.SentRound = digest, round
 		p.DB.PutValue(buildPinKey(conversation, pin), record)
 		p.withdrawCopies(conversation, func(queued group.Pin) bool { return queued == pin })
 		if payload != nil {

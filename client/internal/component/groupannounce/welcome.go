@@ -60,6 +60,7 @@ func (w *Welcomer) WelcomeMembers(conversation *schema.Conversation, intents []s
 			versions = append(versions, version)
 		}
 		recipients[version.Key] = append(recipients[version.Key], i)
+		w.retainWelcome(conversation, i)
 	}
 	for _, version := range versions {
 		w.sendVersion(conversation, version, recipients[version.Key], func(i schema.Intent) bool { return !isAddedBy(version, i.Member) })

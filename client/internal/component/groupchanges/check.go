@@ -186,6 +186,7 @@ func (c *Checks) MaintainGroups() {
 		c.intents.ReconcilePins(conversation)
 		c.intents.SendLinkStatuses(conversation)
 		c.announcer.ReconcileAnnouncement(conversation)
+		c.intents.RenewNames(conversation)
 		c.checkVersion(conversation)
 		c.reconcileConfirmation(conversation)
 		if g := conversation.Group; len(g.Intents) > 0 || c.intents.LacksDeparture(conversation) || c.intents.NeedsSuccession(conversation) ||

@@ -43,6 +43,8 @@ type receivedPost struct {
 	// forkKey is that of the version of a departure. originalRound is 0 unless the post is from a retransmission.
 	forkKey       channel.Key
 	originalRound uint64
+	// timerSeconds is set on a post that was withheld. The versions that decide its timer may since have been erased.
+	timerSeconds *uint32
 }
 
 func (p receivedPost) getOriginalRound() uint64 { return cmp.Or(p.originalRound, p.CompletionRound) }
@@ -110,6 +112,9 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 		return false // Its effect may depend on the backlog.
 	}
 	p.observePost(conversation, post)
+	if isAuthenticated && g.HasWithheldPosts {
+		p.releaseWithheldPosts(conversation, author, envelope.CompletionRound)
+	}
 	if round := envelope.CompletionRound; !envelope.IsResponse && post.role < group.RolePoster && state.FindRole(author) >= group.RolePoster &&
 		payloads.IsTextPayload(payload) && p.precedesRetransmission(conversation, round) {
 		// If its author has left, it stays delivered.
@@ -140,17 +145,21 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 	case len(payload.Content) == 0:
 	case post.role == group.RoleNone:
 		return false // These fragments may be copies of ones that precede the removal.
-	case p.Profile.WasBlocked(author.MemberKey, envelope.Head.Round), p.Profile.WasWrittenDuringBlock(author.MemberKey, payload):
+	case p.isHiddenByBlock(post):
 		if isAuthenticated {
 			return p.deferBlockedName(conversation, post)
 		}
 	case !isAuthenticated:
-		p.timeline.RecordWithheld(conversation, author, envelope.CompletionRound)
+		p.withholdPost(conversation, post)
 		return false
 	default:
 		return p.applyGroupContent(conversation, post)
 	}
 	return true
+}
+
+func (p *Posts) isHiddenByBlock(post receivedPost) bool {
+	return p.Profile.WasBlocked(post.author.MemberKey, post.Head.Round) || p.Profile.WasWrittenDuringBlock(post.author.MemberKey, post.payload)
 }
 
 // findLateRole returns the role of author for a post of round on a retained channel: that in the version that the chain then had.
@@ -194,6 +203,7 @@ func (p *Posts) findLowestLaterRole(g *schema.Group, key channel.Key, author gro
 // observePost notes what any post shows about the channel.
 func (p *Posts) observePost(conversation *schema.Conversation, post receivedPost) {
 	g := conversation.Group
+	p.changes.welcomer.ConfirmWelcome(conversation, post.author, post.CompletionRound)
 	if post.isCurrent && post.author.IsAdmin && post.payload.GetChangeNotice() {
 		g.IsChangeExpected = true
 		p.DB.SaveRecord(conversation)
@@ -310,6 +320,7 @@ func (p receivedPost) getNameOrder() messages.GroupNameOrder {
 // applyGroupName takes an admin's post, whose verified content is name.
 func (p *Posts) applyGroupName(conversation *schema.Conversation, post receivedPost, name *schema.Message) {
 	p.messages.InsertGroupName(conversation, name, post.getNameOrder())
+	p.changes.pins.RetainName(conversation, name, post.state.Key, post.Data)
 	if post.isCurrent { // Otherwise a member whom the change added lacks the name, and RetryLostIntents repeats it.
 		p.outcomes.FinishIntents(conversation, "", func(i schema.Intent) bool { return i.PostID == post.ID })
 	}
@@ -321,13 +332,16 @@ func (p *Posts) applyPinCopy(conversation *schema.Conversation, post receivedPos
 	if isCopy && (slices.Contains(post.state.Pins, pin) || slices.Contains(conversation.Group.State.Pins, pin)) {
 		p.changes.pins.ParseCopy(copied, pin, post.payload)
 		p.changes.pins.ReceiveCopy(conversation, pin, copied)
+		p.changes.pins.RetainCopy(conversation, pin, copied, post.state.Key, post.Data)
 	}
 }
 
 // verifyPost gives a text its timer. It omits an optional name unless this member has none for its author.
 func (p *Posts) verifyPost(conversation *schema.Conversation, post receivedPost) *schema.Message {
 	message := p.verifier.VerifyContent(post.ReceivedEnvelope, post.payload, post.author.MemberKey)
-	if message != nil && message.Content.Kind.IsMessage() {
+	if message != nil && message.Content.Kind.IsMessage() && post.timerSeconds != nil {
+		message.TimerSeconds = *post.timerSeconds
+	} else if message != nil && message.Content.Kind.IsMessage() {
 		message.TimerSeconds = p.findPostTimer(conversation, post)
 	}
 	if message != nil && post.IsResponse {

@@ -12,29 +12,35 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/payloads"
 	"hushmarket.example/hush/client/internal/schema"
-	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-// changeRenewalInterval is the age from which a change's newest transmission is renewed.
-const changeRenewalInterval = directory.MessageLifetime / 2
-
-// RenewChanges precedes each sweep of the retained retransmissions.
+// RenewChanges precedes each sweep of the retained retransmissions. It also renews the departures that no change has confirmed, and
+// the posts and queries that are due.
 func (c *Checks) RenewChanges() {
 	round := c.Clock.GetCurrentRound()
 	for _, conversation := range schema.ScanByID(c.conversations.ByID) {
 		g := conversation.Group
-		if g == nil || !c.isRenewer(conversation) {
+		c.queryAnswers(conversation, round)
+		if g == nil {
+			continue
+		}
+		isRenewer := c.isRenewer(conversation)
+		if c.changes.pins.RenewRelayedPosts(conversation, isRenewer); !isRenewer {
 			continue
 		}
 		changes := slices.DeleteFunc(c.outbox.ListSentEnvelopes(conversation), func(sent *database.Transient[schema.SentEnvelope]) bool {
-			_, payload := sent.Value.ParseRetransmission()
+			envelope, payload := sent.Value.ParseRetransmission()
+			if payload.GetGroupLeave() || payload.GetHasLeft() {
+				author, _, isSigned := g.State.VerifyPost(conversation.ID[:], envelope)
+				return !isSigned || !slices.Contains(g.Departed, author.MemberKey)
+			}
 			return payload.GetGroupChange() == nil || g.IsAdopted && sent.Value.OriginalRound < g.WelcomeRound // A snapshot may have abandoned it.
 		})
 		slices.SortFunc(changes, func(a, b *database.Transient[schema.SentEnvelope]) int {
 			return cmp.Compare(a.Value.OriginalRound, b.Value.OriginalRound)
 		})
 		for _, sent := range changes {
-			if sent.Round+c.Network.CountRounds(changeRenewalInterval) > round {
+			if sent.Round+c.Network.CountRounds(groupannounce.RenewalInterval) > round {
 				continue
 			}
 			c.DB.Delete(sent.Value.BuildKey())

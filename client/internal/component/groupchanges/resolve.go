@@ -57,6 +57,8 @@ func (c *Changes) ReceiveForkRecord(conversation *schema.Conversation, key chann
 		c.applyDeparture(conversation, receivedPost{
 			ReceivedEnvelope: &original, payload: payload, author: author, forkKey: key, originalRound: claimedRound, precedesChange: true,
 		})
+	} else if author.MemberKey == c.Profile.MemberKey && g.State != nil {
+		c.pins.ReceiveRelayedPost(conversation, schema.DeriveID(retransmission.Envelope), payload)
 	}
 }
 
@@ -299,9 +301,11 @@ func (c *Changes) SweepHistories() {
 		if conversation.Group == nil {
 			continue
 		}
+		c.welcomer.SweepWelcomes(conversation)
 		c.versions.SweepWithdrawalKeys(conversation)
 		c.versions.SweepAuthorSeed(conversation)
 		c.pins.SweepCopies(conversation)
+		c.sweepWithheldPosts(conversation)
 		switch g := conversation.Group; {
 		case !c.DB.HasKey(grouphistory.BuildRootKey(conversation)):
 		case g.State == nil && c.Clock.IsExpired(g.VersionRound):

@@ -113,8 +113,8 @@ func (gi *Intents) ReconcilePins(conversation *schema.Conversation) {
 		return
 	}
 	gi.pins.ApplyDeferredCopies(conversation)
-	if g.Removal == nil && !gi.Profile.IsSuspended && gi.groupOrder.HasReadPosts(conversation, gi.Connection.Status.SyncRound) {
-		gi.pins.SendCopies(conversation)
+	if g.Removal == nil && !gi.Profile.IsSuspended && gi.hasReadOwnPosts(conversation) {
+		gi.pins.SendCopies(conversation, gi.canRenewPosts(conversation))
 		gi.unpinDeletedPost(conversation)
 	}
 }

@@ -141,7 +141,7 @@ func (v *Versions) SweepAuthorSeed(conversation *schema.Conversation) {
 	v.DB.SaveRecord(conversation)
 }
 
-// SweepWithdrawalKeys stops reading the withdrawals of the links that have no unanswered request or pending addition.
+// SweepWithdrawalKeys stops reading the withdrawals of the links that have no unanswered request, pending addition or unread welcome.
 func (v *Versions) SweepWithdrawalKeys(conversation *schema.Conversation) {
 	g, isNeeded := conversation.Group, map[channel.Key]bool{}
 	if len(g.WithdrawalKeys)+len(g.SharedWithdrawalKeys) == 0 {
@@ -152,6 +152,9 @@ func (v *Versions) SweepWithdrawalKeys(conversation *schema.Conversation) {
 	}
 	for _, i := range g.Intents {
 		isNeeded[outbox.DeriveWithdrawalKey(i.ApprovalKey)] = true
+	}
+	for _, welcome := range database.ListValues[groupannounce.SentWelcome](&v.DB, schema.TableWelcomes.BuildKey(conversation.ID[:])) {
+		isNeeded[outbox.DeriveWithdrawalKey(welcome.ApprovalKey)] = true
 	}
 	isUnused := func(key channel.Key) bool { return !isNeeded[key] }
 	g.WithdrawalKeys = slices.DeleteFunc(g.WithdrawalKeys, isUnused)

@@ -265,6 +265,9 @@ func (j *Joins) ReceiveSnapshot(conversation *schema.Conversation, key channel.K
 		firstMissedRound := min(cmp.Or(joining.MissedRound, firstRequestRound), joining.Round)
 		j.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapLateWelcome, FirstRound: firstMissedRound, LastRound: joining.Round})
 	}
+	if firstLiveRound := j.Clock.GetFirstLiveRound(envelope.CompletionRound); joining.Round < firstLiveRound {
+		j.timeline.AddGap(conversation, schema.Gap{Kind: schema.GapLateWelcome, FirstRound: joining.Round, LastRound: firstLiveRound})
+	}
 	j.retransmitter.RequestRenewals(conversation, j.Clock.GetFirstTimelyRound(max(envelope.CompletionRound, g.WelcomeRound)))
 	return true
 }

@@ -87,6 +87,7 @@ func (a *Admissions) ReceiveWithdrawal(conversation *schema.Conversation, envelo
 			a.intents.ReplaceProposal(conversation)
 		}
 	}
+	a.answerWelcomeQuery(conversation, envelope)
 	return false // A restored profile must read it again.
 }
 

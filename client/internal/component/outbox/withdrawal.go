@@ -31,6 +31,13 @@ func EncodeDecline(approvalSecret onion.GuardSecret, welcomeKey channel.Key) []b
 	return EncodeWithdrawal(symmetric.ComputeMAC(approvalSecret[:], []byte(labelDecline), welcomeKey[:]))
 }
 
+const labelWelcomeQuery = "hush/v1/group/welcome-query\x00"
+
+// EncodeWelcomeQuery returns the record that asks for another answer on the channel with welcomeKey. It has the form of a withdrawal.
+func EncodeWelcomeQuery(welcomeKey channel.Key) []byte {
+	return EncodeWithdrawal(symmetric.ComputeMAC(welcomeKey[:], []byte(labelWelcomeQuery)))
+}
+
 func IsWithdrawal(envelope []byte) bool {
 	return len(envelope) == withdrawalSize && envelope[0] == withdrawalFormat
 }
@@ -56,13 +63,17 @@ func (o *Outbox) SendWithdrawals(conversation *schema.Conversation, joinings []*
 	}
 }
 
-// SendWithdrawal uses schema.RouteWelcome, which leads to any channel of one member's bucket, and outlasts the membership.
 func (o *Outbox) SendWithdrawal(conversation *schema.Conversation, joining *schema.Joining) {
+	o.SendToWithdrawalChannel(conversation, joining, EncodeWithdrawal(joining.WelcomeKey))
+}
+
+// SendToWithdrawalChannel uses schema.RouteWelcome, which leads to any channel of one member's bucket, and outlasts the membership.
+func (o *Outbox) SendToWithdrawalChannel(conversation *schema.Conversation, joining *schema.Joining, record []byte) {
 	destination := schema.Route{
 		Kind: schema.RouteWelcome, Key: DeriveWithdrawalKey(joining.ApprovalKey), BucketValue: joining.AdminBucketValue,
 		IsBroadcast: joining.IsShared(),
 	}
-	o.EnqueueEnvelope(conversation, destination, EncodeWithdrawal(joining.WelcomeKey), nil)
+	o.EnqueueEnvelope(conversation, destination, record, nil)
 }
 
 // maxQueuedDeclineCount keeps the declines of a flood from delaying later texts. The others wait in the group's DueDeclines.

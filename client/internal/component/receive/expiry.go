@@ -74,7 +74,9 @@ func (d *ExpiryDetector) reportExpiredRecords(r *readers.Reader, round uint64) {
 	}
 	switch {
 	case r.Kind == schema.ChannelContact:
-		d.contacts.ResynchronizeTimer(conversation)
+		d.contacts.ResynchronizeState(conversation)
+	case r.Kind == schema.ChannelWelcome || r.Kind == schema.ChannelApproval || r.Kind == schema.ChannelSnapshot:
+		d.groupChecks.RecordExpiredAnswers(conversation, round)
 	case conversation == nil || conversation.Group == nil || conversation.Group.State == nil:
 	case r.Kind == schema.ChannelFork || r.Key == conversation.Group.State.GetChangeKey():
 		d.groupChecks.RecordGap(conversation, r.FindOldestRound(), round)
@@ -91,7 +93,8 @@ func (d *ExpiryDetector) detectExpiredHints(index session.Index) {
 			if conversation.Contact != nil {
 				d.conversations.RecordMissedActions(conversation, firstRound-1)
 			}
-			d.contacts.ResynchronizeTimer(conversation)
+			d.contacts.ResynchronizeState(conversation)
+			d.groupChecks.RecordExpiredAnswers(conversation, max(index.LastRound, d.readers.GetNewestRound()))
 		}
 	}
 }
