@@ -35,14 +35,24 @@ func (c *Client) requestGroup(link, localName, note string) (*schema.Conversatio
 	return conversation, err
 }
 
-// WithdrawGroupRequest tells each admin whom this member has asked that it no longer wants to join, and deletes the pending
-// conversation. If an admin has accepted first, this member leaves. [Client.DeleteConversation] of a pending group does the same.
+// WithdrawGroupRequest tells each admin whom this member has asked that it no longer wants to join. If an admin has accepted first,
+// this member leaves. A chat with the history of an earlier membership stays, as left or removed, and any other is deleted.
+// [Client.DeleteConversation] of a pending group withdraws its requests too.
 func (c *Client) WithdrawGroupRequest(groupID string) error {
 	return c.updateConversation(groupID, func(conversation *schema.Conversation) error {
 		if err := groupjoins.CheckPendingGroup(conversation); err != nil {
 			return err
 		}
-		return c.accountsync.Applier.DeleteChat(conversation)
+		hasHistory := false
+		for range c.messages.ScanTexts(conversation) {
+			hasHistory = true
+			break
+		}
+		if !hasHistory {
+			return c.accountsync.Applier.DeleteChat(conversation)
+		}
+		c.groupintents.Versions.EndRequests(conversation)
+		return nil
 	})
 }
 

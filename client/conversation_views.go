@@ -13,8 +13,10 @@ import (
 	"hushmarket.example/hush/client/internal/component/readers"
 	"hushmarket.example/hush/client/internal/component/requests"
 	"hushmarket.example/hush/client/internal/component/resends"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 )
 
@@ -99,6 +101,9 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 		FailedCount: len(stored.FailedIDs), HeldCount: v.messages.CountHeldTexts(stored.ID), IsBehind: stored.IsBehind,
 	}
 	conversation.LacksResponses = v.presenter.lacksResponses(stored)
+	if stored.State == ConversationPending && stored.Group != nil && stored.Group.HasWithdrawn() {
+		conversation.State = v.findFormerState(stored)
+	}
 	conversation.IsMuted = v.conversations.IsMuted(stored)
 	conversation.UnreadMentionCount = v.messages.CountUnreadMentions(stored)
 	if stored.IsBehind {
@@ -116,6 +121,20 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 		conversation.IsNameUnshared = conversation.IsAdmin && v.isGroupNameUnshared(stored)
 	}
 	return conversation
+}
+
+// findFormerState returns how this member's last membership of a group ended.
+func (v *conversationViews) findFormerState(conversation *schema.Conversation) ConversationState {
+	span := store.SelectPrefix(schema.TableHistoryEvents.BuildKey(conversation.ID[:]))
+	span.IsDescending = true
+	for event := range database.ScanValues[schema.HistoryEvent](&v.DB, span) {
+		if event.Subject.MemberKey == v.Profile.MemberKey && event.Kind == schema.HistoryRemoved {
+			return ConversationRemoved
+		} else if event.Subject.MemberKey == v.Profile.MemberKey && event.Kind == schema.HistoryAdded {
+			break
+		}
+	}
+	return ConversationLeft
 }
 
 // isGroupNameUnshared reports whether no admin would tell a new member the name of an active group.

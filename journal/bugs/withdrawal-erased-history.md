@@ -1,15 +1,14 @@
-# Withdrawing a request to rejoin erased the earlier history unannounced
+# Withdrawing a request to rejoin erased the earlier history
 
 **Found by** a model, as an independent tester.
 
 **Symptom.** A removed member asked to rejoin and withdrew that. The earlier posts and their evidence were gone, without the warning that **Delete chat** has.
 
-**Cause.** A withdrawal is a deletion of the chat, also in the profile's log, and its dialog assumed an empty one.
+**Cause.** A withdrawal was a deletion of the chat, also in the profile's log. Only a deleted chat made the member leave if an admin had accepted first.
 
-**Fix.** With a history, the button and its dialog say that the chat is deleted, and that its messages can no longer be reported.
-A withdrawal that keeps the history was not built. It needs a register of its own, and a departure without a deletion if an admin has accepted first.
-A refusal by the client was tried, and undone: the released command is documented to delete the chat, and a former member uses it in `groups.txtar`. Its help now names the earlier posts.
+**Fix.** A chat with a history stays. `Group.HasWithdrawn` follows from the requests' own `IsWithdrawn`, which the log already held. Such a group is shown as left or removed, still awaits a welcome, and is left as soon as one arrives.
+A warning was tried first, and then a refusal by the client. Both left a member no way to withdraw and keep the evidence.
 
-**Cost.** None.
+**Cost.** None in formats. `hush group withdraw` no longer deletes such a chat: `hush chat delete` does.
 
-**Test.** `browsertest.TestEachShownContentIsReportedFromThePage`.
+**Test.** `client/group_rejoin_withdrawal_test.go` and `browsertest.TestEachShownContentIsReportedFromThePage`.

@@ -26,7 +26,7 @@ type Joining struct {
 	MissedRound, AdditionRound, WelcomeRound uint64 `cbor:",omitzero"`
 	// IsConfirmed means that the admin has posted on this member's version since this version check.
 	IsConfirmed bool `cbor:",omitzero"`
-	// IsWithdrawn means that the member has deleted the chat since this request.
+	// IsWithdrawn means that the member has withdrawn this request, or deleted the chat since.
 	IsWithdrawn bool `cbor:",omitzero"`
 	// ApprovalCommitment guards the approvals of a shared link. AdminKey is then the link's key, until an admin has answered.
 	ApprovalCommitment onion.GuardCommitment `cbor:",omitzero"`

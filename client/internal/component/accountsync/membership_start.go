@@ -132,7 +132,19 @@ func (a *Applier) importMembership(groupID schema.ID, start membershipStart) {
 			}
 		}
 	}
+	if start.hasWithdrawn(g) && !g.HasWithdrawn() {
+		a.versions.EndRequests(conversation)
+	}
 	a.conversations.SaveConversation(conversation)
+}
+
+// hasWithdrawn reports whether the other copy has withdrawn each request of g.
+func (s *membershipStart) hasWithdrawn(g *schema.Group) bool {
+	return !slices.ContainsFunc(g.ListJoinings(), func(own *schema.Joining) bool {
+		return !slices.ContainsFunc(append(slices.Clip(s.EarlierJoinings), s.Joining), func(logged *schema.Joining) bool {
+			return logged.WelcomeKey == own.WelcomeKey && logged.IsWithdrawn
+		})
+	})
 }
 
 // closeMembership ends a membership that had ended before this copy's posts.

@@ -130,12 +130,12 @@ func (v *Versions) SweepAuthorSeed(conversation *schema.Conversation) {
 	for _, joining := range g.ListJoinings() {
 		lastRound = max(lastRound, joining.RequestRound)
 	}
-	isInUse := g.State != nil || g.Joining != nil && !g.IsDeleted
+	isInUse := g.State != nil || g.Joining != nil && !g.IsDeleted && !g.HasWithdrawn()
 	if isInUse || g.AuthorSeed == [32]byte{} || v.Clock.GetCurrentRound() < lastRound+v.Network.CountRounds(authorSeedLifetime) {
 		return
 	}
 	if conversation.State == schema.ConversationPending {
-		v.CloseGroup(conversation, schema.ConversationReturned)
+		v.CloseUnanswered(conversation, g.HasWithdrawn())
 	}
 	conversation.Group.AuthorSeed, conversation.Group.LastVersionRound = [32]byte{}, 0
 	v.DB.SaveRecord(conversation)

@@ -179,6 +179,7 @@ func (j *Joins) applyRefusal(conversation *schema.Conversation, joining *schema.
 // returnRequest ends joining, and no earlier request.
 func (j *Joins) returnRequest(conversation *schema.Conversation, joining *schema.Joining, refusal hushpb.GroupRefusal, round uint64) {
 	g := conversation.Group
+	hasWithdrawn := g.HasWithdrawn()
 	j.deleteJoining(conversation, joining)
 	if g.State != nil {
 		j.ApplyCheckRefusal(conversation, joining, refusal, round)
@@ -187,11 +188,11 @@ func (j *Joins) returnRequest(conversation *schema.Conversation, joining *schema
 	if conversation.State == schema.ConversationRemoved {
 		return
 	}
-	if !g.IsDeleted {
+	if !g.IsDeleted && !hasWithdrawn {
 		j.notices.AddNotice(schema.NoticeRequestReturned, conversation.ID, j.Network.CloseTime(round))
 	}
 	if g.Joining == nil {
-		j.versions.CloseGroup(conversation, schema.ConversationReturned)
+		j.versions.CloseUnanswered(conversation, hasWithdrawn)
 	}
 }
 
@@ -225,9 +226,10 @@ func (j *Joins) ReceiveSnapshot(conversation *schema.Conversation, key channel.K
 		replaced.abandoned = resolution.ListVersionsSince(joining.MissedRound + 1)[1:]
 		j.versions.RetireReplacedVersion(conversation, state, joining)
 	}
+	isLeaving := g.IsDeleted || g.HasWithdrawn()
 	if conversation.State == schema.ConversationPending {
 		conversation.State = schema.ConversationActive
-		if g.IsDeleted {
+		if isLeaving {
 			conversation.State = schema.ConversationLeft
 		}
 		j.notices.RemoveNotice(schema.NoticeRemoved, conversation.ID)
@@ -253,7 +255,7 @@ func (j *Joins) ReceiveSnapshot(conversation *schema.Conversation, key channel.K
 		j.finishResynchronization(conversation, joining, replaced, envelope.CompletionRound)
 		return true
 	}
-	if g.IsDeleted { // EnforceRole queues the departure: see withdrawal.go.
+	if isLeaving { // EnforceRole queues the departure: see withdrawal.go.
 		j.changes.EnforceRole(conversation, schema.PostDeadline{Key: state.Key})
 		return true
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // A member withdraws a request by writing its tag to a channel of the link, which the admin reads even after revoking that.
-// An admin can accept the request first. So the chat is only hidden, and the member leaves as soon as it has the roster.
+// An admin can accept the request first. So the group stays pending, and the member leaves as soon as it has the roster.
 //
 //	withdrawal = 1 || HMAC(welcome key, "group/withdrawal-tag")[:16]
 //
@@ -26,6 +26,9 @@ const maxEarlierDeclineCount = 8
 func CheckPendingGroup(conversation *schema.Conversation) error {
 	if conversation.Group == nil || conversation.State != schema.ConversationPending {
 		return fmt.Errorf("%w: you have no pending request to join this group (state %s)", schema.ErrNotAllowed, conversation.State)
+	}
+	if conversation.Group.HasWithdrawn() {
+		return fmt.Errorf("%w: you have no pending request to join this group", schema.ErrNotAllowed)
 	}
 	return nil
 }

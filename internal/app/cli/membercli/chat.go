@@ -60,7 +60,7 @@ func newChatCommand() *cobra.Command {
 			addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, conversation client.Conversation) error {
 				if conversation.IsGroup && conversation.State == client.ConversationPending {
-					return withdrawGroupRequest(i, conversation, "Deleted.")
+					return confirmWithdrawal(i, i.DeleteConversation(conversation.ID), "Deleted.")
 				}
 				return i.confirmDeletion(i.DeleteConversation(conversation.ID), "Deleted.")
 			}),

@@ -34,11 +34,11 @@ func newGroupCommand() *cobra.Command {
 			run: withRecoveredName(func(i *invocation) error { return sendRequest(i, i.joinGroup) }),
 		},
 		action{
-			use: "withdraw GROUP", short: "Withdraw your request to join, and erase the chat with any earlier posts and their evidence",
+			use: "withdraw GROUP", short: "Withdraw your request to join, and delete the chat unless it has earlier posts",
 			example:  "group withdraw building --wait",
 			addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return withdrawGroupRequest(i, group, "Withdrawn.")
+				return confirmWithdrawal(i, i.WithdrawGroupRequest(group.ID), "Withdrawn.")
 			}),
 		},
 		action{
@@ -102,8 +102,9 @@ func newGroupCommand() *cobra.Command {
 	)
 }
 
-func withdrawGroupRequest(i *invocation, group client.Conversation, message string) error {
-	if err := i.WithdrawGroupRequest(group.ID); err != nil {
+// confirmWithdrawal takes the error of the call that has queued a withdrawal.
+func confirmWithdrawal(i *invocation, err error, message string) error {
+	if err != nil {
 		return err
 	}
 	return i.confirmChange(i.sendQueued(i.Flush), message)

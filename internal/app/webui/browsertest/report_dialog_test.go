@@ -105,6 +105,8 @@ func (g *onlineGroup) checkWithdrawalWithAHistory() {
 	testutil.RequireValue(g.reader.JoinGroup(link.Code, "", ""))
 	g.waitForText(".pane-header", "Waiting to be accepted")
 	g.openDetails()
-	g.clickControls("Withdraw request and delete chat")
-	g.waitForText("dialog", "you can no longer report them")
+	g.clickControls("Withdraw request")
+	g.waitForText("dialog", "the earlier messages stay")
+	g.submitDialog("Withdraw request")
+	g.waitUntil("hasText('.pane-header', 'You were removed') && hasText('.message-text', 'At seven')")
 }

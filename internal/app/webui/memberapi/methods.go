@@ -122,6 +122,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"renameGroup":         func(c call) (any, error) { return nil, c.RenameGroup(c.ConversationID, c.Name) },
 	"confirmGroupVersion": func(c call) (any, error) { return nil, c.ConfirmGroupVersion(c.ConversationID) },
 	"leaveGroup":          func(c call) (any, error) { return nil, c.LeaveGroup(c.ConversationID) },
+	"withdrawRequest":     func(c call) (any, error) { return nil, c.WithdrawGroupRequest(c.ConversationID) },
 	"removeGroupMember":   func(c call) (any, error) { return nil, c.RemoveGroupMember(c.ConversationID, c.Member) },
 	"setGroupAdmin":       func(c call) (any, error) { return nil, c.SetGroupAdmin(c.ConversationID, c.Member, c.IsEnabled) },
 	"setAnnouncementOnly": func(c call) (any, error) { return nil, c.SetAnnouncementOnly(c.ConversationID, c.IsEnabled) },

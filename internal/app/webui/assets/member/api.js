@@ -200,6 +200,7 @@ import { postJSON } from '../shared/rpc.js';
  *   unpinMessage: [InConversation & ById, null],
  *   setGroupTimer: [InConversation & {seconds: number}, null],
  *   listGroupMembers: [InConversation, GroupMember[]],
+ *   withdrawRequest: [InConversation, null],
  *   leaveGroup: [InConversation, null],
  *   confirmGroupVersion: [InConversation, null],
  *   removeGroupMember: [InConversation & {member: string}, null],

@@ -163,12 +163,11 @@ function renderName({ id, kind, sender, sender_name, text }) {
  * @param {() => void} closeDialog
  */
 function renderDestructiveActions({ id: conversation_id, is_group, state, member, last_message }, closeDialog) {
-  const [withdrawalLabel, withdrawalHint] = last_message // A request to rejoin keeps the earlier membership's history.
-    ? [strings.withdrawAndDelete, strings.withdrawAndDeleteHint] : [strings.withdrawRequest, strings.withdrawRequestHint];
+  const withdrawalHint = last_message ? strings.withdrawRejoinHint : strings.withdrawRequestHint;
   const [method, label, hint] = is_group && state === 'active'
     ? /** @type {const} */ (['leaveGroup', strings.leaveGroup, strings.leaveGroupHint])
     : is_group && state === 'pending'
-      ? /** @type {const} */ (['deleteConversation', withdrawalLabel, withdrawalHint])
+      ? /** @type {const} */ (['withdrawRequest', strings.withdrawRequest, withdrawalHint])
       : /** @type {const} */ (['deleteConversation', strings.deleteChat, strings.deleteChatHint]);
   const applyAction = () => applyChange(method, { conversation_id }).then(closeDialog);
   return h('div', { class: 'row wrap' },

@@ -514,9 +514,7 @@ export const english = {
   removeMemberHint: (/** @type {string} */ name) => `${name} will not be able to read anything posted after the removal takes effect.`,
   withdrawRequest: 'Withdraw request',
   withdrawRequestHint: 'The admin is told, and this chat is deleted. If they have already accepted, you leave the group.',
-  withdrawAndDelete: 'Withdraw request and delete chat',
-  withdrawAndDeleteHint: 'This also erases the group’s earlier messages from this device, and you can no longer report them. ' +
-    'The admin is told. If they have already accepted, you leave the group.',
+  withdrawRejoinHint: 'The admin is told, and the earlier messages stay. If they have already accepted, you leave the group.',
   postAnyway: 'Post anyway',
   postAnywayHint: 'A member whom an admin removed while you were away may then read your posts.',
   leaveGroup: 'Leave group',

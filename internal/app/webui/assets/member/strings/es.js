@@ -510,9 +510,7 @@ export const spanish = {
   removeMemberHint: (name) => `${name} no podrá leer nada de lo que se publique una vez aplicado el cambio.`,
   withdrawRequest: 'Retirar solicitud',
   withdrawRequestHint: 'Se avisa al admin y se borra este chat. Si ya te aceptó, sales del grupo.',
-  withdrawAndDelete: 'Retirar la solicitud y borrar el chat',
-  withdrawAndDeleteHint: 'Esto también borra de este dispositivo los mensajes anteriores del grupo, y ya no podrás denunciarlos. ' +
-    'Se avisa al admin. Si ya te aceptó, sales del grupo.',
+  withdrawRejoinHint: 'Se avisa al admin, y los mensajes anteriores se conservan. Si ya te aceptó, sales del grupo.',
   postAnyway: 'Publicar de todos modos',
   postAnywayHint: 'Una persona a quien un admin expulsó durante tu ausencia podría leer tus mensajes.',
   leaveGroup: 'Salir del grupo',
