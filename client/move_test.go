@@ -100,3 +100,29 @@ func TestRestoreReportsAnUnsentChangeOnlyIfTheGroupLacksIt(t *testing.T) {
 		expectEqual(t, "notices", alice.formatNotices(), expected)
 	}
 }
+
+func TestPostAfterASecondRestoreOfAMoveNeverReachesARemovedMember(t *testing.T) {
+	for _, isRemovalInBackup := range []bool{false, true} {
+		s, alice, bob, _ := newContactPair(t)
+		carol := s.addMember("Carol")
+		id := s.createGroup(alice, bob, carol)
+		removeBob := func(admin *member) { testutil.PanicOnError(admin.RemoveGroupMember(id, bob.GetProfile().Member)) }
+		if isRemovalInBackup {
+			removeBob(alice)
+		}
+		backup := alice.takeMoveBackup()
+		first := s.restoreItems(backup)
+		s.runRounds(1) // It logs its run, and writes nothing else.
+		first.isOffline = true
+		second := s.restoreItems(backup)
+		if !isRemovalInBackup {
+			removeBob(second)
+		}
+		post := second.sendText(id, "after the removal")
+		s.runUntilIdle()
+		s.expectTexts(bob, id)
+		expected := map[bool]MessageState{false: MessageDelivered, true: MessageHeld}[isRemovalInBackup]
+		expectEqual(t, "the post's state", second.getState(post), expected)
+		expectEqual(t, "the removal has failed", second.hasNoticeKind(NoticeChangeFailed), isRemovalInBackup)
+	}
+}

@@ -53,6 +53,8 @@ type Intent struct {
 	IsWithdrawal bool `cbor:",omitzero"`
 	// HasVersion means that the member of an IntentWelcome has a version of the group.
 	HasVersion bool `cbor:",omitzero"`
+	// IsFromBackup is set by a restore on the intents that its backup held.
+	IsFromBackup bool `cbor:",omitzero"`
 	// IsProposed means that the change with Group.ProposalID covers the intent.
 	IsProposed bool
 	// Name is the group's new name, and PostID identifies the envelope that carries it.

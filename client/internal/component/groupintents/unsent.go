@@ -25,15 +25,34 @@ func (gi *Intents) hasUnsentContent(conversation *schema.Conversation) bool {
 	return len(gi.outbox.ListEntries(conversation, schema.RoutePost, schema.RouteResponse)) > 0
 }
 
-// DiscardIntents follows the restore of a backup that another copy may have continued. Its changes were meant for a roster
-// that may have changed since, so none is proposed. ReportDiscardedIntents gives them an outcome.
+// MarkBackupIntents follows the import of a backup.
+func (gi *Intents) MarkBackupIntents(conversation *schema.Conversation) {
+	for index := range conversation.Group.Intents {
+		conversation.Group.Intents[index].IsFromBackup = true
+	}
+	gi.DB.SaveRecord(conversation)
+}
+
+// DiscardIntents takes a group whose proposal the caller has removed from the outbox, because another copy may have continued from
+// the backup. The backup's changes were meant for a roster that may have changed since, so only the later ones are proposed.
+// ReportDiscardedIntents gives the others an outcome.
 func (gi *Intents) DiscardIntents(conversation *schema.Conversation) {
 	g := conversation.Group
+	isFromBackup := func(i schema.Intent) bool { return i.IsFromBackup }
 	for _, i := range g.Intents {
-		g.DiscardedIntents = append(slices.DeleteFunc(g.DiscardedIntents, i.HasSameTarget), i)
+		if i.IsFromBackup {
+			g.DiscardedIntents = append(slices.DeleteFunc(g.DiscardedIntents, i.HasSameTarget), i)
+		}
 	}
-	g.Intents, g.ProposalID = nil, schema.ID{}
-	gi.conversations.SaveConversation(conversation)
+	g.Intents, g.ProposalID = slices.DeleteFunc(g.Intents, isFromBackup), schema.ID{}
+	if gi.conversations.SaveConversation(conversation); len(g.Intents) > 0 {
+		gi.ReconcileGroup(conversation) // Later posts wait for the proposal.
+	}
+}
+
+// AwaitsDiscardedRemoval reports whether the group's posts wait until ReportDiscardedIntents knows that a removal took effect.
+func (gi *Intents) AwaitsDiscardedRemoval(conversation *schema.Conversation) bool {
+	return slices.ContainsFunc(conversation.Group.DiscardedIntents, func(i schema.Intent) bool { return i.Kind == schema.IntentRemove })
 }
 
 // ReportDiscardedIntents fails each result of DiscardIntents that the group lacks, once the other copy's changes have been read.
@@ -43,8 +62,14 @@ func (gi *Intents) ReportDiscardedIntents(conversation *schema.Conversation) {
 		return
 	}
 	for _, i := range g.DiscardedIntents {
-		if !isInEffect(conversation, i, gi.Profile.MemberKey) && !slices.ContainsFunc(g.Intents, i.HasSameTarget) {
-			gi.outcomes.RecordOutcome(conversation, i, schema.CauseRestored)
+		if isInEffect(conversation, i, gi.Profile.MemberKey) || slices.ContainsFunc(g.Intents, i.HasSameTarget) {
+			continue
+		}
+		gi.outcomes.RecordOutcome(conversation, i, schema.CauseRestored)
+		for _, entry := range gi.outbox.ListEntries(conversation, schema.RoutePost) {
+			if i.Kind == schema.IntentRemove && !entry.IsRemoved && entry.IsUnattemptedText() { // It was not meant for the member who stays.
+				gi.outbox.HoldEntry(entry)
+			}
 		}
 	}
 	g.DiscardedIntents = nil

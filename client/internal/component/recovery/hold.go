@@ -18,6 +18,11 @@ func (p *Recovery) BeginRestoration(restoration schema.Restoration) error {
 		replay.FirstRound, replay.IsMove = min(replay.FirstRound, unfinished.FirstRound), replay.IsMove && unfinished.IsMove
 		replay.PreviousRestoredRound = unfinished.PreviousRestoredRound
 	}
+	for _, conversation := range schema.ScanByID(p.conversations.ByID) {
+		if conversation.Group != nil {
+			p.intents.MarkBackupIntents(conversation)
+		}
+	}
 	if !replay.IsMove {
 		p.holdOutbox(slices.Clone(p.outbox.Entries))
 	}
@@ -77,7 +82,7 @@ func (p *Recovery) finishMove() (isOnlyCopy bool) {
 	return false
 }
 
-// holdOutbox holds entries, which another copy may have sent or withdrawn, and discards the intents.
+// holdOutbox holds entries, which another copy may have sent or withdrawn, and discards the backup's intents.
 func (p *Recovery) holdOutbox(entries []*schema.OutboxEntry) {
 	for _, entry := range entries {
 		// These only finish a cancellation or a departure.

@@ -160,7 +160,7 @@ func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxE
 		return !g.groupOrder.CanRespond(conversation, round)
 	case schema.RoutePost:
 		return !g.groupOrder.CanPost(conversation, entry, round) || !g.groupOrder.HasReadChanges(conversation, g.Connection.Status.SyncRound) ||
-			g.outbox.MayBeOvertaken(conversation, entry)
+			g.outbox.MayBeOvertaken(conversation, entry) || entry.IsGroupText() && g.intents.AwaitsDiscardedRemoval(conversation)
 	default:
 		return false
 	}
