@@ -2,6 +2,7 @@ package entry_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -72,8 +74,8 @@ func TestMemberHasOneUploadBudgetOnAllReplicas(t *testing.T) {
 	newMember(t, cluster, 1).connectNode("hop1-2").submitUntil(hushpb.LaneReplies_OUTCOME_ANSWERED, 1, class.BurstSlots-1)
 }
 
-func TestFailedUploadRoundsAbortNoWriteRound(t *testing.T) {
-	t.Parallel()
+// connectWithFailingUploads returns a member of a new network in which every upload round fails.
+func connectWithFailingUploads(t *testing.T) *testLink {
 	buildRoles := func(env *role.Environment) ([]role.Role, error) {
 		roles, err := server.BuildRoles(env)
 		if env.Operator == directory.Entry+2 {
@@ -88,6 +90,28 @@ func TestFailedUploadRoundsAbortNoWriteRound(t *testing.T) {
 	cluster.WaitReady()
 	link := newMember(t, cluster, 1).connectNode("hop1-1")
 	link.deliverWrite()
+	return link
+}
+
+func TestFailedUploadRoundIsNotCharged(t *testing.T) {
+	t.Parallel()
+	link := connectWithFailingUploads(t)
+	class := link.getDirectory(link.getCurrentRound()).GetClass(onion.ClassUpload)
+	// A round can also fail before it is sealed, and a charge is invisible while its command is being committed.
+	var err error
+	for attemptCount := 0; err == nil && attemptCount < 20; attemptCount++ {
+		link.submitUntil(hushpb.LaneReplies_OUTCOME_FAILED, class.MaxRoundSlots, 0)
+		round := link.getCurrentRound() + 1
+		if link.sendChunks(round, 1, class.BurstSlots-1); link.takeChunkReplies(round).Outcome == hushpb.LaneReplies_OUTCOME_OVER_BUDGET {
+			err = errors.New("a whole burst is over the budget after only failed rounds, expected no charge")
+		}
+	}
+	testutil.ExpectFailure(t, "failed upload rounds spend the quota", err)
+}
+
+func TestFailedUploadRoundsAbortNoWriteRound(t *testing.T) {
+	t.Parallel()
+	link := connectWithFailingUploads(t)
 	nodetest.WaitUntil(t, "an upload round fails beside a write round", func() bool {
 		link.updateClockOffset()
 		write := link.buildSubmission(link.getCurrentRound()+1, 1)

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/client/internal/component/readpolicy"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// A frame of these tests is one second on low: one write slot, and a page in every second frame.
+
+// newBusyPhone returns a member on low, who has contactCount contacts and is in groupCount groups of the first.
+func newBusyPhone(t tester, contactCount, groupCount int) (s *simulation, phone *member, chatIDs, groupIDs []string) {
+	s = newSimulation(t)
+	for index := range contactCount {
+		s.addMember(fmt.Sprint("Contact ", index))
+	}
+	phone = s.addMember("Phone")
+	for _, contact := range s.members[:contactCount] {
+		chatIDs = append(chatIDs, s.connectContacts(phone, contact))
+	}
+	for range groupCount {
+		groupIDs = append(groupIDs, s.createGroup(s.members[0], phone))
+	}
+	s.useLowDataFrames(phone)
+	return s, phone, chatIDs, groupIDs
+}
+
+func expectAtLeast(t *testing.T, knownIssue, description string, actual, minimum int) {
+	t.Helper()
+	var err error
+	if actual < minimum {
+		err = fmt.Errorf("%s is %d, expected at least %d", description, actual, minimum)
+	}
+	testutil.ExpectFailure(t, knownIssue, err)
+}
+
+func TestDirectTextsDoNotStarveACongestedGroup(t *testing.T) {
+	const frameCount = 72
+	s, phone, chatIDs, groupIDs := newBusyPhone(t, 5, 1)
+	phone.isOffline = true
+	s.sendBacklog(s.members[0], groupIDs[0], 2*readpolicy.MaxBacklogCount)
+	phone.isOffline = false
+	for frameIndex := range frameCount {
+		for index := range 1 + frameIndex%2 {
+			contactIndex := (2*frameIndex + index) % len(chatIDs)
+			s.members[contactIndex].sendText(chatIDs[contactIndex], "incoming")
+		}
+		if frameIndex%5%2 == 1 {
+			phone.sendText(chatIDs[0], "outgoing")
+		}
+		s.runRound()
+	}
+	// Posts are promised every fourth page, which would be 27 of them.
+	expectAtLeast(t, "direct texts starve a group that has over 32 unread records", "the number of shown posts",
+		len(phone.listTexts(groupIDs[0])), 18)
+}
+
+// Two frames can carry this load: one has a page of posts and the own text, and the other's write slot reads the direct text.
+func TestPhoneThatSendsKeepsUpWithItsGroup(t *testing.T) {
+	const pageCount = 12
+	s, phone, chatIDs, groupIDs := newBusyPhone(t, 2, 1)
+	for range pageCount {
+		s.runRound()
+		s.members[0].sendText(groupIDs[0], "post")
+		s.members[0].sendText(groupIDs[0], "post")
+		s.members[1].sendText(chatIDs[1], "incoming")
+		s.runRound()
+		phone.sendText(chatIDs[0], "outgoing")
+	}
+	// The posts of the last two pages may be under way.
+	expectAtLeast(t, "a phone that sends spends its pages on single direct texts", "the number of shown posts",
+		len(phone.listTexts(groupIDs[0])), 2*(pageCount-2))
+}
+
+func TestDirectTextsDoNotStarveADownload(t *testing.T) {
+	s, phone, chatIDs, _ := newBusyPhone(t, 1, 0)
+	s.enableChunkStore()
+	photo := s.members[0].sendFile(chatIDs[0], generatePhoto(1), "")
+	for range 120 {
+		s.members[0].sendText(chatIDs[0], "incoming")
+		s.runRound()
+	}
+	expectAtLeast(t, "one direct text a second starves a download", "TransferredSize", phone.getAttachmentView(photo).TransferredSize, 1)
+}
+
+func TestRunAfterAPausedOneProbesNoQuietGroup(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	for range 3 {
+		s.createGroup(alice, bob)
+	}
+	s.skipDaysWithExpiry(2)
+	bob.SetConversationsPaused(true)
+	s.skipTime(time.Hour)
+	s.runRounds(10)
+	s.restartMember(bob)
+	readCount := 0
+	s.alterSlot = func(m *member, slot *session.Slot) {
+		if m == bob && isRead(slot.Operation) {
+			readCount++
+		}
+	}
+	s.runRounds(2)
+	s.runUntilIdle()
+	expectGroupIssue(t, "the first run after a one-shot command probes every group", readCount, 0)
+}
