@@ -6,4 +6,8 @@
 
 **Cause.** An author repeats its proof after 15 days, so an unexpired post can precede every unexpired proof. `Posts.receivePost` discards it, and nothing reads it again.
 
-**Status.** Open. `TestPostWhoseAuthorsProofExpiredIsShownAfterTheNextProof` in `client` is an expected failure.
+**Fix.** A text carries the proof at least once an hour, even if that takes another record. A post of an unproven author is stored, and applied after the next proof. See [the design](../expiring-state.md).
+
+**Cost.** At most one more record for each author, group and hour. Up to 1,024 stored posts for each unproven member.
+
+**Test.** `TestPostWhoseAuthorsProofExpiredIsShown` in `client`.

@@ -6,4 +6,8 @@
 
 **Cause.** Only an admin who reads a departure removes its author. `Checks.RenewChanges` renews only changes, and the members who have read the departure never repeat it.
 
-**Status.** Open. `TestReturningAdminRemovesAMemberWhoseDepartureExpired` in `client` is an expected failure.
+**Fix.** The members who renew changes also renew each departure that no change has confirmed. See [the design](../expiring-state.md).
+
+**Cost.** One retransmission for each renewer and such departure in 15 days.
+
+**Test.** `TestReturningAdminRemovesAMemberWhoseDepartureExpired` in `client`. A departure that no remaining member reads in 30 days is still lost: `TestDepartureThatNoMemberReadsInTimeTakesEffect` is an expected failure.

@@ -6,4 +6,8 @@
 
 **Cause.** Copies of pins and the group's name are repeated only after an addition or a loss. `Sync.ResynchronizeTimers` asks for a contact's state only if that contact has a timer.
 
-**Status.** Open. `TestReturningMemberRecoversExpiredState` and `TestRestoredProfileRecoversAnExpiredDescription` in `client` are expected failures.
+**Fix.** Authors renew their copies, the group's name and their announcements every 15 days. A member whose records have expired asks each contact for its state, which also recovers an expired acceptance. See [the design](../expiring-state.md).
+
+**Cost.** Up to 8 posts for each author and group in 15 days, and one exchange with each contact after an absence of over 30 days.
+
+**Test.** `TestReturningMemberRecoversExpiredState`, `TestRestoredProfileRecoversAnExpiredDescription` and `TestContactWhoseAcceptanceExpiredBecomesActive` in `client`. Nobody renews a former admin's name: `TestReturningMemberGetsTheNameThatAFormerAdminChose` is an expected failure.

@@ -6,4 +6,8 @@
 
 **Cause.** The welcome is written once, and only an active member sends a version check.
 
-**Status.** Open. `TestRequesterWhoseWelcomeExpiredJoins` in `client` is an expected failure.
+**Fix.** The admin keeps the route of a welcome until its member has posted. A requester whose answer may have expired asks again among the link's withdrawals, and gets a welcome or a refusal. See [the design](../expiring-state.md).
+
+**Cost.** An admin watches a link's withdrawals for up to a year while a member who used it has not posted.
+
+**Test.** `TestRequesterWhoseWelcomeExpiredGetsAnAnswer` in `client`. An admin who has left answers nothing: `TestRequesterGetsAnExpiredWelcomeOfAnAdminWhoHasLeft` is an expected failure.

@@ -6,4 +6,8 @@
 
 **Cause.** The edit has expired, and the profile log does not hold it. The author copies the backup's version with a new sequence number. `Pins.ReceiveCopy` takes the greatest sequence number, even if that copy names an earlier edit.
 
-**Status.** Open. `TestRestoredAuthorDoesNotRevertAPinToATextBeforeAnExpiredEdit` in `client` is an expected failure.
+**Fix.** A restored author takes its own later text and name from its renewed posts, from a checkpoint, or from the signed post that other members relay. It reads those before it sends a copy. Its history still has the backup's version, marked with `lacks_actions`. See [the design](../expiring-state.md).
+
+**Cost.** While an author is away, up to 32 members each relay its pins and name once in 20 days.
+
+**Test.** `TestRestoredAuthorDoesNotRevertAPinToATextBeforeAnExpiredEdit` in `client`.
