@@ -29,7 +29,7 @@ func TestPostThatRacesWithATimerAfterALostChangeHasOneTimer(t *testing.T) {
 // The author and one reader have the post before the retransmission of the lost change, and the admin after it.
 func TestLostTimerAppliesToThePostsThatFollowedIt(t *testing.T) {
 	t.Parallel()
-	for _, hasLeft := range []bool{false} {
+	for _, hasLeft := range []bool{false, true} {
 		s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Reader")
 		admin, author, reader, backupRound := s.members[0], s.members[1], s.members[2], s.round
 		testutil.PanicOnError(admin.SetGroupTimer(id, time.Hour))

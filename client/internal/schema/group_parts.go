@@ -116,7 +116,12 @@ type openRequestRecord struct {
 	SettingKeySuffix []byte `cbor:",omitempty"`
 }
 
+// Audience states that this admin's texts below Sequence are for the members of Round. An addition has overtaken their uploads.
+type Audience struct{ Sequence, Round uint64 }
+
 type renewalRecord struct {
+	// Audiences is ascending. Each covers a queued post that no earlier one does.
+	Audiences []Audience `cbor:",omitempty"`
 	// EarlierTimers holds the timers that the newest snapshot lists for the versions before it, in seconds.
 	EarlierTimers []uint32 `cbor:",omitempty"`
 	// CopyRound is at least the round of the newest transmission that this member has written for a RenewalRequest.

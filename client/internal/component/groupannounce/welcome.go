@@ -170,17 +170,32 @@ func (w *Welcomer) RefuseAddition(conversation *schema.Conversation, addition sc
 	}
 }
 
-// ReturnRequests tells the unanswered requesters that this member is no longer an admin. Other admins answer those of a shared link.
+// ReturnRequests tells the unanswered requesters that this member is no longer an admin. It leaves a shared link's request
+// to any other admin who has it.
 func (w *Welcomer) ReturnRequests(conversation *schema.Conversation) {
 	for _, request := range w.requests.TakeRequests(conversation.ID) {
 		if message := w.messages.FindMessage(request.MessageID); message != nil && !w.Profile.IsBlocked(message.Author) &&
-			!request.WelcomeRoute.IsSharedAnswer {
+			(!request.WelcomeRoute.IsSharedAnswer || !w.hasOtherAdminSince(conversation, message.Round)) {
 			w.SendRefusal(conversation, message.Author, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 			w.timeline.InsertEvent(conversation, w.Clock.GetCurrentRound(), schema.HistoryEvent{
 				Kind: schema.HistoryRequestReturned, Subject: w.authors.DescribeMember(conversation, message.Author),
 			})
 		}
 	}
+}
+
+// hasOtherAdminSince reports whether another member has been an admin ever since round, and so reads the shared requests of that.
+func (w *Welcomer) hasOtherAdminSince(conversation *schema.Conversation, round uint64) bool {
+	resolution := grouphistory.ResolveGroup(w.Environment, conversation)
+	if resolution == nil { // An admin has removed this member, or its last other member has left.
+		return conversation.State == schema.ConversationRemoved
+	}
+	return slices.ContainsFunc(resolution.GetTip().Roster, func(member group.Member) bool {
+		return member.IsAdmin && member.MemberKey != w.Profile.MemberKey &&
+			!slices.ContainsFunc(resolution.ListVersionsSince(round), func(version *group.Version) bool {
+				return version.FindRole(member) != group.RoleAdmin
+			})
+	})
 }
 
 // ListRequesters returns the roster entries that the group's unanswered requests ask for.

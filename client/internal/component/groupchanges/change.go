@@ -89,6 +89,7 @@ func (c *Changes) applyVersion(conversation *schema.Conversation, next *group.Ve
 		return slices.ContainsFunc(next.Change.RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
 	})
 	if isOwn {
+		c.outbox.RecordAudiences(conversation, round)
 		c.welcomer.SendWelcomes(conversation, func(i schema.Intent) bool { return i.Kind == schema.IntentAdd && i.IsProposed })
 		c.outcomes.FinishIntents(conversation, "", func(i schema.Intent) bool { return i.IsProposed && i.Kind != schema.IntentLeave })
 	}

@@ -138,6 +138,7 @@ func (c *Changes) followResolution(conversation *schema.Conversation) {
 	g.Reproposal = group.Reproposal{} // It is for the tip only.
 	if g.State == nil {
 		c.retransmitter.HoldRefusedPosts(conversation, resolution)
+		c.reviseTimers(conversation, resolution.Chain[0].Round+1)
 		c.revertRemoval(conversation, resolution)
 	} else if current := resolution.FindVersion(g.State.Key); current.IsDiscarded {
 		c.switchBranch(conversation, resolution, current)

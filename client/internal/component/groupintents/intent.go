@@ -185,7 +185,9 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		case i.Kind == schema.IntentRemove:
 		case i.Kind != schema.IntentAdd || isSendingSnapshot || !isInRoster && memberCount >= schema.MaxGroupSize:
 			i.IsProposed = false
-		case slices.ContainsFunc(gi.outbox.ListEntries(conversation, schema.RoutePost), i.PrecedesAddition):
+		case slices.ContainsFunc(gi.outbox.ListEntries(conversation, schema.RoutePost), func(entry *schema.OutboxEntry) bool {
+			return i.PrecedesAddition(entry) && !gi.outbox.AwaitsUpload(entry) // An upload can take any time.
+		}):
 			i.IsProposed = false
 		case !isInRoster:
 			updated, memberCount = append(updated, i.Member), memberCount+1

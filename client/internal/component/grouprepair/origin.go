@@ -17,9 +17,10 @@ import (
 const maxOriginCount = 14
 
 // listOrigins returns the origins of the envelopes with ids, oldest first. It skips those that hold no text.
-func (re *Retransmitter) listOrigins(ids ...schema.ID) (origins []*hushpb.PostOrigin) {
+func (re *Retransmitter) listOrigins(conversation *schema.Conversation, ids ...schema.ID) (origins []*hushpb.PostOrigin) {
 	for _, id := range ids {
-		if post := re.messages.FindMessage(id); post != nil && post.IsInHistory() && post.Round != 0 {
+		post := re.messages.FindMessage(id)
+		if post != nil && post.IsInHistory() && post.Round != 0 && !re.isUnpublished(conversation.Group, post) {
 			round := re.messages.LoadUpdate(post).StoredRound
 			origins = append(origins, &hushpb.PostOrigin{Id: id[:], Round: round, TimerSeconds: post.TimerSeconds})
 		}
@@ -30,7 +31,7 @@ func (re *Retransmitter) listOrigins(ids ...schema.ID) (origins []*hushpb.PostOr
 
 // sendOrigins precedes the retransmissions of the envelopes with ids. In a backlog, each batch is written just before its newest post.
 func (re *Retransmitter) sendOrigins(conversation *schema.Conversation, ids ...schema.ID) {
-	for batch := range slices.Chunk(re.listOrigins(ids...), maxOriginCount) {
+	for batch := range slices.Chunk(re.listOrigins(conversation, ids...), maxOriginCount) {
 		entry, _ := re.composer.SendPayload(conversation, &hushpb.Payload{Origins: batch})
 		entry.OriginalRound = batch[len(batch)-1].Round + 1
 	}

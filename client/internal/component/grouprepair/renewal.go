@@ -46,7 +46,7 @@ func (re *Retransmitter) RenewTexts(
 		re.recordRenewal(sent)
 		if sealed != nil {
 			entry, _ := re.composer.SendPayload(conversation, &hushpb.Payload{
-				Control: &hushpb.Payload_ResentPost{ResentPost: sealed}, Origins: re.listOrigins(schema.DeriveID(envelope)),
+				Control: &hushpb.Payload_ResentPost{ResentPost: sealed}, Origins: re.listOrigins(conversation, schema.DeriveID(envelope)),
 			})
 			entry.Seed, entry.Content, entry.IsRetransmission = sent.Seed, sent.Content, true
 		}

@@ -206,6 +206,9 @@ func (re *Retransmitter) FinishPost(conversation *schema.Conversation, entry *sc
 					message.Round, message.Tag = entry.StoredRound, tag[:] // Readers have only the retransmission.
 				}
 			})
+			if entry.OriginalKeyID == schema.DeriveKeyID(conversation.Group.DerivePrivateKey()) {
+				re.settlePrivatePost(conversation, entry)
+			}
 		}
 	}
 	isRefused := state != schema.MessageDelivered && !entry.OriginalID.IsZero()

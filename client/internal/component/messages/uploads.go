@@ -14,3 +14,6 @@ func (t *Table) RepeatExpiredUploads() {
 		}
 	}
 }
+
+// AwaitsUpload reports whether message, which may be nil, has an unfinished upload.
+func (t *Table) AwaitsUpload(message *schema.Message) bool { return t.files.AwaitsUpload(message) }

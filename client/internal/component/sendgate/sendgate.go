@@ -141,7 +141,7 @@ func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxE
 		return true
 	}
 	if g.log.MustHoldEntry(conversation, entry) || g.outbox.AwaitsSnapshot(conversation, entry) || g.outbox.QuotesOutdatedText(entry) ||
-		g.awaitsUpload(entry) {
+		g.outbox.AwaitsUpload(entry) {
 		return true
 	}
 	// The log may raise the SequenceLead, or show that another copy has resealed an envelope with a name.
@@ -164,15 +164,6 @@ func (g *Gate) mustWait(conversation *schema.Conversation, entry *schema.OutboxE
 	default:
 		return false
 	}
-}
-
-// awaitsUpload reports whether entry has an unfinished upload, or quotes a queued message that has one, and whose ID may yet change.
-func (g *Gate) awaitsUpload(entry *schema.OutboxEntry) bool {
-	message := g.outbox.FindEntryMessage(entry)
-	return g.files.AwaitsUpload(message) || message != nil && !message.ReplyTo.IsZero() &&
-		slices.ContainsFunc(g.outbox.Entries, func(quoted *schema.OutboxEntry) bool {
-			return quoted.MessageID == message.ReplyTo && g.files.AwaitsUpload(g.outbox.FindEntryMessage(quoted))
-		})
 }
 
 // findOfferedLink returns nil unless entry is an offer whose link is valid.

@@ -33,6 +33,8 @@ const (
 	ReminderCount        = 192
 	// While reminders arrive or a search runs, the backlog has a turn in backlogTurnRounds.
 	backlogTurnRounds = 8
+	// The backlog is a flood unless each yieldWindowRecords of its records hold minRequestYield accepted requests.
+	yieldWindowRecords, minRequestYield = 32, 8
 	// A search reads at most maxSearchLength records. The others bound the searches of one link.
 	maxSearchLength, maxSearchCount, maxSearchedMemberCount = 512, 16, 4096
 )
@@ -55,6 +57,29 @@ type reminderSampler struct {
 	growthRound uint64
 	searches    []*requestSearch
 	servedRound uint64
+	// yield is the progress through the backlog at the start of the current window.
+	yield backlogYield
+}
+
+// backlogYield compares the records that a link's reader has consumed with the requests that those held.
+type backlogYield struct {
+	period       channel.Period
+	nextIndex    uint64
+	requestCount int
+	// isFlood is the result for the previous window.
+	isFlood bool
+}
+
+// advance starts the next window if cursor, the reader's first, has completed the current one.
+func (y *backlogYield) advance(cursor *channel.Cursor, requestCount int) {
+	switch recordCount := cursor.NextIndex - y.nextIndex; {
+	case cursor.Period != y.period || cursor.NextIndex < y.nextIndex:
+	case recordCount < yieldWindowRecords:
+		return
+	default:
+		y.isFlood = uint64(requestCount-y.requestCount)*yieldWindowRecords < recordCount*minRequestYield
+	}
+	y.period, y.nextIndex, y.requestCount = cursor.Period, cursor.NextIndex, requestCount
 }
 
 // requestSearch reads a link's mailbox backward from a reminder's RecordCount.
@@ -103,6 +128,10 @@ func (l *linkReminders) appendReminderFlows(flows []schedule.Flow, r *readers.Re
 		l.samplers[link.ID] = &reminderSampler{mailboxes: map[channel.Period]*reminderSamples{}, isSearched: map[[32]byte]bool{}}
 	}
 	sampler := l.samplers[link.ID]
+	// A crowd of real requests is read fastest in order, and each member's quota bounds how long a flooder can imitate one.
+	if sampler.yield.advance(r.Cursors[0], link.RequestCount); !sampler.yield.isFlood {
+		return flows
+	}
 	sampler.searches = slices.DeleteFunc(sampler.searches, func(search *requestSearch) bool {
 		return len(search.indexes)+search.inFlightCount == 0 || l.requests.HasStoredRequest(search.MemberKey)
 	})
@@ -126,7 +155,7 @@ func (l *linkReminders) appendReminderFlows(flows []schedule.Flow, r *readers.Re
 // yieldsToReminders reports whether r, a link's reader, has no turn in the round that is being filled.
 func (l *linkReminders) yieldsToReminders(r *readers.Reader) bool {
 	sampler, round := l.samplers[r.OwnerID], l.Clock.FilledRound
-	return sampler != nil && r.FindUncrowdedCursor() == nil && round < r.ServedRound+backlogTurnRounds &&
+	return sampler != nil && sampler.yield.isFlood && r.FindUncrowdedCursor() == nil && round < r.ServedRound+backlogTurnRounds &&
 		(len(sampler.searches) > 0 || round < sampler.growthRound+backlogTurnRounds)
 }
 

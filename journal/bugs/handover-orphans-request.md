@@ -1,0 +1,13 @@
+# A handover left a request pending for good
+
+**Found by** a model, as an independent tester.
+
+**Symptom.** The only admin appointed a successor and left, with an unanswered request to a shared link. No admin had that request, and it stayed `pending`.
+
+**Cause.** An admin who lost its role left each such request to the others. An admin reads only the requests since its promotion.
+
+**Fix.** It returns a request unless another member has been an admin ever since. A request that it never read still stays pending until its member asks again.
+
+**Cost.** None.
+
+**Test.** `TestHandoverReturnsASharedRequestThatNoOtherAdminHas`.
