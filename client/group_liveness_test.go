@@ -81,3 +81,23 @@ func TestCrowdOfRequestsIsReadAtTheFullRate(t *testing.T) {
 		t.Errorf("reading %d requests took %d rounds", requesterCount, roundCount)
 	}
 }
+
+func TestFormerAdminReturnsASharedRequestThatItHadNotRead(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Successor")
+	admin, successor := s.members[0], s.members[1]
+	link := s.createSharedLink(id, admin, 0)
+	admin.isOffline = true
+	requesters := s.addRequesters(link, slices.Repeat([]string{"Requester"}, 40)...)
+	testutil.PanicOnError(admin.SetGroupAdmin(id, successor.GetProfile().Member, true))
+	admin.isOffline, admin.slotCount = false, 1
+	s.runUntil(func() bool { return successor.findConversation(id).IsAdmin })
+	admin.isOffline = true
+	testutil.PanicOnError(successor.RemoveGroupMember(id, admin.GetProfile().Member))
+	s.runUntilIdle()
+	expectEqual(t, "the admin has unread requests", admin.countRequests() < len(requesters), true)
+	s.runOnly(s.members...)
+	for _, requester := range requesters {
+		expectEqual(t, "a requester's state", requester.findConversation(id).State, ConversationReturned)
+	}
+}

@@ -6,8 +6,8 @@
 
 **Cause.** An admin who lost its role left each such request to the others. An admin reads only the requests since its promotion.
 
-**Fix.** It returns a request unless another member has been an admin ever since. A request that it never read still stays pending until its member asks again.
+**Fix.** It returns a request unless another member has been an admin ever since. It first reads the link up to the change, as it does its own.
 
 **Cost.** None.
 
-**Test.** `TestHandoverReturnsASharedRequestThatNoOtherAdminHas`.
+**Tests.** `TestHandoverReturnsASharedRequestThatNoOtherAdminHas`, `TestFormerAdminReturnsASharedRequestThatItHadNotRead`.

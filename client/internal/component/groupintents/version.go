@@ -269,7 +269,7 @@ func (v *Versions) dropAdminState(conversation *schema.Conversation) {
 }
 
 // ReleaseGroupLinks revokes the links to groups that this member no longer administers, once their earlier requests are read.
-// It only erases a shared link, whose requests the other admins answer.
+// That includes a shared link, because an admin who was promoted since does not read those.
 func (v *Versions) ReleaseGroupLinks() {
 	for _, link := range schema.ScanByID(v.links.ByID) {
 		conversation := v.conversations.ByID[link.GroupID]
@@ -277,8 +277,8 @@ func (v *Versions) ReleaseGroupLinks() {
 			continue
 		}
 		r := v.readers.FindLinkReader(link)
-		if conversation == nil || link.Shared != nil || v.readPolicy.IsPaused(r) ||
-			v.Clock.IndexRound >= conversation.Group.VersionRound && !r.HasPendingRecord(conversation.Group.VersionRound) {
+		if conversation == nil || link.Shared != nil && link.IsRevoked || v.readPolicy.IsPaused(r) ||
+			readers.GetIndexedRound(&v.Clock, r) >= conversation.Group.VersionRound && !r.HasPendingRecord(conversation.Group.VersionRound) {
 			v.links.RevokeLink(link)
 		}
 	}
