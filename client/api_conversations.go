@@ -53,7 +53,21 @@ func (c *Client) SetMuted(conversationID string, isMuted bool) error {
 // a pending group's requests: the member leaves the group if an admin accepts one.
 // A restore repeats the deletion, once the profile has been online.
 func (c *Client) DeleteConversation(conversationID string) error {
-	return c.updateConversation(conversationID, c.accountsync.Applier.DeleteChat)
+	if err := c.updateConversation(conversationID, c.accountsync.Applier.DeleteChat); err != nil {
+		return err
+	}
+	return c.finishErasures()
+}
+
+// finishErasures runs transactions until the content of every deleted file is erased. Each needs little free space.
+func (c *Client) finishErasures() (err error) {
+	for isErasing := true; isErasing && err == nil; {
+		err = c.env.DB.Run(func() error {
+			isErasing = c.files.IsErasing()
+			return nil
+		})
+	}
+	return err
 }
 
 // ListRequests returns the unanswered contact and group requests of unblocked members, oldest first.

@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"filippo.io/age"
 	"github.com/fxamacker/cbor/v2"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
@@ -37,36 +37,57 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	return c.writeBackup(output, passphrase, false)
 }
 
-// WriteMoveBackup is [Client.WriteBackup] for a profile that the caller closes and erases next. It first stops c, so every
+// WriteMoveBackup is [Client.WriteBackup] for a profile that the caller closes and erases next. It stops c, so every
 // change that c has confirmed is in the backup, and every later call fails. The backup includes the drafts. Restoring it
 // sets [Profile.IsMoved], and sends what was unsent.
 func (c *Client) WriteMoveBackup(output io.Writer, passphrase string) error {
+	c.closeMutex.Lock() // The end of Run makes its caller close c, which must not release the store yet.
+	defer c.closeMutex.Unlock()
 	return c.writeBackup(output, passphrase, true)
 }
 
-// copyBackupItems returns the content of a backup. The copy keeps a slow output from holding the profile lock.
-func (c *Client) copyBackupItems(isMove bool) (items []backupItem, _ error) {
+// scanBackupItems passes the content of a backup to handleItem, which runs without the profile lock. Its memory is one batch,
+// and the rows that change meanwhile.
+func (c *Client) scanBackupItems(isMove bool, handleItem func(backupItem) error) error {
 	prepare := func() error { c.outbox.MarkTextsInBackup(); return c.accountsync.Log.EnableProfileLog() }
-	copyItems := func() error {
-		for key, value := range c.env.DB.Scan(store.Span{Start: schema.TableProfile.BuildKey(), End: []byte{0xff}}) {
-			if table := schema.Table(key[0]); (isMove || table != schema.TableDrafts) &&
-				table != schema.TableExpiredTexts && table != schema.TableExpiredParts {
-				items = append(items, backupItem{Key: key, Value: value})
-			}
-		}
+	err := c.finishErasures()
+	if err == nil && isMove {
+		err = c.env.DB.RunAndStop(errMoving, prepare, c.saveFinalState)
+	} else if err == nil {
+		err = c.env.DB.Run(prepare)
+	}
+	if err != nil {
+		return err
+	}
+	var snapshot *database.Snapshot
+	var lastItems []backupItem
+	c.env.DB.View(func() {
+		snapshot = c.env.DB.OpenSnapshot(store.Span{Start: schema.TableProfile.BuildKey(), End: []byte{0xff}}, errMoving)
 		// A restore that the member has not confirmed is still one on the next device.
 		if restoration := c.env.Profile.Restoration; isMove && (restoration == nil || restoration.IsMove) {
-			items = append(items, backupItem{Key: backupMoveKey, Value: store.Encode(true)})
+			lastItems = append(lastItems, backupItem{Key: backupMoveKey, Value: store.Encode(true)})
 		}
-		items = append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.env.Clock.GetNetworkTime().UnixMilli())})
-		return nil
+		lastItems = append(lastItems, backupItem{Key: backupTimeKey, Value: store.Encode(c.env.Clock.GetNetworkTime().UnixMilli())})
+	})
+	defer snapshot.Close()
+	batch, err := snapshot.ReadBatch()
+	for ; len(batch) > 0 && err == nil; batch, err = snapshot.ReadBatch() {
+		for _, item := range batch {
+			if table := schema.Table(item.Key[0]); !isMove && table == schema.TableDrafts ||
+				table == schema.TableExpiredTexts || table == schema.TableExpiredParts {
+				continue
+			}
+			if err := handleItem(backupItem{Key: item.Key, Value: item.Value}); err != nil {
+				return err
+			}
+		}
 	}
-	if isMove {
-		err := c.env.DB.RunAndStop(errMoving, prepare, c.saveFinalState, copyItems)
-		return items, err
+	for _, item := range lastItems {
+		if err == nil {
+			err = handleItem(item)
+		}
 	}
-	err := cmp.Or(c.env.DB.Run(prepare), c.env.DB.Run(copyItems))
-	return items, err
+	return err
 }
 
 func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) error {
@@ -74,18 +95,15 @@ func (c *Client) writeBackup(output io.Writer, passphrase string, isMove bool) e
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	items, err := c.copyBackupItems(isMove)
-	if err != nil {
-		return err
-	}
 	encrypted, err := age.Encrypt(output, recipient)
 	if err != nil {
 		return err
 	}
-	for _, item := range items {
-		if _, err := encrypted.Write(store.Encode(item)); err != nil {
-			return err
-		}
+	if err := c.scanBackupItems(isMove, func(item backupItem) error {
+		_, err := encrypted.Write(store.Encode(item))
+		return err
+	}); err != nil {
+		return err
 	}
 	return encrypted.Close()
 }
@@ -97,7 +115,7 @@ func (c *Client) IsOwnBackup(backup io.Reader, passphrase string) bool {
 
 // IsBackupOf is [Client.IsOwnBackup] for the member with a fingerprint, and needs no open profile.
 func IsBackupOf(member string, backup io.Reader, passphrase string) bool {
-	file, err := readBackupFile(backup, passphrase)
+	file, err := readBackupFile(backup, passphrase, func(backupItem) {})
 	return err == nil && franking.FormatFingerprint(file.profile.MemberKey) == member
 }
 
@@ -109,8 +127,10 @@ func IsBackupOf(member string, backup io.Reader, passphrase string) bool {
 // [MessageHeld], and the links and the display name wait for [Client.ConfirmRestore].
 //
 // If the directory holds the backup of a move, Restore returns [ErrUnfinishedMove] unless backup is that one or continues it.
+//
+// A large backup is held in memory unless backup is an [io.Seeker], such as a file.
 func Restore(options Options, backup io.Reader, backupPassphrase string) (*Client, error) {
-	file, err := readBackupFile(backup, backupPassphrase)
+	file, scanItems, err := authenticateBackup(backup, backupPassphrase)
 	if err != nil {
 		return nil, fmt.Errorf("read the backup: %w", err)
 	}
@@ -124,7 +144,11 @@ func Restore(options Options, backup io.Reader, backupPassphrase string) (*Clien
 			if existing := (schema.Profile{}); c.env.DB.LoadValue(c.env.Profile.GetKey(), &existing) && existing.Membership != nil {
 				return errProfileExists
 			}
-			if err := c.importBackup(file.items, shared); err != nil {
+			err := scanItems(func(item backupItem) { c.env.DB.Put(item.Key, item.Value) })
+			if err == nil {
+				err = c.importBackup(nil, shared)
+			}
+			if err != nil {
 				c.env.DB.Stop(fmt.Errorf("read the backup: %w", err))
 			}
 			for _, id := range []schema.ID{movedID, file.id} {
@@ -137,25 +161,52 @@ func Restore(options Options, backup io.Reader, backupPassphrase string) (*Clien
 	})
 }
 
-// backupFile is a decrypted backup.
+// backupFile describes a backup.
 type backupFile struct {
 	// id is the start of the file's SHA-256.
-	id    schema.ID
-	items []backupItem
-	// profile is zero unless the first item is one.
+	id schema.ID
+	// profile is zero unless the first item is one, and timeMs is 0 for a backup without backupTimeKey.
 	profile schema.Profile
+	timeMs  int64
 }
 
-// findTimeMs returns 0 for a backup without backupTimeKey.
-func (f *backupFile) findTimeMs() (timeMs int64) {
-	if len(f.items) > 0 && bytes.Equal(f.items[len(f.items)-1].Key, backupTimeKey) {
-		_ = store.Decode(f.items[len(f.items)-1].Value, &timeMs)
+// maxBufferedBackupSize is the size above which a backup is read twice, at the cost of a second key derivation.
+const maxBufferedBackupSize = 16 << 20
+
+// authenticateBackup reads all of backup, so a damaged one changes no directory. scanItems then yields its items.
+func authenticateBackup(backup io.Reader, passphrase string) (_ *backupFile, scanItems func(func(backupItem)) error, _ error) {
+	var items []backupItem
+	var startOffset int64
+	seeker, canSeek := backup.(io.Seeker)
+	if canSeek {
+		offset, err := seeker.Seek(0, io.SeekCurrent)
+		startOffset, canSeek = offset, err == nil // A pipe is an io.Seeker too.
 	}
-	return timeMs
+	size := 0
+	file, err := readBackupFile(backup, passphrase, func(item backupItem) {
+		if size += len(item.Value); canSeek && size > maxBufferedBackupSize {
+			items = nil
+		} else {
+			items = append(items, item)
+		}
+	})
+	return file, func(handleItem func(backupItem)) error {
+		for _, item := range items {
+			handleItem(item)
+		}
+		if items != nil || size == 0 {
+			return nil
+		}
+		if _, err := seeker.Seek(startOffset, io.SeekStart); err != nil {
+			return err
+		}
+		_, err := readBackupFile(backup, passphrase, handleItem)
+		return err
+	}, err
 }
 
-// readBackupFile authenticates all of backup, so a damaged one changes no directory.
-func readBackupFile(backup io.Reader, passphrase string) (*backupFile, error) {
+// readBackupFile passes each item to handleItem. Only a nil error shows that the backup is complete.
+func readBackupFile(backup io.Reader, passphrase string, handleItem func(backupItem)) (*backupFile, error) {
 	file, digest := new(backupFile), sha256.New()
 	identity, err := store.NewBackupPassphrase(passphrase)
 	if err != nil {
@@ -167,20 +218,24 @@ func readBackupFile(backup io.Reader, passphrase string) (*backupFile, error) {
 	} else if errors.Is(err, store.ErrKeyDerivation) {
 		return nil, err
 	}
-	for decoder := cbor.NewDecoder(decrypted); err == nil; {
+	for decoder, isFirst := cbor.NewDecoder(decrypted), true; err == nil; isFirst = false {
 		var item backupItem
 		if err = decoder.Decode(&item); err == nil {
-			file.items = append(file.items, item)
-		} else if err == io.EOF { //nolint:errorlint // A wrapped io.EOF means a truncated file.
-			if file.id = schema.ID(digest.Sum(nil)); len(file.items) > 0 {
-				_ = store.Decode(file.items[0].Value, &file.profile) // importBackup refuses a malformed one.
+			if isFirst {
+				_ = store.Decode(item.Value, &file.profile) // importBackup refuses a malformed one.
+			} else if bytes.Equal(item.Key, backupTimeKey) {
+				_ = store.Decode(item.Value, &file.timeMs)
 			}
+			handleItem(item)
+		} else if err == io.EOF { //nolint:errorlint // A wrapped io.EOF means a truncated file.
+			file.id = schema.ID(digest.Sum(nil))
 			return file, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: %w", ErrDamagedBackup, err)
 }
 
+// importBackup stores items, and opens the profile that they and the earlier writes of the transaction make.
 func (c *Client) importBackup(items []backupItem, shared *session.Shared) error {
 	for _, item := range items {
 		c.env.DB.Put(item.Key, item.Value)

@@ -57,7 +57,7 @@ func (w *modelWorld) resumeDevice(m *member) {
 // moveProfile moves m to another device. The oracle excuses no more than it does for a crash.
 func (w *modelWorld) moveProfile(m *member) {
 	w.recordCall(nil, "%v moves to another device", getModelName(m))
-	w.profileCopies[m] = modelProfileCopy{items: testutil.RequireValue(m.copyBackupItems(true))}
+	w.profileCopies[m] = modelProfileCopy{items: m.listMoveItems()}
 	m.delayedPages = nil
 	w.restoreProfile(m, true)
 	testutil.PanicOnError(m.ConfirmRestore())

@@ -38,7 +38,7 @@ func (c *Client) MoveProfile(passphrase string) error {
 		}
 	}
 	c.closeMutex.Lock() // The end of Run makes its caller close c, which must not release the files yet.
-	err := c.file.PrepareMove(func(output io.Writer) error { return c.WriteMoveBackup(output, passphrase) })
+	err := c.file.PrepareMove(func(output io.Writer) error { return c.writeBackup(output, passphrase, true) })
 	c.closeMutex.Unlock()
 	return errors.Join(err, c.Close())
 }
@@ -85,8 +85,9 @@ func checkCanReplaceMove(directory string, restored *backupFile, passphrase stri
 		return movedID, err
 	}
 	defer file.Close()
-	if moved, err := readBackupFile(file, passphrase); err != nil || moved.profile.MemberKey != restored.profile.MemberKey ||
-		restored.profile.RestoredRound <= moved.profile.RestoredRound || restored.findTimeMs() <= moved.findTimeMs() {
+	if moved, err := readBackupFile(file, passphrase, func(backupItem) {}); err != nil ||
+		moved.profile.MemberKey != restored.profile.MemberKey || restored.profile.RestoredRound <= moved.profile.RestoredRound ||
+		restored.timeMs <= moved.timeMs {
 		return movedID, ErrUnfinishedMove
 	}
 	return movedID, nil

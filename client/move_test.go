@@ -9,18 +9,23 @@ import (
 )
 
 // readBackup returns the items of an encrypted backup.
-func readBackup(backup io.Reader, passphrase string) ([]backupItem, error) {
-	file, err := readBackupFile(backup, passphrase)
-	if err != nil {
-		return nil, err
-	}
-	return file.items, nil
+func readBackup(backup io.Reader, passphrase string) (items []backupItem, _ error) {
+	_, err := readBackupFile(backup, passphrase, func(item backupItem) { items = append(items, item) })
+	return items, err
+}
+
+func (m *member) listMoveItems() (items []backupItem) {
+	testutil.PanicOnError(m.scanBackupItems(true, func(item backupItem) error {
+		items = append(items, item)
+		return nil
+	}))
+	return items
 }
 
 // takeMoveBackup is WriteMoveBackup without the encryption.
 func (m *member) takeMoveBackup() []backupItem {
 	m.isOffline = true
-	return testutil.RequireValue(m.copyBackupItems(true))
+	return m.listMoveItems()
 }
 
 func (s *simulation) moveMember(m *member) *member { return s.restoreItems(m.takeMoveBackup()) }

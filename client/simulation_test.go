@@ -52,6 +52,9 @@ type simulation struct {
 	// chunkStore is nil unless the members send files.
 	chunkStore *simulatedChunkStore
 
+	// isStorageFull makes the mailboxes refuse every new record.
+	isStorageFull bool
+
 	// chooseFault and alterSlot may be nil.
 	chooseFault func(*member) fault
 	alterSlot   func(*member, *session.Slot)
@@ -190,7 +193,7 @@ func (s *simulation) runRound() {
 			if faults[m] == faultRefused || faults[m] == faultAborted || faults[m] == faultFirstOnionDropped && i == 0 {
 				*slot = session.Slot{}
 			}
-			if slot.Operation.Kind == onion.OperationWrite && s.findRecord(slot.Operation) == nil {
+			if slot.Operation.Kind == onion.OperationWrite && s.findRecord(slot.Operation) == nil && !s.isStorageFull {
 				storeWrite(slot.Operation, s.buildTrailer(m, *slot, faults[m]))
 			}
 		}
@@ -302,6 +305,8 @@ func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fa
 				result.Signature = s.network.Sign(s.identityKeys[directory.Mailbox],
 					reportwire.NewAcknowledgement(slot.Operation.Address, stored.Body, stored.Round)).Signature
 			}
+		case s.isStorageFull && slot.Operation.Kind == onion.OperationWrite:
+			result.Kind = onion.ResultRefused
 		default:
 			result.Kind = onion.ResultAbsent
 		}

@@ -36,6 +36,7 @@ type DB struct {
 	// dirtyRecords is nil between transactions, so that an idle DB holds no buffer.
 	dirtyRecords *[]Record
 	hasWrites    bool
+	snapshots    []*Snapshot
 }
 
 var recordBuffers = sync.Pool{New: func() any { return new([]Record) }}

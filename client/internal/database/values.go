@@ -14,12 +14,14 @@ func (db *DB) Get(key []byte) []byte { return db.store.Get(key) }
 // Put sets key to value.
 func (db *DB) Put(key, value []byte) {
 	db.hasWrites = true
+	db.preserveValue(key)
 	db.store.Put(key, value)
 }
 
 // Delete deletes key, if it exists.
 func (db *DB) Delete(key []byte) {
 	db.hasWrites = true
+	db.preserveValue(key)
 	db.store.Delete(key)
 }
 

@@ -19,8 +19,20 @@ var ErrOutputExists = errors.New("exists")
 // WriteOutputFile atomically writes data to path, or to its target if that is a symbolic link. It replaces only an
 // empty file outside a profile, or one for whose content isReplaceable is true. description names such a file.
 func WriteOutputFile(path string, data []byte, description string, isReplaceable func(io.Reader) bool) error {
+	return StreamOutputFile(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	}, description, isReplaceable)
+}
+
+// StreamOutputFile is WriteOutputFile with the content that write produces. If write fails, path is unchanged.
+func StreamOutputFile(path string, write func(io.Writer) error, description string, isReplaceable func(io.Reader) bool) error {
+	writeFile := func(path string) error {
+		durable.RemoveTemporaryFiles(path)
+		return durable.WriteFileFunc(path, write)
+	}
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		return durable.WriteSecretFile(path, data)
+		return writeFile(path)
 	}
 	target, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -42,7 +54,7 @@ func WriteOutputFile(path string, data []byte, description string, isReplaceable
 	if !isAllowed {
 		return fmt.Errorf("%s %w, and is not %s: choose another name", path, ErrOutputExists, description)
 	}
-	return durable.WriteSecretFile(target, data)
+	return writeFile(target)
 }
 
 // SaveFile is WriteOutputFile, which replaces only a file that already holds data.

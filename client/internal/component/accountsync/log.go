@@ -53,6 +53,8 @@ type Log struct {
 	// write is the entry that is being written, or nil. After a crash, a new entry repeats its registers.
 	write       *logWrite
 	servedRound uint64
+	// isRefused means that the mailbox has refused the newest write for lack of space.
+	isRefused bool
 	// StoredRound is that of the newest entry of this run.
 	StoredRound uint64
 	// refreshes holds the unfinished entries that repeat the permanent registers, which are next examined in refreshRound.
@@ -183,6 +185,7 @@ func (l *Log) startLogWrite(plan *schedule.Plan, write *logWrite) *schedule.Task
 	operation.WriteID, operation.Body = mailbox.Seal(fragment, 0, l.Network.OnionLayout.RecordBodySize)
 	return &schedule.Task{Slot: session.Slot{Operation: operation}, HandleResult: func(result *onion.Result) {
 		write.inFlightCount--
+		l.isRefused = result.Kind == onion.ResultRefused || l.isRefused && result.Kind != onion.ResultStored
 		if result.Kind != onion.ResultStored {
 			write.unsent = append(write.unsent, fragment)
 			return
@@ -231,6 +234,11 @@ func (l *Log) isSeriesUnlogged(key account.Key) bool {
 // MayBeOutdated reports whether the log may hold another copy's writes that this run has not applied.
 func (l *Log) MayBeOutdated() bool {
 	return l.Profile.HasLog && (l.FirstRound == 0 || l.Profile.Replay != nil)
+}
+
+// IsReadWithoutOwnEntry reports whether every entry through the last index has been read, and a full mailbox refuses this run's.
+func (l *Log) IsReadWithoutOwnEntry() bool {
+	return l.isRefused && l.hasReadEarlierRuns && !l.readers.LogReader.HasPendingRecord(l.Clock.IndexRound)
 }
 
 // RequestEntry makes the next entry due, even if no register has changed.

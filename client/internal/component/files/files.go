@@ -1,6 +1,8 @@
 package files
 
 import (
+	"slices"
+
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/environment"
 	"hushmarket.example/hush/client/internal/schema"
@@ -14,6 +16,8 @@ type Table struct {
 	Active map[schema.ID]*schema.File
 	// releasedIDs holds the files whose rows the current transaction has deleted.
 	releasedIDs map[schema.ID]bool
+	// erasingIDs mirrors schema.TableErasingFiles.
+	erasingIDs []schema.ID
 }
 
 // Wire connects t to its dependencies, and precedes every other use.
@@ -24,6 +28,9 @@ func (t *Table) Wire(env *environment.Environment) {
 func (t *Table) LoadFiles() {
 	for _, file := range database.ListValues[schema.File](&t.DB, schema.TableActiveFiles.BuildKey()) {
 		t.Active[file.ID] = file
+	}
+	for _, key := range t.DB.ListKeys(schema.TableErasingFiles.BuildKey()) {
+		t.erasingIDs = append(t.erasingIDs, schema.ID(key[1:]))
 	}
 }
 
@@ -75,28 +82,66 @@ func (t *Table) ReleaseFile(message *schema.Message) {
 	}
 }
 
-// EraseReleasedFiles ends each transaction.
+// maxErasedSize is the size of files after which a transaction erases no further content. The store's journal needs as much free space.
+const maxErasedSize = 4 << 20
+
+// EraseReleasedFiles ends each transaction. It leaves the content that exceeds maxErasedSize to the following ones.
 func (t *Table) EraseReleasedFiles() {
+	erasedSize := 0
+	if len(t.erasingIDs) > 0 {
+		t.eraseContent(t.erasingIDs[0])
+		erasedSize = maxErasedSize
+	}
 	for id := range t.releasedIDs {
-		t.EraseFile(id)
+		if size := t.eraseRecord(id); erasedSize < maxErasedSize || size == 0 {
+			t.eraseContent(id)
+			erasedSize += size
+		} else {
+			t.erasingIDs = append(t.erasingIDs, id)
+			t.DB.Put(schema.TableErasingFiles.BuildKey(id[:]), []byte{1})
+		}
 	}
 	clear(t.releasedIDs)
 }
 
+// IsErasing reports whether the next transaction erases the content of a file.
+func (t *Table) IsErasing() bool { return len(t.erasingIDs) > 0 }
+
 func (t *Table) EraseFile(id schema.ID) {
+	t.eraseRecord(id)
+	t.eraseContent(id)
+}
+
+// eraseRecord returns the size of the file's stored content.
+func (t *Table) eraseRecord(id schema.ID) (size int) {
 	if file := t.FindFile(id); file != nil {
 		t.applyCharge(file.Charge, -1)
+		for _, rendition := range file.Renditions {
+			if size += rendition.ReceivedSize; rendition.State == schema.RenditionHeld {
+				size += rendition.Size
+			}
+		}
 	}
 	delete(t.Active, id)
-	for _, table := range []schema.Table{schema.TableActiveFiles, schema.TableIdleFiles, schema.TableRenditions, schema.TableFilePages} {
+	t.DB.Delete(schema.TableActiveFiles.BuildKey(id[:]))
+	t.DB.Delete(schema.TableIdleFiles.BuildKey(id[:]))
+	return size
+}
+
+func (t *Table) eraseContent(id schema.ID) {
+	for _, table := range []schema.Table{schema.TableRenditions, schema.TableFilePages, schema.TableErasingFiles} {
 		t.DB.DeletePrefix(table.BuildKey(id[:]))
 	}
+	t.erasingIDs = slices.DeleteFunc(t.erasingIDs, func(other schema.ID) bool { return other == id })
 }
 
 // RestoreFile undoes EraseFile, except for the pages of an unfinished download.
 func (t *Table) RestoreFile(file *schema.File, plaintexts schema.Plaintexts) {
 	if stored := t.FindFile(file.ID); stored != nil { // This transaction has only released it.
 		t.applyCharge(stored.Charge, -1)
+	}
+	if slices.Contains(t.erasingIDs, file.ID) {
+		t.eraseContent(file.ID)
 	}
 	t.applyCharge(file.Charge, 1)
 	for index, plaintext := range plaintexts {

@@ -75,6 +75,9 @@ func (p *Recovery) LoadRecoveryState() error {
 // AdvanceRecovery precedes the filling of each round.
 func (p *Recovery) AdvanceRecovery(round uint64) {
 	p.log.RecordAttempts(round)
+	if p.Profile.Replay != nil && p.log.IsReadWithoutOwnEntry() {
+		p.finishReplay(p.Clock.IndexRound)
+	}
 	p.closeBranch()
 	if p.Profile.Replay != nil {
 		p.log.RetryLostEntry()

@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"strings"
@@ -159,8 +160,16 @@ func forwardCommand(home string, call *invocation) (isAnswered bool, err error) 
 	if err := gob.NewEncoder(connection).Encode(request); err != nil {
 		return true, explainUnanswered(err)
 	}
-	return true, copyResponses(connection, output, call.command.ErrOrStderr(), func(file outputFile, data []byte) error {
+	return true, copyResponses(connection, output, call.command.ErrOrStderr(), func(file outputFile, write contentWriter) error {
 		defer pauseTimer()()
-		return call.writeOutput(file, data)
+		return call.writeOutput(file, func(destination io.Writer) error { // The timeout applies to each part.
+			timer.Reset(getTimeout(call.command))
+			defer timer.Stop()
+			return write(writerFunc(func(part []byte) (int, error) {
+				timer.Stop()
+				defer timer.Reset(getTimeout(call.command))
+				return destination.Write(part)
+			}))
+		})
 	})
 }

@@ -21,9 +21,10 @@ type agentResponse struct {
 	Error   string
 	// NeedsAcknowledgement asks the caller for one byte once it has written Output.
 	NeedsAcknowledgement bool
-	// FileData is the next part of a file. File follows the last part, and asks the caller to write them.
-	FileData []byte
-	File     *outputFile
+	// File asks the caller to write a file. Each following response has its next part in FileData, until one has IsFileComplete.
+	File           *outputFile
+	FileData       []byte
+	IsFileComplete bool
 }
 
 // responseStream sends a forwarded command's standard error as it is written. It buffers standard output,
@@ -56,16 +57,40 @@ func (s *responseStream) writeErrorOutput(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s *responseStream) sendFile(file outputFile, data []byte) error {
+func (s *responseStream) sendFile(file outputFile, write contentWriter) error {
 	if !s.canWriteFiles {
 		return errors.New("upgrade required: this command is from an earlier release than the running client")
 	}
-	for part := range slices.Chunk(data, filePartSize) {
-		if err := s.sendResponse(agentResponse{FileData: part}); err != nil {
+	if err := s.sendResponse(agentResponse{File: &file}); err != nil {
+		return err
+	}
+	if err := write(writerFunc(func(data []byte) (int, error) {
+		for part := range slices.Chunk(data, filePartSize) {
+			if err := s.sendResponse(agentResponse{FileData: part}); err != nil {
+				return 0, err
+			}
+		}
+		return len(data), nil
+	})); err != nil {
+		return err
+	}
+	return s.sendResponse(agentResponse{IsFileComplete: true})
+}
+
+// receiveFile copies the parts that follow agentResponse.File to output.
+func receiveFile(decoder *gob.Decoder, output io.Writer) error {
+	for {
+		var response agentResponse
+		if err := decoder.Decode(&response); err != nil {
+			return explainUnanswered(err)
+		}
+		if response.IsFinal {
+			return errors.New(response.Error)
+		}
+		if _, err := output.Write(response.FileData); err != nil || response.IsFileComplete {
 			return err
 		}
 	}
-	return s.sendResponse(agentResponse{File: &file})
 }
 
 // sendResponse sends response with the buffered standard output.
@@ -107,8 +132,7 @@ func flushOutput(ctx context.Context) error {
 }
 
 // copyResponses writes each response from connection as it arrives, and returns the command's error.
-func copyResponses(connection io.ReadWriter, output, errorOutput io.Writer, writeFile func(outputFile, []byte) error) error {
-	var fileData []byte
+func copyResponses(connection io.ReadWriter, output, errorOutput io.Writer, writeFile func(outputFile, contentWriter) error) error {
 	for decoder := gob.NewDecoder(connection); ; {
 		var response agentResponse
 		if err := decoder.Decode(&response); err != nil {
@@ -118,8 +142,8 @@ func copyResponses(connection io.ReadWriter, output, errorOutput io.Writer, writ
 			return err
 		}
 		_, _ = errorOutput.Write(response.ErrorOutput) // A command that is not forwarded also ignores this error.
-		if fileData = append(fileData, response.FileData...); response.File != nil {
-			if err := writeFile(*response.File, fileData); err != nil {
+		if response.File != nil {
+			if err := writeFile(*response.File, func(file io.Writer) error { return receiveFile(decoder, file) }); err != nil {
 				return err
 			}
 		}

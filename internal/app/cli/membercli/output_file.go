@@ -36,16 +36,37 @@ type outputFile struct {
 	Member string
 }
 
+// contentWriter writes the content of an outputFile.
+type contentWriter func(io.Writer) error
+
 // saveOutput makes the user's own process write data, and confirm that. It must be the last step of a command.
 func (i *invocation) saveOutput(file outputFile, data []byte) error {
+	return i.streamOutput(file, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// streamOutput is saveOutput for content of any size.
+func (i *invocation) streamOutput(file outputFile, write contentWriter) error {
 	if call, isForwarded := i.ctx.Value(forwardedKey{}).(forwardedCall); isForwarded {
-		return call.stream.sendFile(file, data)
+		return call.stream.sendFile(file, write)
 	}
-	return i.writeOutput(file, data)
+	return i.writeOutput(file, write)
 }
 
 // writeOutput runs in the user's own process, and needs no client.
-func (i *invocation) writeOutput(file outputFile, data []byte) error {
+func (i *invocation) writeOutput(file outputFile, write contentWriter) error {
+	if file.Kind == outputBackup {
+		isOwnBackup := func(existing io.Reader) bool { return client.IsBackupOf(file.Member, existing, i.caller.Input) }
+		err := cli.StreamOutputFile(i.resolvePath(i.arguments[0]), write, "a backup of this profile under this passphrase", isOwnBackup)
+		return i.confirmChange(err, "Backup written.")
+	}
+	var content bytes.Buffer
+	if err := write(&content); err != nil {
+		return err
+	}
+	data := content.Bytes()
 	switch file.Kind {
 	case outputAttachment:
 		return i.writeAttachment(file, data)
@@ -53,10 +74,6 @@ func (i *invocation) writeOutput(file outputFile, data []byte) error {
 		return i.writeEvidence(i.getString("export"), data, "an export of this message")
 	case outputProof:
 		return i.writeEvidence(i.getString("proof"), data, "an export or a proof of this message")
-	case outputBackup:
-		isOwnBackup := func(existing io.Reader) bool { return client.IsBackupOf(file.Member, existing, i.caller.Input) }
-		err := cli.WriteOutputFile(i.resolvePath(i.arguments[0]), data, "a backup of this profile under this passphrase", isOwnBackup)
-		return i.confirmChange(err, "Backup written.")
 	}
 	return fmt.Errorf("the running client sent a file of the unknown kind %d: restart it with this version of hush", file.Kind)
 }

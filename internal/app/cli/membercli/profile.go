@@ -1,7 +1,6 @@
 package membercli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -267,11 +266,9 @@ func parseDuration(text string) (time.Duration, error) {
 }
 
 func writeBackup(i *invocation) error {
-	var backup bytes.Buffer
-	if err := i.WriteBackup(&backup, i.caller.Input); err != nil {
-		return err
-	}
-	return i.saveOutput(outputFile{Kind: outputBackup, Member: i.GetProfile().Member}, backup.Bytes())
+	return i.streamOutput(outputFile{Kind: outputBackup, Member: i.GetProfile().Member}, func(output io.Writer) error {
+		return i.WriteBackup(output, i.caller.Input)
+	})
 }
 
 func restoreBackup(command *cobra.Command, arguments []string) error {

@@ -110,6 +110,22 @@ func TestWebAppOpensOfflineAndUpdatesWhole(t *testing.T) {
 	p.checkOfflineStart("third")
 }
 
+func TestUpdateAfterAForcedReloadStartsTheNewRelease(t *testing.T) {
+	p := newPhone(t)
+	_, console := startNetwork(t)
+	p.startBrowser()
+	p.joinNetwork(testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code, "Tenant")
+	p.waitUntil("findControl('New chat') && navigator.serviceWorker.controller")
+	p.waitForReload(func() { callCommand(p.tab, page.Reload, page.ReloadParams{IgnoreCache: new(true)}) })
+	p.waitUntil("document.querySelector('main.setup') && !navigator.serviceWorker.controller")
+	p.unlockProfile()
+	p.site.setHandler(buildNamedRelease(t, "second", true))
+	evaluateScript[bool](p.tab, "import('/shared/platform.js').then((loaded) => Boolean(window.loaded = loaded))")
+	p.waitUntil("loaded.platform.isUpdateReady || void loaded.checkForUpdate()")
+	p.waitForReload(func() { evaluateScript[chromedp.Void](p.tab, "loaded.applyUpdate()") })
+	p.waitUntil("window.releaseName === 'second'")
+}
+
 // waitForReload runs action, which must make the page reload.
 func (p *phone) waitForReload(action func()) {
 	p.t.Helper()

@@ -19,6 +19,8 @@ const listeners = new Set();
 let registration;
 /** @type {{createScriptURL: (url: string) => string} | undefined} */
 let scriptPolicy;
+/** After a forced reload, the active service worker does not control the page. */
+let hasActiveWorker = Boolean(serviceWorkers?.controller);
 
 /** @param {() => void} onChange Runs after each change of platform. */
 export function watchPlatform(onChange) {
@@ -71,16 +73,16 @@ export async function registerServiceWorker() {
   readState();
   // A forced reload bypasses the cache. The site's release may then convert the profile, so the cached one must not stay older.
   if (registered.active && !serviceWorkers?.controller) checkForUpdate();
+  hasActiveWorker ||= registered.active?.state === 'activated';
   // An installed app can stay open for weeks without a navigation.
   document.addEventListener('visibilitychange', () => document.hidden || registered.update().catch(() => {}));
 }
 
 if (serviceWorkers) {
-  let isControlled = Boolean(serviceWorkers.controller);
-  // A page must not load the files of another release. The first controller has the release that the page came from.
+  // A page must not load the files of another release. The first worker has the release that the page came from.
   serviceWorkers.addEventListener('controllerchange', () => {
-    if (isControlled && serviceWorkers.controller) location.reload();
-    isControlled = true;
+    if (hasActiveWorker && serviceWorkers.controller) location.reload();
+    hasActiveWorker = true;
   });
 }
 if (workerURL) navigator.storage?.persisted?.().then((isPersistent) => isPersistent && updatePlatform({ isStoragePersistent: true }), () => {});
