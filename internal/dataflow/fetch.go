@@ -44,7 +44,8 @@ func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []T
 	for index, task := range tasks {
 		sources[index] = source{task, selector, true, preferredNames}
 	}
-	err := e.fetchParts(ctx, plan, sources, e.store.Network.Parameters.MaxRoundSize, func(index int) sink { return &collectors[index] })
+	maxElementCount := cmp.Or(selector.GetCount(), e.store.Network.Parameters.MaxRoundSize)
+	err := e.fetchParts(ctx, plan, sources, maxElementCount, func(index int) sink { return &collectors[index] })
 	parts := make([]Part, len(tasks))
 	for index, collected := range collectors {
 		if parts[index] = collected.Part; collected.localElements != nil {

@@ -30,7 +30,7 @@ func (e *Environment) FollowDecisions(ctx context.Context, subscription Decision
 			return hushrpc.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, subscription.BuildRequest())
 		},
 		Handle: func(response *hushpb.WatchDecisionsResponse) error {
-			decision, err := e.verifyDecision(response.Decision)
+			decision, err := e.Network.ParseDecision(response.Decision)
 			if err != nil {
 				return err
 			}
@@ -52,13 +52,8 @@ func (e *Environment) FetchDecision(ctx context.Context, connection grpc.ClientC
 		if err != nil {
 			return nil, nil, err
 		}
-		if decision, err := e.verifyDecision(response.Decision); err != nil || condition(decision) {
+		if decision, err := e.Network.ParseDecision(response.Decision); err != nil || condition(decision) {
 			return decision, response.Decision, err
 		}
 	}
-}
-
-func (e *Environment) verifyDecision(signed *hushpb.Signed) (*hushpb.Decision, error) {
-	decision := new(hushpb.Decision)
-	return decision, e.Network.Verify(directory.Mailbox, signed, decision)
 }

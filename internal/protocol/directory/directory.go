@@ -40,7 +40,7 @@ type Directory struct {
 // ParseDirectory verifies moderation's signature on a directory, and each hop's signature on its keys.
 func (n *Network) ParseDirectory(signed *hushpb.Signed) (*Directory, error) {
 	var document hushpb.Directory
-	if err := n.Verify(Moderation, signed, &document); err != nil {
+	if err := n.verifyWithin(n.getMaxDirectorySize(), Moderation, signed, &document); err != nil {
 		return nil, err
 	}
 	if len(document.HopKeys) != len(Hops) || !haveKeySize(document.ModerationKey) {
@@ -82,7 +82,7 @@ func (n *Network) ParseDirectory(signed *hushpb.Signed) (*Directory, error) {
 // ParseHopKeys verifies hop's signature on its keys, and their number and sizes.
 func (n *Network) ParseHopKeys(hop Operator, signed *hushpb.Signed) (*hushpb.HopKeys, error) {
 	keys := new(hushpb.HopKeys)
-	if err := n.Verify(hop, signed, keys); err != nil {
+	if err := n.verifyWithin(n.getMaxHopKeysSize(), hop, signed, keys); err != nil {
 		return nil, err
 	}
 	if len(keys.OnionKeys) != n.OnionKeyCount() || !haveKeySize(keys.OnionKeys...) || !haveKeySize(keys.FrankingKey) {

@@ -149,7 +149,7 @@ func (s *Store) Merge(documents *hushpb.PublicState) error {
 			next.directories = slices.Insert(next.directories, index, directory)
 		}
 	}
-	next.directories = s.dropExpired(next.directories)
+	next.directories = dropExcess(s.dropExpired(next.directories))
 	if next.topologies != previous.topologies || !slices.Equal(next.directories, previous.directories) {
 		s.state.Store(next)
 		s.Broadcast()

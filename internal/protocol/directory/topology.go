@@ -42,7 +42,7 @@ func (n *Network) ParseTopology(signed *hushpb.Signed) (*Topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := n.Verify(document.Operator, signed, document); err != nil {
+	if err := n.verifyWithin(maxTopologySize, document.Operator, signed, document); err != nil {
 		return nil, err
 	}
 	topology := &Topology{Topology: document, Signed: signed, nodesByName: map[string]*hushpb.Node{}}

@@ -6,15 +6,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
 // StoreDecision implements hushrpc.EntryRoundsServer.
 func (c *Control) StoreDecision(ctx context.Context, signed *hushpb.Signed) (*hushpb.Signed, error) {
-	offered := new(hushpb.Decision)
-	if err := c.env.Network.Verify(directory.Mailbox, signed, offered); err != nil {
+	offered, err := c.env.Network.ParseDecision(signed)
+	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	held, err := hushpb.Unmarshal[hushpb.Decision](c.state.GetState().LastDecision.GetPayload())

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,11 +15,19 @@ import (
 // A replay ends with the frame that reaches maxReplayBytes, so that it fits in maxWriteBacklogSize.
 const maxReplayBytes = 256 << 10
 
+const (
+	// maxIndexCacheBytes bounds what the mailbox tier can make a replica retain. A member who lacks an evicted round waits for its digest.
+	maxIndexCacheBytes = 512 << 20
+	// bucketFrameOverhead approximates the memory of a bucket's frame beyond its encoding.
+	bucketFrameOverhead = 400
+)
+
 // roundIndexes holds the frames of one decided round.
 type roundIndexes struct {
 	decided decision
 	// bucketFrames is indexed by bucket. It is empty if digests have replaced them.
 	bucketFrames []*hushpb.ServerFrame
+	size         int
 }
 
 // advance moves a foreground cursor past indexes and returns its frame, or nil if they are not next.
@@ -39,17 +48,25 @@ type indexCache struct {
 	mutex sync.Mutex
 	// recentRounds is in round order. Its elements are never overwritten.
 	recentRounds []*roundIndexes
+	size         int
 }
 
 func (c *indexCache) addRound(decided decision, set *hushpb.RoundIndexSet) *roundIndexes {
-	indexes := &roundIndexes{decided: decided}
+	if len(set.GetBuckets()) > 1<<directory.MaxBucketBits {
+		set = nil
+	}
+	indexes := &roundIndexes{decided: decided, size: proto.Size(set) + len(set.GetBuckets())*bucketFrameOverhead}
 	for _, signed := range set.GetBuckets() {
 		frame := &hushpb.ServerFrame{RoundIndex: &hushpb.RoundIndex{Bucket: signed, BroadcastHints: set.BroadcastHints}}
 		indexes.bucketFrames = append(indexes.bucketFrames, frame)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.recentRounds = append(c.recentRounds[max(len(c.recentRounds)+1-c.capacity, 0):], indexes)
+	retained := c.recentRounds
+	for c.size += indexes.size; len(retained) > 0 && (len(retained) >= c.capacity || c.size > maxIndexCacheBytes); retained = retained[1:] {
+		c.size -= retained[0].size
+	}
+	c.recentRounds = append(slices.Clip(retained), indexes) // The copy releases the evicted rounds.
 	c.addedCount.Add(1)
 	return indexes
 }

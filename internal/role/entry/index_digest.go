@@ -234,7 +234,7 @@ func newControlDigestSource(env *role.Environment) *controlDigestSource {
 type digestStream = grpc.ServerStreamingClient[hushpb.DigestSpan]
 
 func (s *controlDigestSource) fetchIssue(ctx context.Context, request *hushpb.GetIssuedDigestsRequest) ([]*hushpb.DigestSpan, error) {
-	return s.fetchSpans(ctx, "issue", func(ctx context.Context, client hushrpc.MailboxDigestsClient) (digestStream, error) {
+	return s.fetchSpans(ctx, "issue", historyDigestBytes, func(ctx context.Context, client hushrpc.MailboxDigestsClient) (digestStream, error) {
 		return client.GetIssuedDigests(ctx, request)
 	})
 }
@@ -244,24 +244,26 @@ func (s *controlDigestSource) fetchHistory(ctx context.Context, request *hushpb.
 		return nil, err
 	}
 	defer s.historySlots.Release(1)
-	return s.fetchSpans(ctx, "history", func(ctx context.Context, client hushrpc.MailboxDigestsClient) (digestStream, error) {
+	return s.fetchSpans(ctx, "history", recentDigestBytes, func(ctx context.Context, client hushrpc.MailboxDigestsClient) (digestStream, error) {
 		return client.GetBucketDigests(ctx, request)
 	})
 }
 
 func (s *controlDigestSource) fetchSpans(
-	ctx context.Context, kind string, open func(context.Context, hushrpc.MailboxDigestsClient) (digestStream, error),
+	ctx context.Context, kind string, maxSize int, open func(context.Context, hushrpc.MailboxDigestsClient) (digestStream, error),
 ) ([]*hushpb.DigestSpan, error) {
 	s.fetchCount.WithLabelValues(kind).Inc()
 	receiveSpans := func(ctx context.Context, connection grpc.ClientConnInterface) ([]*hushpb.DigestSpan, error) {
 		var spans []*hushpb.DigestSpan
 		stream, err := open(ctx, hushrpc.NewMailboxDigestsClient(connection))
-		for err == nil {
+		for size := 0; err == nil; {
 			var span *hushpb.DigestSpan
 			if span, err = stream.Recv(); errors.Is(err, io.EOF) {
 				return spans, nil
 			}
-			spans = append(spans, span)
+			if spans, size = append(spans, span), size+measureSpan(span); size > maxSize {
+				err = fmt.Errorf("the digests exceed %d bytes", maxSize)
+			}
 		}
 		return nil, err
 	}

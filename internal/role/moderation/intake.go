@@ -32,6 +32,8 @@ const (
 	maxBatchSize = 1024
 	// maxPendingBatches lets replication, apply and the mailbox each work on a batch of their own.
 	maxPendingBatches = 4
+	// maxCountedRoundCount bounds the counts of a shard that streams reports and completes no round. Further reports are only decided.
+	maxCountedRoundCount = 1 << 20
 	// cursorInterval bounds the work that a new leader repeats.
 	cursorInterval = time.Second
 	// maxContiguousStep is less than the time in which a directory can be issued, used, and lost in a restore of every server.
@@ -137,6 +139,9 @@ func (f *shardFollower) decideBatch(ctx context.Context, records []*hushpb.Repor
 			continue
 		}
 		if f.counts[record.Round] == nil {
+			if len(f.counts) >= maxCountedRoundCount {
+				continue
+			}
 			f.counts[record.Round] = state.NewIntakeInterval(convertRoundToUnixMs(f.env.Network, record.Round))
 		}
 		f.counts[record.Round].Counts[reports[index].Verdict]++
