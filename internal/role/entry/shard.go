@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 	"hushmarket.example/hush/internal/role/front"
+	"hushmarket.example/hush/onion"
 )
 
 // shardVersion is the replica.GroupConfig.Version of an entry shard. Version 2 admits slots beyond Schedule.SlotLimit,
@@ -158,6 +159,9 @@ func followPlans(ctx context.Context, env *role.Environment, decisions *decision
 			decisions.observeRelayedDecision(response.LastDecision)
 			if response.Plan == nil {
 				return nil
+			}
+			if err := dataflow.CheckPlan(response.Plan, onion.ClassWrite); err != nil {
+				return err
 			}
 			err := handle(response)
 			if err == nil {

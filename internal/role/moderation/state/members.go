@@ -45,7 +45,9 @@ func (v *View) selectLostRows(standings []*hushpb.MemberStanding, revocations []
 	lostStandings []*hushpb.MemberStanding, lostRevocations []*hushpb.Revocation,
 ) {
 	for _, standing := range standings {
-		if !suspensionlist.CoversStanding(v.getStanding(suspensionlist.FormatMember(standing)), standing) {
+		member := suspensionlist.FormatMember(standing)
+		isWellFormed := len(standing.MemberKey) == 32 || len(standing.MemberKey) == 0 && FingerprintPattern.MatchString(member)
+		if isWellFormed && !suspensionlist.CoversStanding(v.getStanding(member), standing) {
 			lostStandings = append(lostStandings, standing)
 		}
 	}

@@ -92,6 +92,9 @@ func (v *View) BuildUnpagedList() *hushpb.SuspensionList {
 // only after a rollback of every replica.
 func (v *View) FindLostPages(pages []*hushpb.SuspensionPage) (lostPages []*hushpb.SuspensionPage) {
 	for _, page := range pages {
+		if page.Number >= suspensionlist.PageCount {
+			continue
+		}
 		lost := &hushpb.SuspensionPage{Number: page.Number, Version: page.Version}
 		lost.Standings, lost.Revocations = v.selectLostRows(page.Standings, page.Revocations)
 		if len(lost.Standings)+len(lost.Revocations) > 0 || page.Version > v.getPageVersion(page.Number) {
