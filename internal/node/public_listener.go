@@ -44,7 +44,7 @@ func (n *Node) listenForWebSockets(webSocketURL string) (listener net.Listener, 
 	address := endpoint.GetAddress()
 	if endpoint.IsSecure {
 		source := n.config.WebSocketCertificate
-		source.CacheDirectory = filepath.Join(n.config.DataDirectory, acmeDirectoryName)
+		source.CacheDirectory, source.Logger = filepath.Join(n.config.DataDirectory, acmeDirectoryName), n.config.Logger
 		if config, err = source.NewTLSConfig(endpoint.HostName); err != nil {
 			return nil, nil, err
 		}
