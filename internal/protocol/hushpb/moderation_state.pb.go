@@ -33,7 +33,7 @@ type ModerationCommand struct {
 	// Set with take_action and confirm_deliveries: every report that was written up to this time has been filed.
 	// With create_invite, certify and run_timers, it is the time of the newest intake cursor, or 0.
 	IntakeUnixMs uint64 `protobuf:"varint,5,opt,name=intake_unix_ms,json=intakeUnixMs,proto3" json:"intake_unix_ms,omitempty"`
-	// Set with a create_invite that is ahead of the intake: the hops' time, or 0 if no majority of them answered.
+	// Set with a create_invite or a timed suspension that is ahead of the intake: the hops' time, or 0 if no majority of them answered.
 	HopUnixMs uint64 `protobuf:"varint,6,opt,name=hop_unix_ms,json=hopUnixMs,proto3" json:"hop_unix_ms,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//

@@ -191,6 +191,12 @@ func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.Moder
 			return nil, err
 		}
 	}
+	if command.GetTakeAction().GetDurationSeconds() != 0 && state.IsAhead(command.UnixMs, command.IntakeUnixMs) {
+		// Without a majority of the hops, the suspension still takes effect, and counts from this operator's time.
+		if times := m.fetchHopTimes(ctx); len(times) > len(directory.Hops)/2 {
+			command.HopUnixMs = times[len(times)/2]
+		}
+	}
 	if command.GetCreateInvite() != nil {
 		if err := m.addReferenceTimes(ctx, command); err != nil {
 			return nil, err

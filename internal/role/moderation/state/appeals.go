@@ -3,6 +3,8 @@ package state
 // A member has at most one appeal, and can file one for each suspension.
 
 import (
+	"slices"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -36,10 +38,24 @@ func (v *View) GetAppealStatus(member string) *hushpb.AppealStatus {
 	switch {
 	case standing.GetSuspended() && v.getPendingAppeal(member) == nil && current.Appeal.GetSuspensionId() != standing.ChangedUnixMs:
 		current.SuspensionId = standing.ChangedUnixMs
-	case !standing.GetSuspended() && current.Appeal.GetOutcome() == hushpb.Appeal_OUTCOME_UPHELD:
-		current.Appeal = nil // That suspension has ended since.
+	case standing.GetSuspended() || current.Appeal == nil:
+	case v.isSuspendedAfter(member, current.Appeal.DecidedUnixMs):
+		current.Appeal = nil // It concerns an earlier suspension than the last.
+	default:
+		current.Appeal.Outcome = hushpb.Appeal_OUTCOME_REINSTATED // An upheld suspension has ended since, and the answer stays.
 	}
 	return current
+}
+
+// isSuspendedAfter reports whether a suspension follows the ruling of decidedUnixMs. It goes by the audit log's order,
+// because a clock may have been wrong.
+func (v *View) isSuspendedAfter(member string, decidedUnixMs uint64) bool {
+	for _, ruling := range slices.Backward(v.listRulings(member)) {
+		if ruling.Action == auditSuspend || ruling.UnixMs == decidedUnixMs {
+			return ruling.Action == auditSuspend
+		}
+	}
+	return false
 }
 
 // fileAppeal ignores an appeal whose SuspensionId is not the one that its member can appeal.

@@ -16,7 +16,12 @@ const inviteClockToleranceMs = minuteMs
 
 // IsCreatedAhead reports whether invite's creation time exceeds referenceUnixMs by more than correct clocks differ.
 func IsCreatedAhead(invite *hushpb.Invite, referenceUnixMs uint64) bool {
-	return invite.CreatedUnixMs > referenceUnixMs+inviteClockToleranceMs
+	return IsAhead(invite.CreatedUnixMs, referenceUnixMs)
+}
+
+// IsAhead reports whether unixMs exceeds referenceUnixMs by more than correct clocks differ.
+func IsAhead(unixMs, referenceUnixMs uint64) bool {
+	return unixMs > referenceUnixMs+inviteClockToleranceMs
 }
 
 func (t *transaction) recordFallbackExpiry(invite *hushpb.Invite) {

@@ -22,6 +22,12 @@ func IsAccepted(outcome JoinOutcome) bool { return outcome == JoinAdmitted || ou
 // DecideJoins returns the outcomes that joins would have, in order, at nowUnixMs, and the invites that
 // they would use, by ID, with their new use counts.
 func (v *View) DecideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uint64) (outcomes []JoinOutcome, used map[string]*hushpb.Invite) {
+	return v.decideJoins(joins, nowUnixMs, Version)
+}
+
+func (v *View) decideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uint64, version uint32) (
+	outcomes []JoinOutcome, used map[string]*hushpb.Invite,
+) {
 	fingerprints, keys := make([]string, len(joins)), make([][]byte, 0, 2*len(joins))
 	for index, join := range joins {
 		fingerprints[index] = formatFingerprint(join.MemberKey)
@@ -47,7 +53,7 @@ func (v *View) DecideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uin
 			outcomes[index] = JoinExpiredInvite
 		case invite.UseCount >= invite.UseLimit:
 			outcomes[index] = JoinExhaustedInvite
-		case !takeDailyUse(invite, nowUnixMs):
+		case !takeDailyUse(invite, nowUnixMs, version):
 			outcomes[index] = JoinLimitedInvite
 		default:
 			invite.UseCount++
@@ -58,7 +64,7 @@ func (v *View) DecideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uin
 }
 
 func (t *transaction) certifyMembers(joins []*hushpb.ModerationCommand_Join) []JoinOutcome {
-	outcomes, used := t.DecideJoins(joins, t.command.UnixMs)
+	outcomes, used := t.decideJoins(joins, t.command.UnixMs, t.command.Version)
 	for _, invite := range used {
 		t.putInvite(invite)
 	}

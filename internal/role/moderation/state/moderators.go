@@ -53,6 +53,9 @@ func (t *transaction) addModerator(command *hushpb.ModerationCommand_AddModerato
 	if t.findModeratorKey(name) != nil {
 		return status.Errorf(codes.FailedPrecondition, "moderator %q exists: revoke that credential first, or choose another name", name)
 	}
+	if prefix := buildInviterPrefix(command.Moderator); t.command.Version >= 5 { // These rows are a revoked credential's.
+		t.deleteRange(prefix, computePrefixEnd(prefix))
+	}
 	t.putMessage(moderatorTable.buildKey(command.TokenHash), command.Moderator)
 	t.appendAudit(&hushpb.AuditEntry{Action: "add_moderator", Target: name})
 	return nil

@@ -5,6 +5,7 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -84,6 +85,22 @@ func selectCurrentSuspensions(rulings []*hushpb.AuditEntry) (suspensions []*hush
 		}
 	}
 	return suspensions
+}
+
+// findEffectiveSuspension returns the ruling that has set the current suspension's end, or nil: see computeSuspensionEnd.
+func findEffectiveSuspension(rulings []*hushpb.AuditEntry) (effective *hushpb.AuditEntry) {
+	computeEnd := func(ruling *hushpb.AuditEntry) uint64 {
+		if ruling.DurationSeconds == 0 {
+			return math.MaxUint64
+		}
+		return ruling.UnixMs + 1000*uint64(ruling.DurationSeconds)
+	}
+	for _, ruling := range selectCurrentSuspensions(rulings) {
+		if ruling.Action == auditSuspend && (effective == nil || ruling.Target == "" || computeEnd(ruling) > computeEnd(effective)) {
+			effective = ruling
+		}
+	}
+	return effective
 }
 
 // auditLostRuling records a sanction that returned from the entry's list. Its entry names no moderator.
@@ -193,10 +210,8 @@ func (v *View) describeSuspended(viewer *hushpb.Moderator, hidden hiddenSequence
 	}
 	listed, rulings := &hushpb.SuspendedMember{Member: member, Standing: v.getStanding(member)}, v.listRulings(member)
 	listed.Invite, listed.SeniorRuling = v.findAdmittingInvite(member), v.hasSeniorRuling(listed.Standing, rulings)
-	for _, ruling := range selectCurrentSuspensions(rulings) {
-		if ruling.Sequence = hidden.convertToVisible(ruling.Sequence); ruling.Action == auditSuspend {
-			listed.Suspension = ruling
-		}
+	if listed.Suspension = findEffectiveSuspension(rulings); listed.Suspension != nil {
+		listed.Suspension.Sequence = hidden.convertToVisible(listed.Suspension.Sequence)
 	}
 	if viewer.GetSenior() {
 		listed.Appeal = v.getPendingAppeal(member)

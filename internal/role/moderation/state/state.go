@@ -20,7 +20,7 @@ import (
 
 // Version is the version of the commands, and of the tables that they write. A command of an
 // earlier version is applied under that version's rules, so that a log replays to the same state.
-const Version = 4
+const Version = 5
 
 // Machine applies commands.
 type Machine struct {

@@ -51,7 +51,11 @@ func (t *transaction) computeSuspensionEnd(request *hushpb.TakeActionRequest, st
 	if request.Action != hushpb.Action_ACTION_SUSPEND || request.DurationSeconds == 0 || keepsLaterEnd && standing.EndsUnixMs == 0 {
 		return 0
 	}
-	endUnixMs := 1000 * ((max(t.command.UnixMs, t.command.IntakeUnixMs)+999)/1000 + uint64(request.DurationSeconds))
+	startUnixMs := t.command.UnixMs
+	if t.command.HopUnixMs != 0 && IsAhead(startUnixMs, t.command.HopUnixMs) {
+		startUnixMs = t.command.HopUnixMs
+	}
+	endUnixMs := 1000 * ((max(startUnixMs, t.command.IntakeUnixMs)+999)/1000 + uint64(request.DurationSeconds))
 	if keepsLaterEnd {
 		return max(endUnixMs, standing.EndsUnixMs)
 	}
