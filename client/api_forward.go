@@ -62,7 +62,7 @@ func (c *Client) getForwardedMessage(messageID string) (Message, error) {
 	switch {
 	case err != nil:
 		return Message{}, err
-	case message.IsDeleted() || message.IsPinCopy() && c.messages.IsDeletedForEveryone(message.ConversationID, message.Target):
+	case c.files.IsDeleted(message):
 		return Message{}, fmt.Errorf("%w: the message is deleted for everyone", ErrNotAllowed)
 	case !message.IsPinCopy() && (message.Content.Kind != franking.KindText || !message.IsInHistory()):
 		return Message{}, fmt.Errorf("%w: only a shown text or file can be forwarded", ErrNotAllowed)

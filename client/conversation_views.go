@@ -190,7 +190,7 @@ func (v *conversationViews) presentRequest(stored *schema.Message, record *reque
 	message := v.presenter.presentMessage(stored)
 	request := Request{
 		ID: message.ID, ConversationID: message.ConversationID, IsGroup: v.conversations.ByID[stored.ConversationID].Group != nil,
-		Member: message.Sender, Name: message.SenderName, Note: message.Text, Time: message.Time,
+		Member: message.Sender, Name: message.SenderName, Note: message.Text, IsDeleted: message.IsDeleted, Time: message.Time,
 	}
 	request.WasRemoved = v.authors.WasRemoved(v.conversations.ByID[stored.ConversationID], stored.Author)
 	for _, id := range record.EarlierIDs {

@@ -115,7 +115,9 @@ func TestDeletionForEveryoneErasesAPinsCopiesAfterTheirWindow(t *testing.T) {
 	author.deleteForEveryone(post)
 	s.runUntilIdle()
 	expectEqual(t, "the newcomer can report a copy", slices.ContainsFunc(testutil.RequireValue(newcomer.ListNames(post.ConversationID)),
-		func(copied Message) bool { return copied.Text == "secret 2" }), true)
+		func(copied Message) bool {
+			return copied.IsDeleted && testutil.RequireValue(newcomer.PreviewReport(copied.ID)).Text == "secret 2"
+		}), true)
 	s.runDays(44)
 	for _, m := range s.members {
 		m.expectNoPlaintext(t, "secret")

@@ -15,7 +15,6 @@ import (
 	"hushmarket.example/hush/client/internal/projection"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/client/internal/update"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/textfold"
 )
@@ -121,7 +120,11 @@ func (h *historyReader) searchMessages(conversationID, query string, limit int) 
 		scannedCount = 0
 		if err := h.DB.Run(func() error {
 			for stored := range database.ScanValues[schema.Message](&h.DB, span) {
-				if shown := h.messages.FindShownVersion(stored); shown != nil && (strings.Contains(textfold.FoldPhrase(shown.Content.Text), query) ||
+				shown := h.messages.FindShownVersion(stored)
+				if shown != nil && !h.conversations.ByID[stored.ConversationID].IsListed() { // A request shows no edit.
+					shown = stored
+				}
+				if shown != nil && (strings.Contains(textfold.FoldPhrase(shown.Content.Text), query) ||
 					strings.Contains(textfold.FoldPhrase(stored.Content.Attachment.Name), query)) {
 					matches = append(matches, h.presenter.presentMessage(stored))
 				}
@@ -174,9 +177,6 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 	}
 	events := []HistoryEvent{}
 	for _, stored := range slices.Backward(records) {
-		if h.isAutomaticUnpinning(stored) {
-			stored.Actor = schema.Participant{}
-		}
 		events = append(events, HistoryEvent{
 			Kind: stored.Kind, BeforeID: h.findNextText(conversation, stored).String(), Time: time.UnixMilli(stored.TimeMs),
 			Actor:   h.presenter.presentParticipant(conversation, stored.Actor),
@@ -185,16 +185,6 @@ func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]H
 		})
 	}
 	return events, nil
-}
-
-// isAutomaticUnpinning reports whether event follows the deletion of its post, which any admin's client unpins by itself.
-func (h *historyReader) isAutomaticUnpinning(event *schema.HistoryEvent) bool {
-	if event.Kind != schema.HistoryUnpinned {
-		return false
-	}
-	post := h.messages.FindMessage(event.MessageID)
-	return post != nil && post.IsDeleted() && slices.ContainsFunc(h.messages.ListActions(post, update.KindDeletion),
-		func(deletion *schema.Message) bool { return deletion.Round != 0 && deletion.Round < event.Position })
 }
 
 // findNextText returns the ID of the first text after event, or the zero identifier.

@@ -13,12 +13,15 @@ import (
 // applyActions makes message, the original version of stored, show the effect of the actions on it.
 func (p *presenter) applyActions(message *Message, stored *schema.Message) {
 	conversation := p.conversations.ByID[stored.ConversationID]
-	if !stored.IsInHistory() || !conversation.IsListed() { // A request shows the text that its ID reports.
+	isDeleted := p.files.IsDeleted(stored)
+	if isDeleted {
+		message.Text, message.ReplyTo, message.Attachment, message.Poll, message.IsDeleted = "", "", nil, nil, true
+	}
+	if !stored.IsInHistory() || !conversation.IsListed() { // A request shows only the text that its ID reports.
 		return
 	}
 	switch shown := p.messages.FindShownVersion(stored); {
-	case shown == nil:
-		message.Text, message.ReplyTo, message.Attachment, message.Poll, message.IsDeleted = "", "", nil, nil, true
+	case isDeleted:
 		if deleterKey := stored.Annotations.DeleterKey; deleterKey != stored.Author {
 			message.RemovedBy = p.presentParticipant(conversation, p.authors.DescribeMember(conversation, deleterKey))
 		}

@@ -284,6 +284,8 @@ type Request struct {
 	Name           string `json:"name"`
 	// Note is the request's note, or the text of a contact whose conversation was deleted.
 	Note string `json:"note"`
+	// IsDeleted means that the contact has deleted that text for everyone. Note is then empty, and ID still reports it.
+	IsDeleted bool `json:"is_deleted,omitempty"`
 	// WasRemoved means that an admin has removed Member from this group before.
 	WasRemoved bool `json:"was_removed,omitempty"`
 	// IsAutomatic means that the request needs no answer: its link admits Member without approval.

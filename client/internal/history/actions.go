@@ -73,3 +73,8 @@ func (l Log) ListActions(target update.Reference, kinds ...update.Kind) (actions
 func (l Log) buildActionPrefix(target update.Reference, kind update.Kind) []byte {
 	return append(l.buildTargetPrefix(target), byte(kind))
 }
+
+// HasDeletion reports whether target is deleted for everyone, whether or not the log has it.
+func (l Log) HasDeletion(target update.Reference) bool {
+	return projection.Annotate(l.ListActions(target, update.KindDeletion), [32]byte{}).IsDeleted()
+}

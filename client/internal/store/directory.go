@@ -160,7 +160,7 @@ func createFiles(directory, passphrase string, key [32]byte) (isNew bool, err er
 }
 
 func moveDamagedStore(directory string) error {
-	destination, err := os.MkdirTemp(directory, "damaged-")
+	destination, err := os.MkdirTemp(directory, damagedPrefix)
 	for _, name := range storeFileNames {
 		if err == nil && hasFile(directory, name) {
 			err = durable.Rename(filepath.Join(directory, name), filepath.Join(destination, name))

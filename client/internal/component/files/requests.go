@@ -18,10 +18,15 @@ func (t *Table) CheckCanDownload(conversation *schema.Conversation, message *sch
 		return fmt.Errorf("%w: the file's sender is not an accepted contact", schema.ErrNotAllowed)
 	case t.Profile.IsBlocked(message.Author):
 		return fmt.Errorf("%w: the file's sender is blocked", schema.ErrNotAllowed)
-	case !message.IsInHistory() && !message.IsPinCopy() || message.IsDeleted():
+	case !message.IsInHistory() && !message.IsPinCopy() || t.IsDeleted(message):
 		return fmt.Errorf("%w: the file's message is collapsed or deleted", schema.ErrNotAllowed)
 	}
 	return nil
+}
+
+// IsDeleted reports whether message, or the post of which it is a pin's copy, is deleted for everyone.
+func (t *Table) IsDeleted(message *schema.Message) bool {
+	return message.IsDeleted() || message.IsPinCopy() && t.OpenLog(message.ConversationID).HasDeletion(message.Target)
 }
 
 // RequestAutomatically requests the absent renditions of message that need no action by the member. It reports whether there are any.
@@ -43,7 +48,7 @@ func (t *Table) RequestAutomatically(conversation *schema.Conversation, message 
 // RequestFile requests each rendition of message that is not held. A server may have caused an invalid one.
 func (t *Table) RequestFile(conversation *schema.Conversation, message *schema.Message) error {
 	file := t.FindFile(message.FileID)
-	if file.Renditions[schema.RenditionFile].State == schema.RenditionHeld && !message.IsDeleted() {
+	if file.Renditions[schema.RenditionFile].State == schema.RenditionHeld && !t.IsDeleted(message) {
 		return nil
 	}
 	if err := t.CheckCanDownload(conversation, message); err != nil {

@@ -245,6 +245,9 @@ func (c *Changes) InsertRosterEvents(
 		if !edit.Pin.IsDescription {
 			event.Kind, event.MessageID = selectKind(edit.IsPinned, schema.HistoryPinned, schema.HistoryUnpinned), edit.Pin.ID
 		}
+		if event.Kind == schema.HistoryUnpinned && c.messages.WasDeletedBefore(conversation.ID, edit.Pin, round) {
+			event.Actor = schema.Participant{}
+		}
 		c.timeline.InsertEvent(conversation, round, event)
 	}
 }

@@ -23,7 +23,9 @@ func (t *Table) insertAction(conversation *schema.Conversation, action *schema.M
 		t.InsertName(conversation, name)
 	}
 	action.ConversationID = conversation.ID
-	if conversation.Contact != nil && action.FindRequiredRole() == group.RoleAdmin || action.State.IsFinal() && t.isTargetErased(action) ||
+	t.anonymizeUnpinnings(conversation, action)
+	if conversation.Contact != nil && action.FindRequiredRole() == group.RoleAdmin ||
+		action.State.IsFinal() && t.isTargetErased(action) && !t.hidesPinnedCopy(action) ||
 		action.Round != 0 && t.IsDeletedText(conversation, action) ||
 		projection.FindVisibility(action.BuildActionUpdate(), t.Profile.GetBlocks(action.Author)) != projection.Shown {
 		return
@@ -171,9 +173,10 @@ func (t *Table) eraseActions(text *schema.Message) {
 	}
 }
 
-// outlivesTarget reports whether action is still needed for sending. The servers may yet lose a deletion, which holds no text.
+// outlivesTarget reports whether action is still needed for sending, or for an unpinning. A deletion holds no text,
+// and the servers may yet lose it.
 func (t *Table) outlivesTarget(action *schema.Message) bool {
-	return !action.State.IsFinal() ||
+	return !action.State.IsFinal() || t.hidesPinnedCopy(action) ||
 		action.Author == t.Profile.MemberKey && action.State == schema.MessageDelivered && action.Content.Kind == franking.KindDeletion
 }
 
@@ -191,5 +194,5 @@ func (t *Table) FindShownVersion(text *schema.Message) *schema.Message {
 
 // IsDeletedForEveryone needs no row of target.
 func (t *Table) IsDeletedForEveryone(conversationID schema.ID, target update.Reference) bool {
-	return projection.Annotate(t.OpenLog(conversationID).ListActions(target, update.KindDeletion), t.Profile.MemberKey).IsDeleted()
+	return t.OpenLog(conversationID).HasDeletion(target)
 }

@@ -251,7 +251,9 @@ func listRequests(i *invocation, group client.Conversation) error {
 		var rows []client.Request
 		for _, request := range requests {
 			for _, earlier := range request.Earlier {
-				rows = append(rows, client.Request{ID: earlier.ID, Member: earlier.Sender, Name: earlier.SenderName, Note: earlier.Text})
+				rows = append(rows, client.Request{
+					ID: earlier.ID, Member: earlier.Sender, Name: earlier.SenderName, Note: earlier.Text, IsDeleted: earlier.IsDeleted,
+				})
 			}
 			rows = append(rows, request)
 		}
@@ -260,6 +262,9 @@ func listRequests(i *invocation, group client.Conversation) error {
 	return cli.PrintTable(i.command, requests, "ID\tMEMBER\tNAME\tNOTE", func(request client.Request) []any {
 		if request.WasRemoved {
 			request.Member += " (removed before)"
+		}
+		if request.IsDeleted {
+			request.Note = "(deleted for everyone)"
 		}
 		return []any{request.ID, request.Member, request.Name, request.Note}
 	})

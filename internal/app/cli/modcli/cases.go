@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/safetext"
@@ -18,6 +19,7 @@ import (
 func newQueueCommand() *cobra.Command {
 	type groupView struct {
 		FirstCase       caseView   `json:"first_case"`
+		FirstOpenCase   *caseView  `json:"first_open_case,omitempty"`
 		UnresolvedCount uint64     `json:"unresolved_count"`
 		Standing        string     `json:"standing"`
 		HighestCategory string     `json:"highest_category"`
@@ -25,7 +27,13 @@ func newQueueCommand() *cobra.Command {
 	}
 	presentGroup := func(group *hushpb.SenderGroup) groupView {
 		category := reportwire.Category(max(group.HighestCategory, group.FirstCase.Category)).String()
-		return groupView{presentCase(group.FirstCase), group.UnresolvedCount, formatStanding(group.Standing), category, presentClaim(group.Claim)}
+		view := groupView{
+			presentCase(group.FirstCase), nil, group.UnresolvedCount, formatStanding(group.Standing), category, presentClaim(group.Claim),
+		}
+		if group.FirstOpenCase != nil {
+			view.FirstOpenCase = new(presentCase(group.FirstOpenCase))
+		}
+		return view
 	}
 	command := newConsoleCommand("queue", "List each reported sender once, most urgent first", "queue --limit 20", func(i invocation) error {
 		filter, err := i.parseFilter()
@@ -39,9 +47,16 @@ func newQueueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		summary, err := i.GetSummary(i.ctx, &emptypb.Empty{})
+		if err != nil {
+			return err
+		}
 		const header = "SENDER\tCASES\tMOST URGENT\tSTATE\tCATEGORY\tDUE\tCLAIMED BY\tTEXT"
 		return cli.PrintTable(i.command, groups, header, func(group groupView) []any {
 			first := group.FirstCase
+			if !summary.Moderator.GetSenior() && group.FirstOpenCase != nil { // It ranks the row, and a junior can close it.
+				first = *group.FirstOpenCase
+			}
 			return []any{
 				first.formatSender(), group.UnresolvedCount, first.ID, first.State, group.HighestCategory, cli.FormatTime(first.DueAt),
 				group.Claim.formatModerator(), first.formatExcerpt(),

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -241,8 +242,9 @@ func TestDialogFollowsItsMessage(t *testing.T) {
 	// An edit clears the choice of a chat.
 	g.chooseMessageAction(post, "Forward")
 	g.clickControls("Family")
-	g.waitForDelivery(g.author.EditMessage(post.ID, "A threat"))
+	g.waitForDelivery(g.author.EditMessage(post.ID, "At eight"+strings.Repeat("\n", 8)+"A threat"))
 	g.waitUntil("hasText('dialog .evidence', 'A threat') && hasText('dialog .banner', 'just edited')")
+	g.waitUntil("(({ scrollHeight, clientHeight }) => scrollHeight <= clientHeight)(document.querySelector('dialog .evidence'))")
 	g.checkScreen("forward-edited")
 	g.clickControls("Send")
 	g.waitForText(".form-error", "Choose a chat")
@@ -261,6 +263,8 @@ func TestDialogFollowsItsMessage(t *testing.T) {
 
 	removed := g.postPhoto("A notice")
 	g.chooseMessageAction(removed, "Forward")
+	g.waitUntil("(({ naturalWidth, naturalHeight, width, height }) => Math.abs(naturalWidth / naturalHeight - width / height) < 0.01)" +
+		"(document.querySelector('dialog img') ?? {})")
 	g.clickControls("Family")
 	g.waitForDelivery(g.author.DeleteForEveryone(removed.ID))
 	g.waitForText("dialog .evidence", "was deleted")
@@ -288,4 +292,11 @@ func TestDialogFollowsItsMessage(t *testing.T) {
 	g.openMessageMenu(erased)
 	testutil.PanicOnError(g.reader.DeleteMessage(erased.ID))
 	g.waitUntil("hasText('dialog', 'no longer on this device') && !hasText('body', 'A secret') && !findControl('Copy')")
+	g.submitDialog("Close")
+
+	// An admin gives the group the name of another.
+	testutil.PanicOnError(g.author.RenameGroup(g.id, "Family"))
+	g.waitUntil("hasText('.sidebar .short-id', %q) && hasText('.sidebar .short-id', %q)", g.id, targetID)
+	g.clickControls("Attach", "Create a poll")
+	g.waitForText("dialog .chat-name", g.id)
 }

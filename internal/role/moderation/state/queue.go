@@ -5,6 +5,7 @@ package state
 import (
 	"bytes"
 	"iter"
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -108,11 +109,14 @@ type queueRow struct{ key, value []byte }
 
 // listEscalatedRows returns the rows of senders with an escalated case, in a junior's order from the key start on.
 // A junior's row shows the sender's first open case if there is one, and so takes the key of that case.
+// Any other row is last, because a junior can close none of its cases.
 func (v *View) listEscalatedRows(start []byte) (rows []queueRow) {
 	for key, value := range v.scanPrefix(queueTable.buildKey([]byte{byte(stateEscalated)})) {
 		sender := get[hushpb.Case](v, value[:len(value)-1]).GetMessage().GetSender()
 		if senderCaseKey, _ := findFirst(v.scanPrefix(append(buildSenderPrefix(sender), byte(stateOpen)))); senderCaseKey != nil {
 			key = buildQueueKey(sender, senderCaseKey)
+		} else {
+			key = queueTable.buildKey([]byte{math.MaxUint8}, key[2:])
 		}
 		if bytes.Compare(key, start) >= 0 {
 			rows = append(rows, queueRow{bytes.Clone(key), bytes.Clone(value)})

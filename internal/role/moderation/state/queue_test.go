@@ -41,8 +41,8 @@ func TestJuniorQueueRanksEachRowByTheCaseThatItShows(t *testing.T) {
 	}
 	expectCases(m.listCandidates(junior, new(hushpb.ClaimCaseRequest))[:2], 13, 15)
 	for pageSize := uint32(1); pageSize <= 5; pageSize++ {
-		expectCases(listRows(junior, pageSize, nil), 4, 13, 15, 12, 11)
-		expectCases(listRows(junior, pageSize, &hushpb.CaseFilter{Category: uint32(reportwire.CategoryOther)}), 4, 11)
+		expectCases(listRows(junior, pageSize, nil), 13, 15, 12, 11, 4)
+		expectCases(listRows(junior, pageSize, &hushpb.CaseFilter{Category: uint32(reportwire.CategoryOther)}), 11, 4)
 		expectCases(listRows(senior, pageSize, nil), 1, 2, 3, 4, 15)
 	}
 }

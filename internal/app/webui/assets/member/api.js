@@ -56,7 +56,7 @@ import { postJSON } from '../shared/rpc.js';
  *   backlog_end_round?: number, is_muted?: boolean, unread_mention_count?: number, timer_seconds?: number, has_unread_edit?: boolean,
  * }} Conversation
  */
-/** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean}} Request */
+/** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean, is_deleted?: boolean}} Request */
 /** @typedef {{id: string, kind: GroupNoticeKind | 'missed_messages' | 'request_unproven' | 'settings_expired' | 'group_not_restored' | 'texts_returned' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string, warning?: Sanction}} Notice */
 /** @typedef {{reason?: 'threat' | 'harassment' | 'spam', contact?: string, ends_at?: string}} Sanction */
 /**

@@ -95,6 +95,18 @@ function VoicePlayer({ id, attachment }) {
   }));
 }
 
+/** @param {AttachmentProps} props */
+function WholePhoto(props) {
+  const { width = 1, height = 1 } = props.attachment;
+  return h('img', { src: usePhotoURL(props), alt: strings.attachmentKinds.photo, style: { aspectRatio: `auto ${width} / ${height}` } });
+}
+
+/** @param {AttachmentProps} props Its file is downloaded. Renders nothing unless that is a photo or a voice note. */
+export function renderWholeMedia(props) {
+  const { kind } = props.attachment;
+  return kind !== 'file' && h(kind === 'photo' ? WholePhoto : VoicePlayer, props);
+}
+
 /**
  * @param {AttachmentProps} props
  * @param {number} tabIndex

@@ -54,7 +54,7 @@ export class NameIndex {
   }
 }
 
-/** @type {Map<string, NameIndex>} By group ID, and '' for the contacts. */
+/** @type {Map<string, NameIndex>} By group ID, and '' for the chats. */
 const indexes = new Map();
 
 /** @param {string} groupId */
@@ -71,8 +71,8 @@ export function clearNames() {
 /** A stranger in a group can also imitate this member, or a contact who is not in it. */
 export function recordOverviewNames() {
   const { profile, conversations } = state.overview;
-  indexes.delete(''); // A nickname resolves a confusion between contacts.
-  for (const { member, name, display_name } of conversations) if (member) getIndex('').recordName(member, name || display_name);
+  indexes.delete(''); // A nickname resolves a confusion between chats. An admin can give a group the name of any other.
+  for (const { id, member = id, name, display_name } of conversations) getIndex('').recordName(member, name || display_name);
   for (const { id, last_message } of conversations.filter(({ is_group }) => is_group)) {
     const index = getIndex(id);
     index.recordName(profile.member, profile.name);
@@ -115,7 +115,7 @@ export async function loadGroupNames({ id }) {
 }
 
 /**
- * @param {string} groupId It is '' for the contacts. A direct chat has no index, because it has one other member.
+ * @param {string} groupId It is '' for the chats, among which a group's ID replaces member. A direct chat has no index, because it has one other member.
  * @param {string} member
  * @param {string} name
  */

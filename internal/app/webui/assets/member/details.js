@@ -150,10 +150,11 @@ function renderMember(group, { member, display_name, is_admin, is_self, is_block
 }
 
 /** @param {Message} name A display name, a group name, a request, or a reaction whose message has disappeared. */
-function renderName({ id, kind, sender, sender_name, text }) {
+function renderName({ id, kind, sender, sender_name, text, is_deleted }) {
   return h('li', { key: id, class: 'row' },
     h('div', { class: 'grow' },
-      h('span', { class: 'truncate' }, kind === 'contact_request' && [renderText(sender_name), text && ': '], renderText(text)),
+      h('span', { class: 'truncate' }, kind === 'contact_request' && [renderText(sender_name), text && ': '],
+        is_deleted ? strings.deletedMessage : renderText(text)),
       h('small', {}, strings.kinds[kind], ' · ', renderShortId(sender))),
     renderReportButton(id));
 }

@@ -49,8 +49,9 @@ export async function openForwardDialog(message) {
     shown = findShownMessage(message.id);
     const isEdited = shown && !shown.is_deleted && shown.edit_id !== message.edit_id;
     return h('div', { key: shown?.edit_id ?? message.id, class: 'stack compact', ref: isEdited ? scrollToVersion : undefined },
-      isEdited && h('div', { role: 'alert' }, renderBanner('warning', strings.errors.message_changed)), renderPreview(message.id));
+      isEdited && h('div', { role: 'alert' }, renderBanner('warning', strings.errors.message_changed)), renderPreview(message.id, true));
   };
+  // The chats follow the whole message, so the member passes all of it before choosing one.
   const renderTargets = () => h('fieldset', { key: `targets ${shown?.edit_id}` }, h('legend', {}, strings.chats),
     h('ul', { class: 'stack compact' },
       targets.filter((conversation) => matchesQuery(getConversationName(conversation), query)).map((conversation) =>

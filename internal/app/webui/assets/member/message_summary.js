@@ -1,9 +1,9 @@
 // A message as it appears outside its own bubble: in a quote, a list, a dialog or an announcement.
 
 import { formatTime } from '../shared/locale.js';
-import { renderText } from '../shared/text.js';
+import { renderText, renderUnpaddedText } from '../shared/text.js';
 import { h } from '../shared/vendor/preact.js';
-import { describeAttachment } from './attachment.js';
+import { describeAttachment, renderWholeMedia } from './attachment.js';
 import { renderAuthor } from './names.js';
 import { findShownMessage } from './shown_messages.js';
 import { strings } from './strings/index.js';
@@ -29,11 +29,16 @@ export function renderQuote(message) {
   ];
 }
 
-/** @param {string} id A message of followMessage. */
-export function renderPreview(id) {
+/**
+ * @param {string} id A message of followMessage.
+ * @param {boolean} isWhole Whether to show all of its text and its media, however long. A bubble crops a photo.
+ */
+export function renderPreview(id, isWhole = false) {
   const message = findShownMessage(id);
   if (!message) return h('p', {}, strings.errors.not_found);
-  return h('div', { class: 'stack compact report-preview' },
+  const { attachment } = message;
+  return h('div', { class: `stack compact ${isWhole ? 'whole-preview' : 'report-preview'}` },
     h('p', { class: 'row wrap' }, renderAuthor(message), h('small', {}, formatTime(message.time))),
-    h('p', { class: 'evidence' }, renderText(summarizeMessage(message))));
+    isWhole && attachment && renderWholeMedia({ id, attachment }),
+    h('p', { class: 'evidence' }, renderUnpaddedText(summarizeMessage(message))));
 }

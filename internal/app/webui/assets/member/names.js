@@ -52,8 +52,9 @@ export function describeMember(name, member) {
 }
 
 /** @param {Conversation} conversation */
-export function renderContactId({ member, name, display_name }) {
-  return member && display_name && needsId('', member, name || display_name) && renderShortId(member);
+export function renderContactId({ id, member, name, display_name }) {
+  if (!(name || display_name) || !needsId('', member ?? id, name || display_name)) return null;
+  return member ? renderShortId(member) : h('code', { class: 'short-id' }, id);
 }
 
 /** @param {string} identifier A fingerprint or a conversation ID. */

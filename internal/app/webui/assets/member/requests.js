@@ -65,18 +65,26 @@ export function renderDismissedRequestsButton() {
 }
 
 /** @param {Message} message A request that cannot be answered, and can be reported. */
-function renderPastRequest({ id, sender, sender_name, text, time }) {
+function renderPastRequest({ id, sender, sender_name, text, time, is_deleted }) {
   return h('li', { key: id, class: 'stack compact past-request' },
     h('div', { class: 'row' },
       h('div', { class: 'grow' },
         h('strong', { class: 'truncate' }, renderText(sender_name || strings.unnamedMember)),
         h('small', {}, `${formatTime(time)} · `, renderFingerprint(sender))),
       renderReportButton(id)),
-    text && h('p', { class: 'evidence' }, renderText(text)));
+    renderNote(text, is_deleted));
+}
+
+/**
+ * @param {string} text
+ * @param {boolean | undefined} isDeleted
+ */
+function renderNote(text, isDeleted) {
+  return isDeleted ? h('p', { class: 'hint' }, strings.deletedMessage) : text && h('p', { class: 'evidence' }, renderText(text));
 }
 
 /** @param {Request} request */
-function renderRequest({ id, conversation_id, is_group, member, name, note, time, earlier, was_removed }) {
+function renderRequest({ id, conversation_id, is_group, member, name, note, time, earlier, was_removed, is_deleted }) {
   const acceptRequest = async () => {
     const hasNavigated = watchNavigation();
     const conversation = await applyChange('acceptRequest', { id });
@@ -90,7 +98,7 @@ function renderRequest({ id, conversation_id, is_group, member, name, note, time
       h('div', { class: 'grow' }, h('h2', { class: 'truncate' }, renderText(name || strings.unnamedMember)),
         h('small', {}, `${purpose} · ${formatTime(time)}`))),
     was_removed && renderRemovalWarning(conversation_id),
-    note && h('p', { class: 'evidence' }, renderText(note)),
+    renderNote(note, is_deleted),
     h('small', {}, `${strings.memberId}: `, renderFingerprint(member)),
     h('div', { class: 'row wrap' },
       renderButton(strings.accept, acceptRequest, { class: 'button primary' }),

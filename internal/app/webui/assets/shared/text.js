@@ -80,9 +80,14 @@ function decodeText(base64) {
   return decodeRuns(base64).map(({ text }) => text).join('');
 }
 
-/** @param {string} base64 A name or a message. It appears as it does in a chat, except that no padding can hide a part of it. */
+/** @param {string} base64 A name or a message. */
 export function renderEncodedText(base64) {
-  const text = decodeText(base64), isFlattened = text.split('\n').length > maxLineCount;
+  return renderUnpaddedText(decodeText(base64));
+}
+
+/** @param {string} text It appears as it does in a chat, except that no padding can hide a part of it. */
+export function renderUnpaddedText(text) {
+  const isFlattened = text.split('\n').length > maxLineCount;
   return renderIsolate(text.split(blankRunPattern).map((part, index) => {
     if (index % 2) return [' ', renderMark(sharedStrings.blankCharacters([...part].length)), ' '];
     return markCharacters(isFlattened ? part.replace(/(\r?\n)+/g, (run) => `${run.replace(/\r?\n/g, '↵')} `) : part, deceptivePattern);
