@@ -44,6 +44,7 @@ func TestGroupMemberBecomesContact(t *testing.T) {
 	id := testutil.RequireValue(carol.AcceptRequest(request.ID, "")).ID
 	carol.sendText(id, "yes?")
 	s.runUntilIdle()
+	expectEqual(t, "HasAcceptedOffer", carol.findConversation(id).HasAcceptedOffer, true)
 	bob.isOffline = false
 	s.runUntilIdle()
 	bob.sendText(id, "thanks")

@@ -114,6 +114,7 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 		conversation.IsBlocked = v.Profile.IsBlocked(contact.MemberKey)
 		conversation.OwnTimerSeconds, conversation.PeerTimerSeconds = contact.OwnTimerSeconds, contact.GetPeerTimer()
 		conversation.TimerChange = findTimerChange(contact)
+		conversation.HasAcceptedOffer = stored.State == ConversationPending && contact.OfferedRound != 0
 	} else if g := stored.Group; stored.State == ConversationActive {
 		conversation.MemberCount, conversation.IsAdmin = len(g.State.Roster)-len(g.Departed), v.Profile.IsAdmin(stored)
 		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.State.IsAnnouncementOnly, g.MayBeStale

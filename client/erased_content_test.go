@@ -40,7 +40,9 @@ func TestRequestHidesADeletedText(t *testing.T) {
 	expectEqual(t, "the request", fmt.Sprint(request.IsDeleted, request.Note), "true")
 	testutil.PanicOnError(reader.DeclineRequest(request.ID))
 	expectEqual(t, "the declined text is listed as deleted", slices.ContainsFunc(testutil.RequireValue(reader.ListDismissedRequests()),
-		func(declined Message) bool { return declined.ID == sent.ID && declined.IsDeleted && declined.Text == "" }), true)
+		func(declined Message) bool {
+			return declined.ID == sent.ID && declined.IsDeleted && declined.Text == ""
+		}), true)
 	s.expectVerifiedReport(reader, sent.ID, author.GetProfile().Member, "original")
 }
 

@@ -76,3 +76,11 @@ func TestThreatBeyondTheDaysTokensIsRenewedFirst(t *testing.T) {
 		t.Errorf("none of %d renewals is of the threat without a token, expected the first", len(s.intake)-firstRenewalIndex)
 	}
 }
+
+func TestThreatOnTheDayOfARestoreHasAToken(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.issueCredential(bob)
+	bob = s.replaceProfile(bob, bob.takeBackup())
+	testutil.ExpectFailure(t, "a report has no priority token on the day of a restore",
+		compareExpectedValue("whether the report has a token", s.reportThreat(alice, bob, id).Attachments.GetToken() != nil, true))
+}

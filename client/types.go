@@ -114,6 +114,8 @@ type Conversation struct {
 	IsAnnouncementOnly bool `json:"is_announcement_only,omitempty"`
 	// TimerSeconds is not 0 if a group's new posts disappear.
 	TimerSeconds uint32 `json:"timer_seconds,omitempty"`
+	// HasAcceptedOffer marks a pending direct chat for which the contact has asked. It is active once that contact has been online.
+	HasAcceptedOffer bool `json:"has_accepted_offer,omitempty"`
 	// IsNameUnshared tells an admin that new members get no name, because its author is no longer an admin. [Client.RenameGroup] ends that.
 	IsNameUnshared bool `json:"is_name_unshared,omitempty"`
 	// PendingChangeCount is the number of this admin's changes that have not yet taken effect.

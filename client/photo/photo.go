@@ -9,7 +9,9 @@ import (
 	"image"
 	_ "image/jpeg" // It registers its decoder.
 	_ "image/png"  // It registers its decoder.
+	"io"
 	"regexp"
+	"strings"
 
 	_ "golang.org/x/image/webp" // It registers its decoder.
 
@@ -71,7 +73,8 @@ func prepareWithin(encoded []byte, maxSize int) ([]client.PreparedFile, error) {
 		return nil, fmt.Errorf("%w: the image has %d by %d pixels, expected 1 to %d in total",
 			client.ErrFileTooLarge, config.Width, config.Height, MaxPixelCount)
 	}
-	decoded, _, err := image.Decode(bytes.NewReader(encoded))
+	// Some programs omit the marker that ends a JPEG. Each decoder ignores what follows its image.
+	decoded, _, err := image.Decode(io.MultiReader(bytes.NewReader(encoded), strings.NewReader("\xff\xd9")))
 	if err != nil {
 		return nil, fmt.Errorf("%w: decode the %s image: %w", client.ErrInvalidArgument, format, err)
 	}

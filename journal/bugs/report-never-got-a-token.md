@@ -8,7 +8,8 @@
 
 **Fix.** Each unresolved threat or harassment is renewed, from the one with the oldest token or with none. Every attempt of a report with a verdict follows the rule for a renewal.
 
-**Cost.** On the day of a restore a report still has no token, because the lost profile may have spent the same one. It gets one in the next day's last 6 hours.
+**Cost.** On the day of a restore a report still has no token, because the lost profile may have spent the same one. It gets one in the next day's last 6 hours. That stays open: `TestThreatOnTheDayOfARestoreHasAToken` is expected to fail.
+Logging each spent token would end it, but a write to the member's bucket at each report shows the mailbox operator who reports.
 If the servers have lost a case, its resend may have no token until its next renewal.
 
 **Test.** `client.TestThreatOfARestoredProfileGetsALaterToken`, `TestThreatBeyondTheDaysTokensIsRenewedFirst` and `TestFirstThreatAfterALossHasTheFirstToken`.

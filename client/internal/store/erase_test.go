@@ -15,7 +15,9 @@ func TestEraseRemovesTheDamagedStoreThatARestoreReplaced(t *testing.T) {
 		disk := testutil.RequireValue(Open(directory, "passphrase", CreateOverDamaged))
 		testutil.PanicOnError(errors.Join(disk.Finish(), disk.Close()))
 	}
-	listDamaged := func() []string { return testutil.RequireValue(filepath.Glob(filepath.Join(directory, damagedPrefix+"*"))) }
+	listDamaged := func() []string {
+		return testutil.RequireValue(filepath.Glob(filepath.Join(directory, damagedPrefix+"*")))
+	}
 	createStore()
 	testutil.PanicOnError(os.WriteFile(filepath.Join(directory, keyFileName), []byte("damaged"), 0o600))
 	createStore()

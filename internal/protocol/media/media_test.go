@@ -107,6 +107,8 @@ var sanitizedNames = map[string]string{
 	"a\x00\x1b[2J\xff\n":            "a__[2J__",
 
 	strings.Repeat("é", 125) + ".pdf": strings.Repeat("é", 97) + ".pdf",
+
+	"Lease" + strings.Repeat("x", 300) + ".pdf": "Lease" + strings.Repeat("x", 190) + ".pdf",
 }
 
 func TestSanitizeName(t *testing.T) {

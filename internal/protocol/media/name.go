@@ -11,6 +11,9 @@ import (
 // maxNameSize leaves room for an extension within the 255 bytes of a file system's name.
 const maxNameSize = 200
 
+// keptSuffixSize is the number of bytes that a longer name keeps of its end.
+const keptSuffixSize = 32
+
 // deviceNamePattern matches the names that Windows resolves to a device in every directory.
 var deviceNamePattern = regexp.MustCompile(`(?i)^(con|prn|aux|nul|conin\$|conout\$|(com|lpt)[0-9¹²³]) *(\.|$)`)
 
@@ -33,7 +36,10 @@ func SanitizeName(name string, mediaType franking.MediaType) string {
 	if index := strings.LastIndexByte(name, '.'); index >= 0 && extension != "" {
 		name = name[:index]
 	}
-	name = strings.ToValidUTF8(name[max(len(name)-maxNameSize+1, 0):], "")
+	if excessSize := len(name) - maxNameSize + 1; excessSize > 0 { // The start tells a reader what it is, and the end how to open it.
+		endIndex := len(name) - keptSuffixSize
+		name = strings.ToValidUTF8(name[:endIndex-excessSize], "") + strings.ToValidUTF8(name[endIndex:], "")
+	}
 	switch name = strings.TrimRight(strings.TrimLeft(name, ".-~ "), ". "); {
 	case name == "":
 		name = "file"

@@ -164,8 +164,10 @@ func (p *phone) checkSecondTab() {
 	defer closeTab()
 	second := &tab{t: p.t, ctx: ctx}
 	callCommand(second, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: locateScript})
-	second.runActions(chromedp.Navigate(p.siteURL))
+	second.runActions(chromedp.Navigate(p.siteURL + "#hush-contact-abc"))
 	second.waitForText(".banners", "Hush is open in another tab")
+	p.waitUntil("findField('Contact or group link')?.value.includes('hush-contact-abc')")
+	p.runScript("document.querySelector('dialog').close()")
 }
 
 // checkFullQuota queues texts until the space that the browser has reserved for the open files is used up.

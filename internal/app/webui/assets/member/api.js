@@ -53,6 +53,7 @@ import { postJSON } from '../shared/rpc.js';
  *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number, held_count?: number,
  *   is_behind?: boolean, member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean, is_name_unshared?: boolean,
+ *   has_accepted_offer?: boolean,
  *   backlog_end_round?: number, is_muted?: boolean, unread_mention_count?: number, timer_seconds?: number, has_unread_edit?: boolean,
  * }} Conversation
  */

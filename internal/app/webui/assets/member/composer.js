@@ -66,8 +66,8 @@ function renderTextInput(conversationId, onSubmit) {
   const onKeyDown = (event) => {
     if (event.isComposing) return;
     if (event.key === 'Escape') clearDraftContext(conversationId);
-    if (event.key === 'Tab' && !event.shiftKey && acceptSuggestion()) event.preventDefault();
-    if (event.key === 'Enter' && !event.shiftKey && !touchQuery.matches) onSubmit(event);
+    if (['Tab', 'Enter'].includes(event.key) && !event.shiftKey && acceptSuggestion()) event.preventDefault();
+    else if (event.key === 'Enter' && !event.shiftKey && !touchQuery.matches) onSubmit(event);
   };
   return h('textarea', {
     id: 'composer', rows: 1, dir: 'auto', autocomplete: 'off', spellcheck: false, 'aria-label': strings.writeMessage,

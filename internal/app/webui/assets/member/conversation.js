@@ -50,6 +50,7 @@ export function describeConversation(conversation) {
   const { own_timer_seconds, peer_timer_seconds } = conversation;
   if (conversation.is_blocked) return strings.blocked;
   if (isRestoringGroup(conversation)) return strings.catchingUp;
+  if (conversation.has_accepted_offer) return strings.waitingForContact;
   if (conversation.state !== 'active') return strings.conversationStates[conversation.state];
   const parts = conversation.is_group
     ? [
@@ -69,6 +70,7 @@ function renderConversationBanner(conversation) {
   if (may_be_stale) return renderBanner('warning', strings.staleGroup);
   if (isAwaitingAdmin(conversation) && conversation.last_message) return renderBanner('neutral', strings.deadLinkHint);
   if (!can_send) return null;
+  if (conversation.has_accepted_offer) return renderBanner('neutral', strings.acceptedOffer);
   if (conversationState === 'pending') return renderBanner('neutral', strings.pendingContact);
   if (!timer_change) return null;
   const matchTimer = () => applyChange('setTimer', { conversation_id: id, seconds: peer_timer_seconds ?? 0 });
@@ -91,7 +93,9 @@ function renderBacklog({ is_behind }) {
 }
 
 /** @param {Conversation} conversation */
-function renderUnsharedNameBanner({ id, display_name, is_name_unshared, pending_change_count }) {
+function renderUnsharedNameBanner({ id, name, display_name, is_group, is_name_unshared, pending_change_count, state: groupState }) {
+  const awaitsName = is_group && groupState === 'active' && !name && !display_name && !is_name_unshared && !pending_change_count;
+  if (awaitsName) return renderBanner('neutral', strings.awaitedGroupName);
   if (!is_name_unshared || pending_change_count) return null;
   if (!display_name) return renderBanner('neutral', strings.missingGroupName);
   const adoptName = () => applyChange('renameGroup', { conversation_id: id, name: display_name });

@@ -13,7 +13,7 @@ import { needsId } from './confusable_names.js';
 import { renderDirectChatButton } from './direct-chat.js';
 import { renderNameForm } from './fields.js';
 import { matchesQuery } from './fold.js';
-import { describeMember, renderAvatar, renderShortId } from './names.js';
+import { describeMember, getConversationName, renderAvatar, renderShortId } from './names.js';
 import { renderDescription } from './pins.js';
 import { renderReportButton } from './report_dialog.js';
 import { renderChatName } from './send_dialog.js';
@@ -146,7 +146,7 @@ function renderMember(group, { member, display_name, is_admin, is_self, is_block
           renderButton(strings.removeMember, removeMember, { class: 'button small danger' }),
         ],
         !is_blocked && renderDirectChatButton(group.id, member, name),
-        renderBlockButton(member, 'button small')))));
+        renderBlockButton(member, 'button small', name)))));
 }
 
 /** @param {Message} name A display name, a group name, a request, or a reaction whose message has disappeared. */
@@ -172,6 +172,6 @@ function renderDestructiveActions({ id: conversation_id, is_group, state, member
       : /** @type {const} */ (['deleteConversation', strings.deleteChat, strings.deleteChatHint]);
   const applyAction = () => applyChange(method, { conversation_id }).then(closeDialog);
   return h('div', { class: 'row wrap' },
-    member && renderBlockButton(member),
+    member && renderBlockButton(member, 'button', getConversationName(findConversation(conversation_id))),
     renderButton(label, () => confirmAction(label, hint, applyAction, renderChatName(conversation_id)), { class: 'button danger' }));
 }

@@ -10,6 +10,7 @@ import { showOpenedLink } from './home.js';
 import { summarizeMessage } from './message_summary.js';
 import { describeMember, getSenderName, showsSenderId } from './names.js';
 import { resumeRecorder } from './recorder.js';
+import { handOverLink } from './opened_link.js';
 import { findConversation, hasUnsentWork, state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute, unloadState, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
@@ -71,6 +72,7 @@ export function watchIdleTime() {
 /** @param {unknown} error */
 export function showDisconnection(error) {
   state.disconnection = error instanceof CallError && isTransportCode(error.code) ? error.code : 'disconnected';
+  if (state.disconnection === 'other_tab') handOverLink();
   renderPage();
 }
 

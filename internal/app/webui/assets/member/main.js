@@ -12,7 +12,7 @@ import { loadSession, showDisconnection, watchIdleTime } from './events.js';
 import { watchFileTransfers } from './file_sending.js';
 import { renderHome, showOpenedLink } from './home.js';
 import { renderLinks } from './links.js';
-import { adoptLink } from './opened_link.js';
+import { adoptLink, watchOtherTabs } from './opened_link.js';
 import { renderReports } from './reports.js';
 import { renderRequests } from './requests.js';
 import { reportActivity, watchVisibility } from './screen_lock.js';
@@ -55,6 +55,7 @@ watchPlatform(renderPage);
 watchTouches();
 watchKeyboard();
 watchFileTransfers();
+watchOtherTabs(showOpenedLink);
 for (const query of [phoneWidthQuery, touchQuery]) query.addEventListener('change', renderPage);
 // A link that is opened in a running page changes only the fragment, which also causes this event.
 addEventListener('popstate', () => (adoptLink() ? showOpenedLink() : handleTraversal()));

@@ -72,7 +72,7 @@ function renderResponses(responses, renderChoice) {
   return h('ul', { class: 'stack compact responses' }, responses.filter(renderChoice).map((response) =>
     h('li', { key: response.id, class: 'row' },
       h('span', { class: 'grow' }, h('span', { class: 'row' }, renderAuthor(response)), h('small', {}, formatTime(response.time))),
-      h('span', { class: 'truncate choice' }, renderChoice(response)),
+      h('span', { class: 'choice' }, renderChoice(response)),
       response.emoji && response.direction === 'in' && renderReportButton(response.id, 'link-button'))));
 }
 

@@ -104,6 +104,6 @@ function renderRequest({ id, conversation_id, is_group, member, name, note, time
       renderButton(strings.accept, acceptRequest, { class: 'button primary' }),
       renderButton(strings.decline, () => applyChange('declineRequest', { id })),
       renderButton(strings.report, () => openReportDialog(id), { class: 'button danger' }),
-      renderBlockButton(member)),
+      renderBlockButton(member, 'button', name)),
     earlier && [h('h3', {}, strings.earlierRequests), h('ul', { class: 'stack' }, earlier.toReversed().map(renderPastRequest))]);
 }

@@ -12,7 +12,7 @@ function getScroller() {
 
 /** @param {() => void} onInput */
 export function watchInput(onInput) {
-  for (const type of ['focus', 'keydown', 'pointerdown', 'pointermove', 'wheel']) {
+  for (const type of ['focus', 'keydown', 'input', 'pointerdown', 'pointermove', 'wheel']) { // Dictation presses no key.
     addEventListener(type, () => {
       lastInputTime = Date.now();
       onInput();

@@ -78,8 +78,14 @@ function renderJoin() {
     takeOpenedLink();
     renderPage();
   };
+  const mayBeEvicted = isClientInPage && !invitation; // The form fills a phone's screen.
+  const restoreOffer = [
+    isClientInPage && h('small', { class: 'tagline' }, strings.evictionHint),
+    renderButton(strings.restoreTitle, toggleRestoring, { class: 'link-button' }),
+  ];
   return [
     h('h1', { tabIndex: -1 }, invitation ? strings.invitedTitle : strings.joinTitle),
+    mayBeEvicted && restoreOffer,
     renderForm({ submitLabel: strings.join, subjectKey: invitation, onSubmit },
       invitation
         ? renderBanner('success', strings.invitedHint)
@@ -87,8 +93,7 @@ function renderJoin() {
       renderField(strings.yourName, { ...nameAttributes, required: true }, strings.yourNameHint),
       renderNewPassphraseFields()),
     invitation && renderButton(strings.useOtherCode, discardInvitation, { class: 'link-button' }),
-    isClientInPage && h('small', { class: 'tagline' }, strings.evictionHint),
-    renderButton(strings.restoreTitle, toggleRestoring, { class: 'link-button' }),
+    !mayBeEvicted && restoreOffer,
   ];
 }
 

@@ -73,7 +73,7 @@ function renderRow(conversation, match) {
   const excerpt = message
     ? [['queued', 'retrying', 'cancelled'].includes(message.state) && `${strings.messageStates[message.state]} · `,
       hasAuthor && [showsSenderId(message) && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '],
-      match ? renderMatch(match.text) : renderText(summarizeMessage(message).slice(0, maxExcerptLength))]
+      match ? renderMatch(summarizeMessage(match)) : renderText(summarizeMessage(message).slice(0, maxExcerptLength))]
     : describeConversation(conversation);
   return h('li', { key: match?.id ?? id }, renderButton([
     renderConversationAvatar(conversation),

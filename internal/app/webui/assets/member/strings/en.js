@@ -3,6 +3,8 @@
 /** @import { GroupChange, HistoryEvent } from '../api.js' */
 /** @typedef {{actor: string, subject: string, text: string, duration: string}} EventWords */
 
+const moderationTimeout = 'The moderators’ server did not answer. It may be down, or you may be offline. Try again later.';
+
 export const english = {
   // Common
   back: 'Back',
@@ -194,7 +196,7 @@ export const english = {
   linkApproval: 'Who approves newcomers',
   linkModes: { shared: 'Any admin approves', open: 'No approval', own: 'Only I approve', single: 'Single use' },
   linkModeHints: {
-    shared: 'Every admin sees the requests, also while you are offline.',
+    shared: 'The admins see the requests, also while you are offline. A new admin sees only those that follow the promotion.',
     open: 'Anyone with the link joins once an admin is online, up to a limit. Later ones need approval.',
     own: 'The other admins do not see the requests.',
     single: 'The link stops working after the first request, which you approve.',
@@ -326,6 +328,8 @@ export const english = {
   acceptAll: (/** @type {number} */ count, /** @type {string} */ group) => `Accept ${count} requests to join ${group}`,
   requesterWasRemoved: 'An admin removed this member from the group before.',
   revokeGroupLinks: 'Revoke my links to this group',
+  waitingForContact: 'Waiting until they are online',
+  acceptedOffer: 'You accepted their request. You can write now, and they see your messages when they are next online.',
   pendingContact: 'You can write now. They see your messages once they accept your request. If no answer comes, the link may be used up: paste a new one from them.',
   staleGroup: 'You may have missed a change in this group. If nothing new arrives here, ask an admin for a new link.',
   contactBlocked: 'You blocked this contact.',
@@ -499,6 +503,7 @@ export const english = {
   groupName: 'Group name',
   unsharedGroupName: (/** @type {string} */ name) => `New members do not see the name ${name}, because its author is no longer an admin. If you adopt it, it counts as your text.`,
   adoptGroupName: 'Adopt this name',
+  awaitedGroupName: 'The group’s name appears once the admin who chose it is online.',
   missingGroupName: 'New members see no name for this group. Choose one in Chat details.',
   invite: 'Invite',
   invitePeople: 'Invite to the group',
@@ -735,7 +740,9 @@ export const english = {
     'editMessage.limit_exceeded': 'This text is too long, or too much is waiting to be sent.',
     'setGroupDescription.limit_exceeded': 'A description can have about 2,000 letters.',
     'pinMessage.limit_exceeded': 'A group can have 5 pinned messages. Unpin one first.',
-    'submitAppeal.limit_exceeded': 'An appeal can have about 3,000 letters.',
+    'submitAppeal.limit_exceeded': 'An appeal can have about 3,000 English letters, and fewer with accents, emoji or other scripts.',
+    'submitAppeal.timeout': moderationTimeout,
+    'getAppeal.timeout': moderationTimeout,
     'submitAppeal.not_allowed': 'Your suspension has changed, or was already appealed. Copy your text, and press Appeal again.',
     'join.wrong_passphrase': 'Use the passphrase that you chose on your first attempt to join.',
     'sendRequest.exists': 'You are already in this group, or another chat has that nickname.',

@@ -1,5 +1,10 @@
 // The Spanish strings.
 
+const moderationTimeout = 'El servidor de moderación no respondió. Puede estar caído, o no tienes conexión. Inténtalo más tarde.';
+
+/** @param {string} time It may end with the full stop of “p.m.”, and an isolate's end. */
+const endSentence = (time) => (/\.\u2069?$/.test(time) ? time : `${time}.`);
+
 /** @type {typeof import('./en.js').english} */
 export const spanish = {
   // Common
@@ -103,7 +108,7 @@ export const spanish = {
   askContact: (contact) => `Para preguntar: ${contact}`,
   askInviter: 'Para preguntar, habla con quien te dio tu código de invitación.',
   suspendedBanner: 'La moderación suspendió tu cuenta. Puedes leer tus mensajes guardados, pero no enviar ni recibir.',
-  suspensionEnds: (time) => `Termina el ${time}.`,
+  suspensionEnds: (time) => `Termina el ${endSentence(time)}`,
   appeal: 'Apelar',
   appealTitle: 'Tu apelación',
   appealLabel: '¿Por qué debería terminar la suspensión?',
@@ -141,17 +146,17 @@ export const spanish = {
     removal_delayed: (name) => `Una expulsión de ${name} te llegó tarde. Hasta entonces, esa persona pudo leer tus mensajes, y quizá veas los suyos.`,
     group_without_admin: (name) => `Los últimos admins de ${name} salieron. Su miembro más antiguo será admin la próxima vez que se conecte.`,
     group_unconfirmed: (name) => `No te conectaste en más de 30 días, así que tus mensajes a ${name} esperan a que un admin se conecte.`,
-    missed_messages: (date) => `No te conectaste durante más de 30 días. Es posible que se hayan perdido mensajes anteriores al ${date}.`,
+    missed_messages: (date) => `No te conectaste durante más de 30 días. Es posible que se hayan perdido mensajes anteriores al ${endSentence(date)}`,
     settings_expired: (date) => `No se pudieron restaurar algunos cambios de tu nombre, contactos, bloqueos y ajustes posteriores al ${date}, y puede que hayan vuelto mensajes eliminados. Revísalos.`,
-    rollback: (date) => `Los servidores perdieron mensajes que guardaron después del ${date}. Se enviarán de nuevo cuando sus autores estén en línea, salvo que los hayan borrado o ya no puedan publicar. En ese caso, tus publicaciones quedan retenidas.`,
+    rollback: (date) => `Los servidores perdieron mensajes que guardaron después del ${endSentence(date)} Se enviarán de nuevo cuando sus autores estén en línea, salvo que los hayan borrado o ya no puedan publicar. En ese caso, tus publicaciones quedan retenidas.`,
     undecryptable: (name) => `No se pudo abrir un mensaje de ${name}, y ya no lo tiene. Pregúntale qué decía.`,
     awaiting_resend: (name) => `No se pudo abrir un mensaje de ${name}. Aparecerá cuando se conecte.`,
-    restored: (date) => `Restauraste una copia del ${date}. Hush recupera los mensajes, contactos, grupos y bloqueos posteriores, si la red (30 días) y tus contactos aún los tienen. No recupera los mensajes temporales que ya leíste o enviaste, ni los cambios de grupo sin enviar. Lo que borraste sigue borrado, salvo que lo borraras después de tu última conexión.`,
-    group_not_restored: (date) => `No se pudo restaurar un grupo al que te uniste el ${date}. Pide un enlace nuevo a un administrador.`,
+    restored: (date) => `Restauraste una copia del ${endSentence(date)} Hush recupera los mensajes, contactos, grupos y bloqueos posteriores, si la red (30 días) y tus contactos aún los tienen. No recupera los mensajes temporales que ya leíste o enviaste, ni los cambios de grupo sin enviar. Lo que borraste sigue borrado, salvo que lo borraras después de tu última conexión.`,
+    group_not_restored: (date) => `No se pudo restaurar un grupo al que te uniste el ${endSentence(date)} Pide un enlace nuevo a un administrador.`,
     texts_returned: (name) => `Se restauraron como no leídos mensajes temporales de ${name}. Puede que ya los leyeras sin conexión.`,
     outdated: (date) => `Otra copia de tu perfil se usó el ${date}, o restauraste esta desde archivos copiados. Hush recupera lo que puede. Usa una sola copia. Si no fuiste tú, pide a moderación que suspenda esta cuenta y únete de nuevo.`,
     other_copy: (date) => `Otra copia de tu perfil está en uso (${date}). Cierra Hush en uno de los dos dispositivos y no vuelvas a usarlo allí. Si no es tuya, pide a moderación que suspenda esta cuenta y únete de nuevo.`,
-    warning: (date) => `Recibiste una advertencia de la moderación el ${date}.`,
+    warning: (date) => `Recibiste una advertencia de la moderación el ${endSentence(date)}`,
   },
   newMessage: 'Tienes un mensaje nuevo.',
   newRequest: 'Tienes una solicitud nueva.',
@@ -192,7 +197,7 @@ export const spanish = {
   linkApproval: 'Quién aprueba a los nuevos',
   linkModes: { shared: 'Aprueba cualquier administrador', open: 'Sin aprobación', own: 'Solo apruebo yo', single: 'Un solo uso' },
   linkModeHints: {
-    shared: 'Todos los administradores ven las solicitudes, aunque no tengas conexión.',
+    shared: 'Los administradores ven las solicitudes, aunque no tengas conexión. Uno nuevo solo ve las posteriores a su nombramiento.',
     open: 'Quien tenga el enlace entra cuando un administrador se conecta, hasta un límite. Los siguientes necesitan aprobación.',
     own: 'Los demás administradores no ven las solicitudes.',
     single: 'El enlace deja de funcionar tras la primera solicitud, que apruebas tú.',
@@ -321,6 +326,8 @@ export const spanish = {
   acceptAll: (count, group) => `Aceptar ${count} solicitudes para unirse a ${group}`,
   requesterWasRemoved: 'Un administrador ya había quitado a este miembro del grupo.',
   revokeGroupLinks: 'Revocar mis enlaces a este grupo',
+  waitingForContact: 'Esperando a que se conecte',
+  acceptedOffer: 'Aceptaste su solicitud. Ya puedes escribir, y verá tus mensajes cuando se conecte.',
   pendingContact: 'Ya puedes escribir. Verá tus mensajes cuando acepte tu solicitud. Si no responde, puede que el enlace ya no sirva: pega uno nuevo de esa persona.',
   staleGroup: 'Puede que te hayas perdido un cambio en este grupo. Si no llega nada nuevo, pide otro enlace a un administrador.',
   contactBlocked: 'Bloqueaste este contacto.',
@@ -495,6 +502,7 @@ export const spanish = {
   groupName: 'Nombre del grupo',
   unsharedGroupName: (name) => `Los miembros nuevos no ven el nombre ${name}, porque su autor ya no es administrador. Si lo adoptas, cuenta como texto tuyo.`,
   adoptGroupName: 'Adoptar este nombre',
+  awaitedGroupName: 'El nombre del grupo aparecerá cuando se conecte el administrador que lo eligió.',
   missingGroupName: 'Los miembros nuevos no ven ningún nombre de grupo. Elige uno en los detalles del chat.',
   invite: 'Invitar',
   invitePeople: 'Invitar al grupo',
@@ -535,7 +543,7 @@ export const spanish = {
   reportTitle: 'Denunciar ante la moderación',
   reportPreview: 'La moderación solo verá esto',
   reportPrivacy: 'La denuncia no dice quién eres ni incluye ningún otro mensaje. Si el remitente recibe una sanción, podría adivinar quién denunció.',
-  reportableUntil: (date) => `Puedes denunciarlo hasta el ${date}.`,
+  reportableUntil: (date) => `Puedes denunciarlo hasta el ${endSentence(date)}`,
   reportWindowEnded: (date) => `El plazo para denunciarlo terminó el ${date}, así que podría no admitirse.`,
   sender: 'Remitente',
   sentAt: 'Enviado',
@@ -731,7 +739,9 @@ export const spanish = {
     'editMessage.limit_exceeded': 'Este texto es demasiado largo, o hay demasiado por enviar.',
     'setGroupDescription.limit_exceeded': 'Una descripción puede tener unas 2000 letras.',
     'pinMessage.limit_exceeded': 'Un grupo puede tener 5 mensajes fijados. Primero deja de fijar uno.',
-    'submitAppeal.limit_exceeded': 'Una apelación puede tener unas 3000 letras.',
+    'submitAppeal.limit_exceeded': 'Una apelación puede tener unas 3000 letras, y menos si lleva tildes, eñes, emojis u otros alfabetos.',
+    'submitAppeal.timeout': moderationTimeout,
+    'getAppeal.timeout': moderationTimeout,
     'submitAppeal.not_allowed': 'Tu suspensión cambió o ya se apeló. Copia tu texto y vuelve a pulsar Apelar.',
     'join.wrong_passphrase': 'Usa la contraseña que elegiste en tu primer intento de unirte.',
     'sendRequest.exists': 'Ya estás en este grupo, u otro chat tiene ese apodo.',
