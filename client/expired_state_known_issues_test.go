@@ -1,27 +1,17 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
 )
-
-func expectKnownMismatch[T comparable](t *testing.T, issue string, actual, expected T) {
-	t.Helper()
-	var err error
-	if actual != expected {
-		err = fmt.Errorf("got %+v, expected %+v", actual, expected)
-	}
-	testutil.ExpectFailure(t, issue, err)
-}
 
 func TestDepartureThatNoMemberReadsInTimeTakesEffect(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Leaver")
 	admin, leaver := s.members[0], s.members[1]
 	testutil.PanicOnError(leaver.LeaveGroup(id))
 	s.skipPastRetention(leaver)
-	expectKnownMismatch(t, "a departure expires if no remaining member is online for 30 days", admin.findConversation(id).MemberCount, 1)
+	expectGroupIssue(t, "a departure expires if no remaining member is online for 30 days", admin.findConversation(id).MemberCount, 1)
 }
 
 func TestReturningMemberGetsTheNameThatAFormerAdminChose(t *testing.T) {
@@ -31,7 +21,7 @@ func TestReturningMemberGetsTheNameThatAFormerAdminChose(t *testing.T) {
 	s.runOnly(admin, renamer)
 	testutil.PanicOnError(renamer.LeaveGroup(id))
 	s.skipPastRetention(admin, renamer)
-	expectKnownMismatch(t, "only the admin who renamed a group renews that name", reader.findConversation(id).DisplayName, "Renamed")
+	expectGroupIssue(t, "only the admin who renamed a group renews that name", reader.findConversation(id).DisplayName, "Renamed")
 }
 
 func TestRequesterGetsAnExpiredWelcomeOfAnAdminWhoHasLeft(t *testing.T) {
@@ -43,6 +33,6 @@ func TestRequesterGetsAnExpiredWelcomeOfAnAdminWhoHasLeft(t *testing.T) {
 	s.acceptRequests(admin)
 	testutil.PanicOnError(admin.LeaveGroup(id))
 	s.skipPastRetention(admin, other)
-	expectKnownMismatch(t, "only the admin who accepted a request repeats an expired welcome",
+	expectGroupIssue(t, "only the admin who accepted a request repeats an expired welcome",
 		requester.findConversation(id).State, ConversationActive)
 }
