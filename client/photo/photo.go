@@ -35,6 +35,8 @@ var (
 	ErrUnsupportedFormat = errors.New("HEIC, AVIF, JPEG XL, TIFF and raw images cannot be converted")
 	// ErrAnimationMetadata means that the file is an animation with metadata. A photo would have only its first frame.
 	ErrAnimationMetadata = errors.New("the image is an animation, from which its metadata cannot be removed")
+	// ErrMovieLocation means that the file is a GIF or a video that records where it was made.
+	ErrMovieLocation = errors.New("the animation or video records a location, which cannot be removed")
 )
 
 // unsupportedPattern matches the signatures of ErrUnsupportedFormat, in hexadecimal.
@@ -65,6 +67,8 @@ func prepareWithin(encoded []byte, maxSize int) ([]client.PreparedFile, error) {
 		return nil, ErrNotPhoto
 	case !isKnown && unsupportedPattern.MatchString(fmt.Sprintf("%.12x", encoded)):
 		return nil, ErrUnsupportedFormat
+	case !isKnown && hasMovieLocation(encoded):
+		return nil, ErrMovieLocation
 	case !isKnown: // The program may have registered other decoders.
 		return nil, ErrNotPhoto
 	case err != nil:

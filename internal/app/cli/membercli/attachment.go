@@ -76,6 +76,8 @@ func readAttachedFiles(command *cobra.Command) ([]client.PreparedFile, error) {
 			return prepared, nil
 		case errors.Is(err, client.ErrFileTooLarge):
 			return nil, fmt.Errorf("%w\ncrop it, or add --original to send it with its metadata, which may include a location", err)
+		case errors.Is(err, photo.ErrMovieLocation):
+			return nil, fmt.Errorf("%w\nexport it without the location, or add --original to send it with that", err)
 		case errors.Is(err, client.ErrInvalidArgument):
 			return nil, fmt.Errorf("%w\nsave it as a PNG, or send it from 'hush ui'. --original keeps its metadata, which may include a location", err)
 		case !errors.Is(err, photo.ErrNotPhoto):
