@@ -260,3 +260,23 @@ func TestSnapshotOfAnUploadDoesNotSendItsFileAgain(t *testing.T) {
 		s.expectTexts(alice, id, "once")
 	}
 }
+
+func TestPinsDoNotDelayTheKeysOfACheckpoint(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	backup := bob.takeBackup()
+	id := s.createGroup(alice, bob)
+	for index := range 3 {
+		testutil.PanicOnError(alice.PinMessage(s.sendDelivered(alice, id, fmt.Sprintf("%x", generateBytes(byte(index), 2000))).ID))
+	}
+	s.runUntilIdle()
+	for range 2 {
+		bob.isOffline = true
+		s.skipDaysWithExpiry(11)
+		s.restartMember(bob)
+		bob.isOffline = false
+		s.runRounds(12)
+	}
+	bob.isOffline = true
+	s.skipDaysWithExpiry(13)
+	expectEqual(t, "the group's state", s.replaceProfile(bob, backup).findConversation(id).State, ConversationActive)
+}

@@ -11,6 +11,8 @@ const (
 	checkpointPartSize = 2 << 10
 	// partIndexBits is the width of a part's index, which follows the checkpoint's round in Key.ChangeID.
 	partIndexBits = 8
+	// PinsFlag marks the round of a checkpoint that holds the texts of pins. Those follow the keys, which a short run must complete.
+	PinsFlag = 1 << (63 - partIndexBits)
 )
 
 // CheckpointPart is the value of a KindCheckpoint.
@@ -20,7 +22,7 @@ type CheckpointPart struct {
 	Data      []byte
 }
 
-// SplitCheckpoint yields the registers of encoded, which holds the keys of a membership in round.
+// SplitCheckpoint yields the registers of encoded, which holds the keys of a membership in round, or with PinsFlag its pins.
 func SplitCheckpoint(membershipID ID, round uint64, encoded []byte) iter.Seq2[Key, CheckpointPart] {
 	return func(yield func(Key, CheckpointPart) bool) {
 		parts := slices.Collect(slices.Chunk(encoded, checkpointPartSize))
@@ -39,8 +41,21 @@ func (s *State) FindUnappliedStart(membershipID ID) (encoded []byte, loggedRound
 	if start := s.Find(NewKey(KindMembershipStart, membershipID[:])); start != nil && start.IsUnapplied && !start.IsDeleted() {
 		return start.Value, start.LoggedRound
 	}
+	return s.findUnappliedCheckpoint(membershipID, false)
+}
+
+// FindUnappliedPins returns the oldest complete checkpoint with PinsFlag, or nil.
+func (s *State) FindUnappliedPins(membershipID ID) []byte {
+	encoded, _ := s.findUnappliedCheckpoint(membershipID, true)
+	return encoded
+}
+
+// HoldsPins takes the key of a KindCheckpoint.
+func (k Key) HoldsPins() bool { return k.ChangeID>>partIndexBits&PinsFlag != 0 }
+
+func (s *State) findUnappliedCheckpoint(membershipID ID, holdsPins bool) (encoded []byte, loggedRound uint64) {
 	for _, first := range s.ListSeries(NewKey(KindCheckpoint, membershipID[:])) {
-		if !first.IsUnapplied || first.Key.ChangeID%(1<<partIndexBits) != 0 {
+		if !first.IsUnapplied || first.Key.ChangeID%(1<<partIndexBits) != 0 || first.Key.HoldsPins() != holdsPins {
 			continue
 		}
 		encoded = nil

@@ -153,8 +153,14 @@ func (a *Applier) recordCheckpoints() (isIncomplete bool) {
 			continue
 		}
 		a.Account.PutRegister(record.Key, membership)
-		for key, part := range account.SplitCheckpoint(id, round, store.Encode(a.exportMembership(conversation, round))) {
-			a.Account.PutRegister(key, part)
+		putCheckpoint := func(round uint64, value any) {
+			for key, part := range account.SplitCheckpoint(id, round, store.Encode(value)) {
+				a.Account.PutRegister(key, part)
+			}
+		}
+		putCheckpoint(round, a.exportMembership(conversation, round))
+		if pins := a.pins.ExportPins(conversation); len(pins) > 0 {
+			putCheckpoint(round|account.PinsFlag, pins)
 		}
 	}
 	return isIncomplete
@@ -163,7 +169,11 @@ func (a *Applier) recordCheckpoints() (isIncomplete bool) {
 // findStart returns the oldest start or checkpoint of the membership that this copy has yet to use, and its round in the log.
 func (a *Applier) findStart(id schema.ID) (start membershipStart, loggedRound uint64, ok bool) {
 	encoded, loggedRound := a.Account.FindUnappliedStart(id)
-	return start, loggedRound, store.Decode(encoded, &start) == nil
+	ok = store.Decode(encoded, &start) == nil
+	if store.Decode(a.Account.FindUnappliedPins(id), &start.Pins) != nil {
+		start.Pins = nil
+	}
+	return start, loggedRound, ok
 }
 
 func (a *Applier) hasStart(id schema.ID) bool {

@@ -27,8 +27,8 @@ type membershipStart struct {
 	Name        *loggedName `cbor:",omitempty"`
 	// IsProven tells, for each entry of the snapshot's roster, whether that member has proved its keys.
 	IsProven []bool `cbor:",omitempty"`
-	// Pins holds the texts of the description and the pinned posts.
-	Pins []groupannounce.LoggedPin `cbor:",omitempty"`
+	// Pins holds the texts of the description and the pinned posts. The log has them in a checkpoint of their own.
+	Pins []groupannounce.LoggedPin `cbor:"-"`
 }
 
 // loggedName is another admin's name for the group, with the evidence without which it could not be shown (I1).
@@ -53,7 +53,6 @@ func (a *Applier) exportMembership(conversation *schema.Conversation, round uint
 	start := membershipStart{AuthorSeed: g.AuthorSeed, KeySuffix: g.SettingKeySuffix, Round: round}
 	if g.State != nil {
 		start.Snapshot = a.authors.EncodeSnapshot(conversation, g.State)
-		start.Pins = a.pins.ExportPins(conversation)
 		if conversation.DisplayNameID.IsZero() {
 			start.DisplayName = conversation.DisplayName
 		} else if name := a.messages.FindMessage(conversation.DisplayNameID); name != nil {

@@ -17,8 +17,8 @@ func (l *Log) appendRefreshFlow(flows []schedule.Flow, round uint64) []schedule.
 			l.checkpointRound = round + l.Network.CountRoundsCeil(checkpointRetryInterval)
 		}
 	}
-	lacksOnlyCheckpoints := l.Account.HasUnlogged(true) && !l.Account.HasUnlogged(false)
-	if len(l.refreshes) == 0 && (round >= l.refreshRound || lacksOnlyCheckpoints) && l.Profile.Replay == nil {
+	lacksCheckpoint := l.Account.HasUnlogged(true) && slices.ContainsFunc(l.Account.ListUnlogged(), isCheckpoint)
+	if len(l.refreshes) == 0 && (round >= l.refreshRound || lacksCheckpoint) && l.Profile.Replay == nil {
 		// A read position otherwise waits for the next entry. That of a run's start already has them.
 		l.needsEntry = l.needsEntry || l.write == nil && slices.ContainsFunc(l.Account.ListUnlogged(), func(record *account.Record) bool {
 			return record.Key.Kind == account.KindReadPosition
@@ -30,11 +30,20 @@ func (l *Log) appendRefreshFlow(flows []schedule.Flow, round uint64) []schedule.
 			coverage := l.Account.Find(account.Key{Kind: account.KindCoverage})
 			due = slices.Insert(slices.DeleteFunc(due, func(record *account.Record) bool { return record == coverage }), 0, coverage)
 		}
-		due = append(due, slices.DeleteFunc(l.Account.ListUnlogged(), func(record *account.Record) bool { return !isCheckpoint(record) })...)
-		for len(due) > 0 {
-			var write *logWrite
-			write, due = l.buildLogWrite(round, due)
-			l.refreshes = append(l.refreshes, write)
+		var pins []*account.Record
+		for _, record := range l.Account.ListUnlogged() {
+			if isCheckpoint(record) && record.Key.HoldsPins() {
+				pins = append(pins, record)
+			} else if isCheckpoint(record) {
+				due = append(due, record)
+			}
+		}
+		for _, records := range [][]*account.Record{due, pins} { // No entry with a group's keys waits for the texts of pins.
+			for len(records) > 0 {
+				var write *logWrite
+				write, records = l.buildLogWrite(round, records)
+				l.refreshes = append(l.refreshes, write)
+			}
 		}
 	}
 	if len(l.refreshes) == 0 {
