@@ -41,6 +41,9 @@ func (t *Table) insertAction(conversation *schema.Conversation, action *schema.M
 	t.insertRow(conversation, action, round)
 	t.scheduleReview(action, directory.ReportWindow)
 	t.storeAction(action)
+	if !isOwn {
+		t.limitOrphanedActions(conversation, action)
+	}
 }
 
 // isRepeatedName reports whether action is a response whose name is already known, and reportable for long enough.

@@ -114,6 +114,7 @@ func TestUpdateAfterAForcedReloadStartsTheNewRelease(t *testing.T) {
 	p := newPhone(t)
 	_, console := startNetwork(t)
 	p.startBrowser()
+	p.waitForText("form", "Do not join in a private or incognito window")
 	p.joinNetwork(testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code, "Tenant")
 	p.waitUntil("findControl('New chat') && navigator.serviceWorker.controller")
 	p.waitForReload(func() { callCommand(p.tab, page.Reload, page.ReloadParams{IgnoreCache: new(true)}) })

@@ -2,7 +2,7 @@
 
 import { renderBanner, renderBrand, renderButton, renderField, renderForm } from '../shared/controls.js';
 import { describeError, focusElement, renderPage, showToast } from '../shared/page.js';
-import { requestPersistentStorage } from '../shared/platform.js';
+import { platform, requestPersistentStorage } from '../shared/platform.js';
 import { CallError, isClientInPage, postRequest } from '../shared/rpc.js';
 import { h } from '../shared/vendor/preact.js';
 import { callMethod, nameAttributes } from './api.js';
@@ -91,7 +91,9 @@ function renderJoin() {
         ? renderBanner('success', strings.invitedHint)
         : renderCodeField(strings.inviteCode, { name: 'invite', placeholder: 'hush-invite-…' }, strings.inviteCodeHint),
       renderField(strings.yourName, { ...nameAttributes, required: true }, strings.yourNameHint),
-      renderNewPassphraseFields()),
+      renderNewPassphraseFields(),
+      // A page cannot tell a private window from another whose storage is not yet persistent.
+      isClientInPage && !platform.isStoragePersistent && h('small', {}, strings.privateWindowHint)),
     invitation && renderButton(strings.useOtherCode, discardInvitation, { class: 'link-button' }),
     !mayBeEvicted && restoreOffer,
   ];

@@ -56,6 +56,7 @@ export const english = {
   invitedTitle: 'You are invited to Hush',
   invitedHint: 'Your link includes the invitation. Choose a name and a passphrase.',
   useOtherCode: 'Use another code',
+  privateWindowHint: 'Do not join in a private or incognito window: closing it erases your account, and your invitation works only once.',
   evictionHint: 'Used Hush here before? The browser may have deleted its data.',
   firstBackupTitle: 'One last step',
   firstBackupHint: 'Your account exists only on this device. If you lose it, or the browser deletes its data, a backup file brings back your groups and your last 30 days. The passphrase that you just chose protects the file.',

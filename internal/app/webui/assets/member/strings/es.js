@@ -57,6 +57,7 @@ export const spanish = {
   invitedTitle: 'Te invitaron a Hush',
   invitedHint: 'Tu enlace incluye la invitación. Elige un nombre y una contraseña.',
   useOtherCode: 'Usar otro código',
+  privateWindowHint: 'No te unas en una ventana privada o de incógnito: al cerrarla se borra tu cuenta, y tu invitación solo sirve una vez.',
   evictionHint: '¿Ya usabas Hush aquí? Puede que el navegador haya borrado sus datos.',
   firstBackupTitle: 'Un último paso',
   firstBackupHint: 'Tu cuenta solo existe en este dispositivo. Si lo pierdes, o el navegador borra sus datos, una copia de seguridad recupera tus grupos y tus últimos 30 días. La contraseña que acabas de elegir protege el archivo.',
