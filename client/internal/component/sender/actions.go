@@ -39,6 +39,9 @@ func (s *Sender) sendAction(messageID string, content franking.Content, option u
 		Author: s.Profile.MemberKey, Content: content, State: schema.MessageQueued, Target: target.GetReference(), Option: option,
 		TimeMs: s.Clock.GetNetworkTime().UnixMilli(),
 	}
+	if deletesPinnedPost(action, target) {
+		action.Target = target.Target
+	}
 	if err := cmp.Or(s.Profile.CheckCanSendMessage(conversation, action), s.checkAction(conversation, action, target),
 		s.outbox.CheckSpace()); err != nil {
 		return nil, err
@@ -64,11 +67,11 @@ func (s *Sender) repeatAction(failed *schema.Message) (*schema.Message, error) {
 func (s *Sender) checkAction(conversation *schema.Conversation, action, target *schema.Message) error {
 	var cause string
 	switch kind := action.Content.Kind; {
-	case !target.IsInHistory():
+	case !target.IsInHistory() && !deletesPinnedPost(action, target):
 		cause = "the ID is not that of a message in a history"
 	case target.Round == 0 || target.State == schema.MessageFailed: // Its ID may yet change.
 		cause = fmt.Sprintf("the message is %s, and not yet delivered", target.State)
-	case target.IsDeleted():
+	case target.IsDeleted() || s.messages.IsDeletedForEveryone(conversation.ID, action.Target):
 		cause = "the message is already deleted for everyone"
 	case kind == franking.KindEdit && target.Author != action.Author:
 		cause = "you can edit only your own messages"
@@ -100,4 +103,9 @@ func (s *Sender) withdrawActions(target, next *schema.Message) {
 			s.messages.DeleteMessage(action)
 		}
 	}
+}
+
+// deletesPinnedPost reports whether action is a deletion of target, the copy of a pin. An admin who joined later has only that.
+func deletesPinnedPost(action, target *schema.Message) bool {
+	return action.Content.Kind == franking.KindDeletion && target.IsPinCopy()
 }

@@ -11,7 +11,10 @@ func TestAdminWhoHasOnlyAPinnedCopyCanDeleteItsPost(t *testing.T) {
 	s.runOnly(s.members...)
 	pins, err := admin.GetGroupPins(id)
 	expectError(t, err, nil)
-	copyID := pins.Posts[0].Message.ID
-	isDeleted := getError(admin.DeleteForEveryone(copyID)) == nil || getError(admin.DeleteForEveryone(post.ID)) == nil
-	expectGroupIssue(t, "an admin who joined after a pinned post cannot delete it", isDeleted, true)
+	expectError(t, getError(admin.DeleteForEveryone(pins.Posts[0].Message.ID)), nil)
+	s.runOnly(s.members...)
+	for _, m := range []*member{founder, author} {
+		expectEqual(t, "IsDeleted", m.getMessage(post).IsDeleted, true)
+	}
+	s.expectPins(id, "", s.members...)
 }
