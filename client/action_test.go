@@ -243,6 +243,7 @@ func TestEditRestartsTheTimerAndDisappearsWithItsText(t *testing.T) {
 	s.skipTime(45 * time.Second)
 	s.runRounds(1)
 	s.expectTexts(alice, id, "secret threat")
+	testutil.PanicOnError(alice.MarkRead(id, ""))
 	s.skipTime(time.Minute)
 	s.runRounds(2)
 	for _, m := range s.members {

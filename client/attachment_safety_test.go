@@ -113,7 +113,7 @@ func TestFileIsErasedWithItsMessage(t *testing.T) {
 		},
 		"timer": func(s *simulation, m *member, sent Message) {
 			testutil.PanicOnError(m.MarkRead(sent.ConversationID, ""))
-			s.skipTime(2*time.Hour + messages.MaxDownloadWait)
+			s.skipTime(2*time.Hour + messages.MaxTimerWait)
 			s.runRound()
 		},
 	} {

@@ -63,10 +63,7 @@ func (h *historyReader) markEarlierRead(conversationID, messageID string) error 
 		return err
 	}
 	return h.markSpanRead(span, func(text *schema.Message) bool {
-		if text.HasUnreadEdit && (text.TimerSeconds == 0 || text.ExpiryMs != 0) {
-			return !isMuted
-		}
-		return text.TimerSeconds != 0
+		return text.TimerSeconds != 0 || text.HasUnreadEdit && !isMuted
 	})
 }
 

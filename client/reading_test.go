@@ -201,7 +201,7 @@ func TestTimerWaitsForAFileOnlyUpToItsBound(t *testing.T) {
 	s.runUntil(func() bool { return len(bob.listTexts(id)) == 1 })
 	testutil.PanicOnError(bob.MarkRead(id, ""))
 	for range 4 {
-		s.skipTime(messages.MaxDownloadWait / 4)
+		s.skipTime(messages.MaxTimerWait / 4)
 		expectEqual(t, "the number of messages within the bound", len(bob.listTexts(id)), 1)
 	}
 	s.skipTime(2 * time.Minute)
@@ -217,4 +217,39 @@ func TestUndoneDeletionStartsNoTimerOfAnUnreadPost(t *testing.T) {
 	s.skipTime(time.Hour)
 	s.expectTexts(alice, id, post.Text)
 	expectEqual(t, "UnreadCount", alice.findConversation(id).UnreadCount, 1)
+}
+
+func TestOldBackupReturnsNoTextThatWasReadInManyRunsAfterAnUnreadOne(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.agreeOnTimer(id, time.Minute, alice, bob)
+	texts := s.sendBacklog(alice, id, 200)
+	s.runUntilIdle()
+	backup := bob.takeBackup()
+	for _, message := range bob.listHistory(id)[1:] {
+		testutil.PanicOnError(bob.MarkShownRead(id, []Message{message}))
+		s.restartMember(bob)
+	}
+	for range 4 {
+		s.runRounds(40)
+		s.runUntilIdle()
+		s.skipDaysWithExpiry(11)
+	}
+	expectEqual(t, "texts", fmt.Sprint(s.replaceProfile(bob, backup).listTexts(id)), fmt.Sprint(texts[:1]))
+}
+
+func TestTimerWaitsForAnUnreadEdit(t *testing.T) {
+	runWithEachTimedChat(t, func(t *testing.T, s *simulation, author, reader *member, id string) {
+		edited, last := s.sendDelivered(author, id, "at 7"), s.sendDelivered(author, id, "last")
+		s.runUntilIdle()
+		testutil.PanicOnError(reader.SetMuted(id, true))
+		testutil.PanicOnError(reader.MarkRead(id, ""))
+		author.editText(edited, "at 8")
+		s.runUntilIdle()
+		testutil.PanicOnError(reader.MarkEarlierRead(id, last.ID))
+		s.skipTime(time.Hour)
+		s.expectTexts(reader, id, "at 8")
+		testutil.PanicOnError(reader.MarkShownRead(id, reader.listHistory(id)))
+		s.skipTime(2 * time.Minute)
+		s.expectTexts(reader, id)
+	})
 }

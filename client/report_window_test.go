@@ -132,7 +132,8 @@ func TestReactionStaysWhileAnEditExtendsItsTarget(t *testing.T) {
 	s.skipTime(40 * time.Second)
 	s.runRounds(2)
 	expectEqual(t, "the number of reactions", len(alice.getMessage(post).Reactions), 1)
-	s.skipTime(30 * time.Second)
+	testutil.PanicOnError(alice.MarkRead(id, ""))
+	s.skipTime(time.Minute)
 	s.runRounds(2)
 	expectError(t, getError(alice.PreviewReport(reaction.ID)), ErrNotFound)
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
 )
 
 // runWithoutReads is a run of m that ends after the digests, and before the first page.
@@ -147,4 +149,40 @@ func TestShortRunOfCopiedFilesHidesNoPartOfTheirAbsence(t *testing.T) {
 	s.skipDaysWithExpiry(8)
 	s.runOnly(copied, carol)
 	s.expectTexts(copied, id, "day 5")
+}
+
+// The short run fetches the post, which waits for the profile log, and so is stored unconsumed.
+func TestExpiredPostConfirmsNoVersion(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Removed", "Returning")
+	admin, removed, returning := s.members[0], s.members[1], s.members[2]
+	returning.takeBackup()
+	s.runUntilIdle()
+	s.runOnly(admin)
+	s.sendDelivered(admin, id, "before the removal")
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(admin)
+	s.runOnly()
+	s.skipDaysWithExpiry(20)
+	var address [onion.AddressSize]byte
+	s.alterSlot = func(_ *member, slot *session.Slot) {
+		if isRead(slot.Operation) && slot.Operation.Address != address {
+			*slot = session.Slot{}
+		}
+	}
+	s.restartMember(returning)
+	returning.isOffline, returning.slotCount = false, catchUpSlotCount
+	s.runRounds(4) // This run writes a log entry, and reads nothing.
+	s.restartMember(returning)
+	posts := returning.findPostReader(id)
+	address, returning.env.Connection.Status.SyncRound = posts.BuildMailbox(posts.Cursors[0].Period).DeriveAddress(), s.round
+	s.runUntil(func() bool { return posts.Cursors[0].PeekRecord() != nil })
+	returning.isOffline, s.alterSlot = true, nil
+	s.restartMember(returning)
+	s.skipDaysWithExpiry(15)
+	post := returning.sendText(id, "after the absence")
+	returning.isOffline, removed.isOffline = false, false
+	s.runRounds(100)
+	s.expectTexts(removed, id)
+	expectEqual(t, "state", returning.getState(post), MessageQueued)
+	expectEqual(t, "MayBeStale", returning.findConversation(id).MayBeStale, true)
 }

@@ -12,7 +12,7 @@ func (h transactionHooks) BeginTransaction() {
 	if c := h.client; h.isWired() {
 		c.corrector.AdvanceTime()
 		c.messages.DeleteExpiredMessages(func(message *schema.Message) bool {
-			return c.readpolicy.Policy.MayHoldTimerWithdrawal(message) || c.messages.ExtendTimerForDownload(message)
+			return c.readpolicy.Policy.MayHoldTimerWithdrawal(message) || c.messages.ExtendTimerForUnseenContent(message)
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -69,8 +70,11 @@ func TestUnreadEditKeepsTheTimerAndItsReadingRestartsIt(t *testing.T) {
 	s.skipTime(40 * time.Second)
 	testutil.PanicOnError(alice.MarkRead(id, seen.ID))
 	s.skipTime(40 * time.Second)
-	s.expectTexts(alice, id, "seen edit")
-	expectEqual(t, "the unread count", alice.findConversation(id).UnreadCount, 0)
+	s.expectTexts(alice, id, "seen edit", "unseen edit")
+	expectEqual(t, "the unread count", alice.findConversation(id).UnreadCount, 1)
 	s.skipTime(40 * time.Second)
+	s.expectTexts(alice, id, "unseen edit")
+	s.skipTime(messages.MaxTimerWait)
 	s.expectTexts(alice, id)
+	expectEqual(t, "the unread count after the erasure", alice.findConversation(id).UnreadCount, 0)
 }

@@ -19,6 +19,7 @@ The caller names the versions that it showed. A position remains for the texts t
 | **Every read text for 30 days, and a cumulative round for ever** | Chosen |
 
 A text is stored before it is read, so its name outlasts it in the mailboxes. Only a backup holds it for longer. The round says that its writer held no unread disappearing text up to there. That is valid for a backup only if the register was written after it, since a text can arrive late. Registers with a text above the round stay in the daily refresh, up to 32 for each chat.
+At first each run opened its own register, so a tester reached that bound with 33 runs. A run now continues the newest one under a new key.
 
-**Limits.** If over 32 registers (512 to 4,096 texts) follow a text that stays unread, the older ones return from a backup that held them unread over 30 days earlier.
+**Limits.** If over 32 registers (of up to 128 texts each) follow a text that stays unread, the older ones return from a backup that held them unread over 30 days earlier.
 If a member restores an older backup, loses a text in that way, and over 30 days later restores a newer backup that holds it unread, the round covers that text.

@@ -27,6 +27,11 @@ func (r *ReadTexts) AddText(conversationID, messageID ID, round uint64) {
 	r.Digests, r.LastRound = append(r.Digests, hashReadText(conversationID, messageID)), max(r.LastRound, round)
 }
 
+// isPrefixOf reports whether a later run has continued r in other.
+func (r *ReadTexts) isPrefixOf(other ReadTexts) bool {
+	return len(r.Digests) <= len(other.Digests) && slices.Equal(r.Digests, other.Digests[:len(r.Digests)])
+}
+
 func hashReadText(conversationID, messageID ID) ID {
 	return hashID("read text", conversationID[:], messageID[:])
 }
@@ -49,13 +54,14 @@ func (s *State) listPermanentReadTexts() (permanent []*Record) {
 	for subject, series := range s.series[KindReadTexts] {
 		deletion := s.Find(Key{Kind: KindChatDeletion, Subject: subject})
 		newest, _ := Decode[ReadTexts](series[len(series)-1])
-		recordCount := 0
+		var kept []ReadTexts
 		for _, record := range slices.Backward(series) {
-			if recordCount == maxPermanentReadCount || deletion != nil && record.Timestamp <= deletion.Timestamp {
+			if len(kept) == maxPermanentReadCount || deletion != nil && record.Timestamp <= deletion.Timestamp {
 				break
 			}
-			if read, _ := Decode[ReadTexts](record); recordCount == 0 || read.LastRound > newest.ThroughRound {
-				permanent, recordCount = append(permanent, record), recordCount+1
+			read, _ := Decode[ReadTexts](record)
+			if len(kept) == 0 || read.LastRound > newest.ThroughRound && !slices.ContainsFunc(kept, read.isPrefixOf) {
+				permanent, kept = append(permanent, record), append(kept, read)
 			}
 		}
 	}

@@ -50,7 +50,7 @@ type Message struct {
 	IsCancelling bool   `cbor:",omitzero"`
 	TimerSeconds uint32 `cbor:",omitzero"`
 	ExpiryMs     int64  `cbor:",omitzero"`
-	// FirstExpiryMs is the ExpiryMs at which the timer first started again for a download.
+	// FirstExpiryMs is the ExpiryMs at which the timer first started again for a download or an unread edit.
 	FirstExpiryMs int64 `cbor:",omitzero"`
 	// IsUnsentInBackup is set on this member's disappearing text if a backup has it unsent. See RecordSentMark.
 	IsUnsentInBackup bool `cbor:",omitzero"`

@@ -17,9 +17,16 @@ import (
 // confirmationInterval is the time between the checks of a member whose version is unconfirmed.
 const confirmationInterval = time.Hour
 
-// ApplyConfirmation takes the post of an admin of the current version, or its answer to a check.
-func (c *Changes) ApplyConfirmation(conversation *schema.Conversation) {
-	if c.groupOrder.CanTrustAdmins(conversation) {
+// isProofRecent reports whether a record of round shows more than the version before a change that has expired unread. A short
+// run can have stored an older record, and a post can follow a change by schema.MaxGroupLag.
+func isProofRecent(e *environment.Environment, g *schema.Group, round uint64) bool {
+	firstLiveRound := e.Clock.GetFirstLiveRound(g.ReturnRound)
+	return firstLiveRound == 0 || round >= firstLiveRound+e.Network.CountRoundsCeil(schema.MaxGroupLag)
+}
+
+// ApplyConfirmation takes the post of an admin of the current version, or its answer to a check, which round stored.
+func (c *Changes) ApplyConfirmation(conversation *schema.Conversation, round uint64) {
+	if isProofRecent(c.Environment, conversation.Group, round) && c.groupOrder.CanTrustAdmins(conversation) {
 		c.forks.ConfirmVersion(conversation)
 	}
 }

@@ -229,9 +229,10 @@ func (p *Posts) observePost(conversation *schema.Conversation, post receivedPost
 		}
 		p.DB.SaveRecord(conversation)
 		if post.author.IsAdmin {
-			p.changes.ApplyConfirmation(conversation)
+			p.changes.ApplyConfirmation(conversation, post.CompletionRound)
 		}
-		if g.MayBeStale && isVersionConfirmed(g, post) && !readpolicy.IsVersionUnconfirmed(p.Environment, g) {
+		if g.MayBeStale && isProofRecent(p.Environment, g, post.CompletionRound) && isVersionConfirmed(g, post) &&
+			!readpolicy.IsVersionUnconfirmed(p.Environment, g) {
 			g.MayBeStale, g.Divergence = false, nil
 			p.conversations.SaveConversation(conversation)
 			p.forks.RemoveDivergedNotice(conversation)

@@ -303,7 +303,7 @@ func (j *Joins) ApplyCheckRefusal(conversation *schema.Conversation, joining *sc
 	switch admin, _ := g.State.FindMember(joining.AdminKey); {
 	case !admin.IsAdmin:
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_CURRENT && joining.IsCheck():
-		j.changes.ApplyConfirmation(conversation)
+		j.changes.ApplyConfirmation(conversation, round)
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_CURRENT:
 		j.forks.ConfirmVersion(conversation)
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED:

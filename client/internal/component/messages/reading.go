@@ -14,7 +14,8 @@ import (
 // A backlog arrives newest first, so a position in a history does not tell which texts the member has seen. A timer starts only
 // for a text that was shown, and the log names exactly those.
 
-// A register of account.ReadTexts takes further texts while it fits in one record, and up to maxReadTextCount of one call.
+// A register of account.ReadTexts takes further texts while it fits in one record, and up to maxReadTextCount of one call
+// or after an unread text.
 const (
 	maxOpenReadTextCount = 16
 	maxReadTextCount     = 128
@@ -25,6 +26,7 @@ func (t *Table) MarkTextsRead(texts []*schema.Message) {
 	var disappearing []*schema.Message
 	for _, text := range texts {
 		if text.HasUnreadEdit && text.ExpiryMs != 0 {
+			text.FirstExpiryMs = 0
 			t.ExtendTimer(text)
 		} else if t.StartTimer(text); text.TimerSeconds != 0 {
 			disappearing = append(disappearing, text)
@@ -68,17 +70,28 @@ func (t *Table) trackLateText(text *schema.Message) {
 // recordReadTexts follows the start of the timers of texts, which belong to one conversation.
 func (t *Table) recordReadTexts(texts []*schema.Message) {
 	id := texts[0].ConversationID
-	key := t.openReadKeys[id]
-	read, isOpen := account.Decode[account.ReadTexts](t.Account.Find(key))
-	if !isOpen || len(read.Digests)+len(texts) > maxOpenReadTextCount {
+	throughRound, key := min(t.Clock.GetCurrentRound(), t.findUnstartedRound(id)-1), t.openReadKeys[id]
+	var read account.ReadTexts
+	var newestKey account.Key
+	if series := t.Account.ListSeries(id.BuildRegisterKey(account.KindReadTexts)); len(series) > 0 {
+		newestKey = series[len(series)-1].Key
+		read, _ = account.Decode[account.ReadTexts](series[len(series)-1])
+	}
+	// The registers above throughRound stay in the log, and their number is bounded. So each is filled, across runs.
+	textCount := len(read.Digests) + len(texts)
+	isContinued := read.LastRound > throughRound && textCount <= maxReadTextCount || newestKey == key && textCount <= maxOpenReadTextCount
+	if !isContinued {
+		read = account.ReadTexts{}
+	}
+	if !isContinued || newestKey != key || key.Kind == 0 {
 		changeID := schema.GenerateID()
-		key, read = id.BuildRegisterKey(account.KindReadTexts).WithChangeID(binary.BigEndian.Uint64(changeID[:])), account.ReadTexts{}
+		key = id.BuildRegisterKey(account.KindReadTexts).WithChangeID(binary.BigEndian.Uint64(changeID[:]))
 		t.openReadKeys[id] = key
 	}
 	for _, text := range texts {
 		read.AddText(id, text.ID, text.Round)
 	}
-	read.ThroughRound = min(t.Clock.GetCurrentRound(), t.findUnstartedRound(id)-1)
+	read.ThroughRound = throughRound
 	t.Account.RecordFact(key, read)
 }
 

@@ -192,7 +192,7 @@ export const markVisibleRead = coalesceCalls(async () => {
   const shown = messages.filter(({ id, is_unread }) => is_unread && visibleIds.includes(id)).map(({ id, edit_id }) => ({ id, edit_id }));
   // A message above the screen is marked too, unless it disappears, or has an edit in a chat that is not muted.
   const hasSkippedMessage = messages.slice(0, Math.max(messages.findIndex(({ id }) => id === lastVisibleId), 0))
-    .some(({ is_unread, timer_seconds, has_unread_edit }) => is_unread && (has_unread_edit ? conversation.is_muted : !timer_seconds));
+    .some(({ is_unread, timer_seconds, has_unread_edit }) => is_unread && !timer_seconds && (!has_unread_edit || conversation.is_muted));
   if (lastVisibleId && (shown.length > 0 || hasSkippedMessage)) {
     // It fails if the last message has just disappeared. The next refresh then repeats it.
     await callMethod('markRead', { conversation_id: chat.id, id: lastVisibleId, shown }).catch(() => {});
