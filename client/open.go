@@ -151,6 +151,11 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 	if !c.env.DB.LoadValue(c.env.Profile.GetKey(), &c.env.Profile) || c.env.Profile.Membership == nil {
 		return ErrNoProfile
 	}
+	// Version 3 only adds fields and tables. An earlier release must refuse it, because it would drop fields such as the screen lock.
+	if c.env.Profile.Version == 2 {
+		c.env.Profile.Version = 3
+		c.env.DB.SaveRecord(&c.env.Profile)
+	}
 	if c.env.Profile.Version != schema.ProfileVersion {
 		return fmt.Errorf("the profile has version %d, expected %d", c.env.Profile.Version, schema.ProfileVersion)
 	}

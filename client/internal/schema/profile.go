@@ -23,7 +23,7 @@ import (
 )
 
 // ProfileVersion is the version of the records in a store, and so of a backup.
-const ProfileVersion = 2
+const ProfileVersion = 3
 
 type Profile struct {
 	Version    int
