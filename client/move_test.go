@@ -131,3 +131,14 @@ func TestPostAfterASecondRestoreOfAMoveNeverReachesARemovedMember(t *testing.T) 
 		expectEqual(t, "the removal has failed", second.hasNoticeKind(NoticeChangeFailed), isRemovalInBackup)
 	}
 }
+
+func TestMoveSendsARenamedRequestBeforeTheConfirmation(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Former name")
+	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
+	requester.takeBackup()
+	testutil.PanicOnError(requester.SetDisplayName("New name"))
+	s.moveMember(requester)
+	s.runUntilIdle()
+	expectEqual(t, "the requester's name", testutil.RequireValue(owner.ListRequests())[0].Name, "New name")
+}

@@ -1,26 +1,27 @@
 package client
 
-import (
-	"fmt"
-	"testing"
-
-	"hushmarket.example/hush/internal/testutil"
-)
+import "testing"
 
 func TestRestoreAppliesARecentDeletionForEveryoneWithoutTheContact(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	text := s.sendDelivered(bob, id, "secret")
-	backup := bob.takeBackup()
-	bob.deleteForEveryone(text)
-	s.runUntilIdle()
-	alice.isOffline = true
-	bob = s.replaceProfile(bob, backup)
-	s.skipDaysWithExpiry(20)
-	s.skipDaysWithExpiry(15)
-	s.runOnly(alice, bob)
-	var err error
-	if texts := fmt.Sprint(bob.listTexts(id)); texts == "[secret]" {
-		err = fmt.Errorf("the history is %s, expected the text to be deleted", texts)
-	}
-	testutil.ExpectFailure(t, "a restore within 30 days of a deletion for everyone returns its text if the contact stays offline", err)
+	forEachBackupTime(t, []string{"after an own text", "after the contact's text", "before that"}, func(t *testing.T, backupTime string) {
+		s, alice, bob, id := newContactPair(t)
+		author, backup := alice, bob.takeBackup()
+		if backupTime == "after an own text" {
+			author = bob
+		}
+		text := s.sendDelivered(author, id, "secret")
+		if backupTime != "before that" {
+			backup = bob.takeBackup()
+		}
+		s.exchangeTexts(id, "later ", 4, bob, alice) // The backup cannot decrypt what follows.
+		author.deleteForEveryone(text)
+		s.runUntilIdle()
+		alice.isOffline = true
+		bob = s.replaceProfile(bob, backup)
+		expectEqual(t, "the text is deleted after the restore", bob.getMessage(text).IsDeleted, true)
+		s.skipDaysWithExpiry(20)
+		s.skipDaysWithExpiry(15)
+		s.runOnly(alice, bob)
+		bob.expectNoPlaintext(t, "secret")
+	})
 }

@@ -144,7 +144,7 @@ func (a *Applier) ApplyForeignRegisters(firstRound uint64) {
 	for _, record := range a.Account.ListKind(account.KindChatPin) { // A group may have waited for its history.
 		a.applyChatPin(record)
 	}
-	a.messages.EraseTextsOfExpiredDeletions(a.eraseText)
+	a.messages.ApplyLoggedDeletions(a.eraseText)
 	a.recordKeptContacts()
 }
 

@@ -54,6 +54,9 @@ func (t *Table) InsertText(conversation *schema.Conversation, message *schema.Me
 		message.TimerSeconds = u.TimerSeconds
 	}
 	t.showText(conversation, message, u)
+	if conversation.Contact != nil {
+		t.hideDeletedText(message)
+	}
 	return true
 }
 

@@ -165,6 +165,7 @@ func (f *IndexFollower) SweepTransients() {
 		round-min(round, f.Network.CountRounds(directory.ReportWindow)))
 	f.contacts.SweepDismissed()
 	f.consumer.messages.ReviewActions(round, f.inbox.EraseText)
+	f.consumer.messages.ApplyLoggedDeletions(f.inbox.EraseText)
 	f.consumer.messages.RepeatExpiredUploads()
 	f.Account.EvictExpiredRegisters()
 	f.Clock.SweepRound = round

@@ -182,6 +182,9 @@ func (p *Recovery) finishReplay(round uint64) {
 	isOnlyCopy := p.finishMove()
 	if p.Profile.RestoredRound = round; isOnlyCopy {
 		p.Profile.RestoredRound, p.Profile.Replay = p.Profile.Replay.PreviousRestoredRound, nil
+		if restoration := p.Profile.Restoration; restoration != nil { // No other copy has renamed the member.
+			restoration.IsNameConfirmed = true
+		}
 		p.DB.SaveRecord(&p.Profile)
 		p.reportBackups.BeginSeries(lastRound)
 		p.sender.ReleaseName()
