@@ -110,7 +110,7 @@ func newSimulation(t tester) *simulation {
 		s.identityKeys[operator], publicKeys = privateKey, append(publicKeys, publicKey[:])
 	}
 	parameters := directory.NewDefaultParameters()
-	parameters.EpochRounds, parameters.OnionKeyRounds = 1<<24, 1<<24
+	parameters.EpochRounds, parameters.OnionKeyRounds = 1<<32, 1<<32 // No trailer verifies after the epoch of the only directory.
 	s.network = testutil.RequireValue(directory.NewNetwork(time.Unix(1_700_000_000, 0), publicKeys, parameters))
 	s.chain.Network, s.chain.Layout = s.network.ID, s.network.FrankingLayout
 	privateKey, publicKey := onion.GenerateKey()
