@@ -6,8 +6,8 @@ Found by a model, as an independent tester.
 
 **Cause.** Both stored a time of moderation's own clock.
 
-**Fix.** If the rounds do not confirm the clock, a timed suspension counts from the time of a majority of the hops, as an invite's lifetime does. An invite's token bucket that refills more than a day from now counts as full, since no correct clock stores such a time.
+**Fix.** If the rounds do not confirm the clock, a timed suspension counts from the time of a majority of the hops, as an invite's lifetime does. An invite's token bucket that refills more than a day from now counts as full, since no correct clock stores such a time. The rounds must confirm the present time: the first fix lacked that, and a tester refilled an empty bucket with a clock that was 5 minutes behind.
 
 **Cost.** While the intake is over a minute behind, a timed suspension waits up to 1.5 s for the hops. Without a majority of them it still counts from moderation's clock, because a refusal would leave the member unsuspended. Moderation's commands have version 5.
 
-**Tests.** `TestClockThatIsAheadLengthensNoSuspension` and `TestClockThatWasAheadBlocksNoInvite` in `internal/role/moderation/state`.
+**Tests.** `TestClockThatIsAheadLengthensNoSuspension` and `TestWrongClockNeitherBlocksNorRefillsAnInvite` in `internal/role/moderation/state`.

@@ -70,7 +70,7 @@ func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequ
 func (m *Moderation) commitJoins(ctx context.Context, joins []*hushpb.ModerationCommand_Join) (outcomes []state.JoinOutcome, err error) {
 	var hasChange bool
 	err = m.readState(func(view *state.View) {
-		outcomes, _ = view.DecideJoins(joins, m.getNowUnixMs())
+		outcomes, _ = view.DecideJoins(joins, m.getNowUnixMs(), m.findNewestCursorUnixMs(view))
 		for index, outcome := range outcomes {
 			hasChange = hasChange || outcome == state.JoinAdmitted || outcome == state.JoinRepeated && view.NeedsRegistration(joins[index])
 		}

@@ -168,11 +168,12 @@ func (t *transaction) limitInvite(request *hushpb.LimitInviteRequest) error {
 
 // takeDailyUse reports whether the invite's token bucket admits a join, and if so takes the token. The bucket refills
 // evenly, so an abuser who empties it shuts nobody out for a whole day.
-func takeDailyUse(invite *hushpb.Invite, nowUnixMs uint64, version uint32) bool {
+func takeDailyUse(invite *hushpb.Invite, nowUnixMs, intakeUnixMs uint64) bool {
 	if invite.DailyLimit == 0 {
 		return true
 	}
-	if version >= 5 && IsAhead(invite.RefilledUnixMs, nowUnixMs+dayMs) { // Only a clock that was ahead stores such a time.
+	// Only a clock that was ahead stores a time over a day from now. The rounds must confirm that this clock is not behind instead.
+	if !IsAhead(nowUnixMs, intakeUnixMs) && IsAhead(invite.RefilledUnixMs, max(nowUnixMs, intakeUnixMs)+dayMs) {
 		invite.RefilledUnixMs = 0
 	}
 	refilledUnixMs := max(invite.RefilledUnixMs, nowUnixMs) + dayMs/uint64(invite.DailyLimit)

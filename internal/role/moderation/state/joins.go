@@ -21,11 +21,8 @@ func IsAccepted(outcome JoinOutcome) bool { return outcome == JoinAdmitted || ou
 
 // DecideJoins returns the outcomes that joins would have, in order, at nowUnixMs, and the invites that
 // they would use, by ID, with their new use counts.
-func (v *View) DecideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uint64) (outcomes []JoinOutcome, used map[string]*hushpb.Invite) {
-	return v.decideJoins(joins, nowUnixMs, Version)
-}
-
-func (v *View) decideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uint64, version uint32) (
+// intakeUnixMs is the time of the newest intake cursor, or 0.
+func (v *View) DecideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs, intakeUnixMs uint64) (
 	outcomes []JoinOutcome, used map[string]*hushpb.Invite,
 ) {
 	fingerprints, keys := make([]string, len(joins)), make([][]byte, 0, 2*len(joins))
@@ -53,7 +50,7 @@ func (v *View) decideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uin
 			outcomes[index] = JoinExpiredInvite
 		case invite.UseCount >= invite.UseLimit:
 			outcomes[index] = JoinExhaustedInvite
-		case !takeDailyUse(invite, nowUnixMs, version):
+		case !takeDailyUse(invite, nowUnixMs, intakeUnixMs):
 			outcomes[index] = JoinLimitedInvite
 		default:
 			invite.UseCount++
@@ -64,7 +61,11 @@ func (v *View) decideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uin
 }
 
 func (t *transaction) certifyMembers(joins []*hushpb.ModerationCommand_Join) []JoinOutcome {
-	outcomes, used := t.decideJoins(joins, t.command.UnixMs, t.command.Version)
+	var intakeUnixMs uint64
+	if t.command.Version >= 5 {
+		intakeUnixMs = t.command.IntakeUnixMs
+	}
+	outcomes, used := t.DecideJoins(joins, t.command.UnixMs, intakeUnixMs)
 	for _, invite := range used {
 		t.putInvite(invite)
 	}
