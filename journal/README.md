@@ -61,6 +61,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [reported-files](reported-files.md) | Naming a reporter's copy of a file, and reading it only on request |
 | [moderation-rollback](moderation-rollback.md) | Correct verdicts after a rollback or the loss of every disk |
 | [suspension-deltas](suspension-deltas.md) | Publishing sanctions as deltas |
+| [report-copy-routes](report-copy-routes.md) | Getting a reported file to its case |
 
 ## Replication
 
@@ -71,6 +72,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [replica-rejoin](replica-rejoin.md) | Catching up and rebuilding a large replica within its disk |
 | [pebble-corruption](pebble-corruption.md) | Surviving damaged Pebble files |
 | [disk-erasure](disk-erasure.md) | Removing deleted data from logs and Pebble files within a fixed time |
+| [chunk-holdings](chunk-holdings.md) | Who holds chunks, and one list of a node's groups |
 
 ## Clients
 
@@ -118,6 +120,14 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [group-finality](group-finality.md) | Why a lost change keeps its place for one day, and why no rule is right in both cases |
 | [newest-first](newest-first.md) | Reading a backlog from its newest page, in waves, without probing groups |
 | [order-after-a-restore](order-after-a-restore.md) | Ordering a restored copy's writes by their origin, and not by the wall clock |
+| [read-horizon](read-horizon.md) | One oldest unread round for notices, holds and "caught up" |
+| [shown-texts](shown-texts.md) | Naming the disappearing texts that were shown, in place of a high-water mark |
+| [unsent-work-and-moves](unsent-work-and-moves.md) | One list of unsent work, and a move that stops all writes |
+| [log-coverage](log-coverage.md) | How a restore knows that the profile log is whole |
+| [group-exclusion](group-exclusion.md) | Who may not return to a group |
+| [action-agreement](action-agreement.md) | Agreement on actions, timers and order |
+| [expiring-state](expiring-state.md) | Renewing and requesting state that expires from the mailboxes |
+| [send-dialogs](send-dialogs.md) | Sending only what the member saw |
 
 ## Performance
 
@@ -159,6 +169,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [fault-testing](fault-testing.md) | Checking the promises in real processes, under load and faults |
 | [test-networks](test-networks.md) | What a test network costs on 2 cores and under the race detector |
 | [ported-checks](ported-checks.md) | Checks whose process-level schedules no longer apply |
+| [input-audit](input-audit.md) | A model's review of the servers' inputs, and fuzzing their sequences |
 
 ## Reviews
 

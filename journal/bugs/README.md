@@ -55,6 +55,28 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A restore lost texts that arrived during the replay, and a former contact’s](texts-during-replay.md)
 - [A replayed deletion of a chat dropped a later text](replayed-deletion-drops-later-text.md)
 - [Texts of a deleted chat after a restore](deleted-chats-after-a-restore.md)
+- [A client took its own late log entry for another copy's](late-log-entry-is-foreign.md)
+- [A log entry that spanned a loss was never written again](log-entry-spans-a-loss.md)
+- [A loss by the servers removed a group from the profile log](loss-removes-group-from-log.md)
+- [A move discarded a confirmed removal](move-discards-changes.md)
+- [A move erased the texts that were confirmed while it ran](move-erases-confirmed-texts.md)
+- [After a move, a renamed request waited for the confirmation](move-holds-renamed-request.md)
+- [An old backup returned texts that were deleted for everyone](old-backup-returns-deleted-for-everyone.md)
+- [A short run let blocks and deletions expire without a notice](partial-refresh-hides-expiry.md)
+- [A pin's copy carried an edit that its author had cancelled](pin-copy-of-unsent-edit.md)
+- [A restore dropped unread disappearing texts, and returned read ones](read-mark-and-restore.md)
+- [An old backup returned a read text after 33 runs](read-registers-of-short-runs.md)
+- [A wrong file deleted the only copy of a moving profile](restore-deletes-moved-backup.md)
+- [A restored admin admitted a removed member](restore-forgets-removals.md)
+- [A restore ignored an agreed timer](restore-ignores-agreed-timer.md)
+- [A restored admin could not send its description or its pinned posts](restore-loses-own-pins.md)
+- [A restore returns a text that was recently deleted for everyone](restore-returns-recent-deletion.md)
+- [A restored author reverts its pin to the text from before an expired edit](restore-reverts-pin.md)
+- [A restore misordered the chats, and showed read texts as unread](restore-shuffles-chat-list.md)
+- [A move or a restore turned the screen lock off](restore-turns-lock-off.md)
+- [A restored profile read nothing while a shard was full](restore-waits-for-full-shard.md)
+- [A restore delivered a retried text a second time](retried-text-delivered-twice.md)
+- [A snapshot sent an uploaded file a second time](snapshot-repeats-uploaded-file.md)
 
 ## State that was updated in order of arrival
 
@@ -95,6 +117,17 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A text for a revoked link raises a warning without any loss of data](warning-after-revoked-link.md)
 - [A new member read a post that the admin's history showed before the addition](post-before-addition.md)
 - [A group got a name that its admin had replaced](replaced-group-name-is-sent.md)
+- [Deleting a chat during a catch-up dropped edits](chat-deletion-drops-early-actions.md)
+- [A request and a pin's copy ignored a deletion for everyone](deleted-content-reachable.md)
+- [A cancelled reaction kept a deleted post pinned](deleted-post-pinned-by-reaction.md)
+- [A deleted post stayed pinned, or its unpinning named an admin](deleted-post-stayed-pinned.md)
+- [An edit of a pinned post's caption hid its file from new members](long-caption-edit.md)
+- [Open: a lost action and a backdated timer](open-group-disagreements.md)
+- [Edits without a target grew a reader's profile without a bound](orphaned-edits-have-no-bound.md)
+- [A later admin could not delete a pinned post](pinned-copy-not-deletable.md)
+- [A timer erased an edit that nobody had read](timer-erases-unread-edit.md)
+- [Timers started for texts that nobody had seen](timers-of-unshown-texts.md)
+- [A contact could fail delivered texts, and remove running timers](unbounded-contact-rounds.md)
 
 ## Group joins, departures and removals
 
@@ -122,6 +155,15 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [During a flood, a member kept a post under another tag](second-tag-in-a-flood.md)
 - [A member who adopted a snapshot lacked the posts of the versions before it](snapshot-skips-posts.md)
 - [A new member read a post from before its acceptance](post-overtaken-by-addition.md)
+- [An admin's texts waited for its upload](addition-waits-for-upload.md)
+- [An admin admitted a request that another had declined](declined-request-admitted.md)
+- [A departure failed a queued vote](departure-fails-queued-vote.md)
+- [A departure was shown as a removal](departure-shown-as-removal.md)
+- [A handover left a request pending for good](handover-orphans-request.md)
+- [A late welcome dropped the welcomer's votes](late-welcome-drops-responses.md)
+- [A member who had missed actions showed its totals as complete](missed-actions-shown-as-complete.md)
+- [A removal that followed a departure bound one admin](removal-after-a-departure.md)
+- [Withdrawing a request to rejoin erased the earlier history](withdrawal-erased-history.md)
 
 ## Forked, lost and expired group changes
 
@@ -148,6 +190,13 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A later promotion ended a readmission](promotion-ends-readmission.md)
 - [The roster kept a member who was not readmitted](readmission-keeps-absent-member.md)
 - [A rival of a lost change kept a departed admin listed, or failed a post that was shown](rival-of-lost-change.md)
+- [A post is dropped if its author's earlier proofs have expired](expired-author-proof.md)
+- [A departure expires while every admin is away](expired-departure.md)
+- [Pins and names are not recovered once their records have expired](expired-pins-and-names.md)
+- [A requester whose welcome has expired stays pending](expired-welcome.md)
+- [A post that a short run had buffered ends the hold on posts](old-post-confirms-expired-version.md)
+- [An addition that was proposed again sent no welcome](reproposed-addition-unwelcomed.md)
+- [A run of one second hid what then expired](short-run-hides-expiry.md)
 
 ## Retransmission after a loss by the servers
 
@@ -167,6 +216,8 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A report that spanned a loss was `submitted` and never assembled](report-spans-loss.md)
 - [A second loss erased the only hint of a delivered text](second-hint-lost.md)
 - [New texts waited behind over 1,500 copies, and behind copies of snapshots](texts-behind-copies.md)
+- [A removed member's lost edit held for some members](lost-edits-split-members.md)
+- [A post that was written again had another position and timer](rewritten-post-origin.md)
 
 ## Slots, clocks and Data saver in the client
 
@@ -190,6 +241,11 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A client did not notice an outage](unnoticed-stall.md)
 - [With Data saver, a reply took two minutes, and leaving lost it silently](data-saver-reply-unsent.md)
 - [Nothing was sent over a slow link](slow-link.md)
+- [A busy phone leaves posts unread, and a photo at 0 bytes](busy-phone-starves-reads.md)
+- [A member was shown as caught up before it had read](caught-up-early.md)
+- [Data saver never uploaded a reported file](data-saver-report-copy.md)
+- [An upload never finishes on a slow link](slow-link-never-uploads.md)
+- [A disappearing photo was erased while it waited for its download](timer-ends-before-download.md)
 
 ## The reporting window, and the reporter's state
 
@@ -209,6 +265,16 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [`WaitVerdict` returned just before the verdict](verdict-after-expired-resend.md)
 - [A restart ended the wait for an earlier attempt's verdict](verdict-wait-after-restart.md)
 - [An admin could shorten the reporting window of its posts by withholding a welcome](withheld-welcome.md)
+- [A deletion made a fresh edit of an old message unreportable](deleted-edit-deadline.md)
+- [An edit first appeared when its reporting window had ended](edit-shown-after-its-window.md)
+- [An outage of over two days expires a report that was submitted in time](outage-expires-report.md)
+- [A member's reaction erased another's revoked one](own-reaction-erased-evidence.md)
+- [A reaction in a timer's last seconds left no time for a report](reaction-in-last-second.md)
+- [A reported file missed its case](report-copy-wrong-case.md)
+- [Messages that disappeared under the report's dialogs lost their evidence](report-dialog-lost-evidence.md)
+- [The mailbox operator can pair a report with its copy (open)](report-is-paired-with-its-copy.md)
+- [A threat without a priority token stayed behind a flood](report-never-got-a-token.md)
+- [A deletion during the download left no file to report](report-without-its-file.md)
 
 ## Earlier releases
 
@@ -239,6 +305,10 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [One-shot group commands refused for an outdated roster](one-shot-uses-old-roster.md)
 - [`hush reports` timed out while moderation was down](reports-during-outage.md)
 - [A one-shot command refused a reinstated member](stored-suspension.md)
+- [A command confirmed a revocation that had failed](failed-revocation-confirmed.md)
+- [A forwarded command wrote a file over the running client's output](forwarded-output-path.md)
+- [The first run after a one-shot command probes every group](paused-run-causes-probes.md)
+- [The page and the commands said "done" while work was unsent](unsent-work-had-several-lists.md)
 
 ## Web pages
 
@@ -275,6 +345,29 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [An admin who stayed in a group saw no sign of waiting requests](requests-not-visible.md)
 - [A catch-up replaced the visible posts every 2 s](backlog-replaces-visible-posts.md)
 - [A move to another device dropped drafts, and warned of a restore](move-looks-like-a-restore.md)
+- [Cancel did not stop photos that were being prepared](cancel-still-sent.md)
+- [With fingerprinting protection, a photo left as stripes](canvas-noise.md)
+- [The console hid a related case's text, line breaks and a colleague's claim](console-hid-text-and-claims.md)
+- [Dialogs and a draft's quotation kept a removed text](dialog-kept-removed-text.md)
+- [A double click voted, and withdrew the vote](double-click-withdraws-vote.md)
+- [Forward sent parts that its dialog had clipped](forward-hid-parts.md)
+- [Forward sent an edit that the member never saw](forward-unseen-edit.md)
+- [A group could take the name of another chat](group-imitated-a-chat.md)
+- [The screen lock discarded a voice note](lock-discards-voice-note.md)
+- [The page offered a deletion that it refused, took a blank edit, and blamed an admin for an unpinning](misleading-post-controls.md)
+- [A pasted photo went to the previous chat](photo-to-previous-chat.md)
+- [A HEIC photo left with its location before the warning](picture-before-its-warning.md)
+- [Quick changes of a setting failed in the web app](preferences-replaced-while-read.md)
+- [A private window let a member join without a warning](private-window-join.md)
+- ["Backup saved" followed a download that the browser refused](refused-download-ends-reminder.md)
+- [A reload as a join ended dropped the group's request](reload-drops-join-request.md)
+- [A reload silently lost texts that had left the box](reload-loses-submitted-texts.md)
+- [The report's dialog hid the reason, and omitted an edited caption's photo](report-dialog-omissions.md)
+- [Small omissions of the member's page and of file names](small-page-omissions.md)
+- [A stale tab erased a running profile](stale-tab-erases-profile.md)
+- [The web app does not warn of an unsent report](unsent-report-has-no-warning.md)
+- [After a forced reload, Update kept the old release](update-after-forced-reload.md)
+- [The page had no way to report a withdrawn reaction](withdrawn-reaction-control.md)
 
 ## Command input, output and local files
 
@@ -300,6 +393,11 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A join retried with another passphrase deleted the admitted key](join-retry-passphrase.md)
 - [The profile depended on its file system](journal-file-and-file-systems.md)
 - [Proxy variables were ignored](proxy-ignored.md)
+- [An animation lost all frames but the first](animation-first-frame.md)
+- [A backup needed four times the profile's size in memory](backup-needs-four-times-the-profile.md)
+- [Deleting a chat needed its size in free space](chat-deletion-needs-free-space.md)
+- [Erasing a profile left the damaged one that it had replaced](erase-left-damaged-profile.md)
+- [The commands refuse some JPEGs, and the page ignores a WebP's orientation (open)](image-decoder-limits.md)
 
 ## Operator commands and topology edits
 
@@ -374,6 +472,13 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [`hush mod status` counted unreadable reports as answered](unreadable-reports-count-as-answered.md)
 - [A backup did not derive the keys from after the loss of every server](unsealed-ratchet-after-total-loss.md)
 - [A killed replica needed `node resume` if another voter was replaced meanwhile](crashed-voter-after-replacement.md)
+- [Calls to a chunk store named no shard, and moderation's search could miss a moving chunk](chunk-calls-name-no-shard.md)
+- [A chunk store waited forever for a removed replica](chunk-store-waits-for-removed-replica.md)
+- [A draining shard announced no loss of chunks](draining-shard-announces-no-loss.md)
+- [A replaced disk forked the chunk store if its bundle listed one replica](old-bundle-forks-chunk-store.md)
+- [Replacing a mailbox shard's disks as documented lost every file](replaced-disks-lose-every-file.md)
+- [A restore from during a handover erased the only copy of its chunks](restore-during-chunk-handover.md)
+- [A shard's rollback did not announce the chunks that it had imported](rollback-omits-imported-chunks.md)
 
 ## Partial failures, overload and resource limits of servers
 
@@ -417,6 +522,15 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [After a reconnect storm, the entry refused messages for minutes](storm-refuses-messages.md)
 - [One failed entry replica failed a read round for every member](lost-lane-fails-round.md)
 - [After a mailbox leader's failure, texts were sometimes a round later](late-segment-misses-offer.md)
+- [A node without a certificate for browsers logged nothing](certificate-failure-is-not-logged.md)
+- [A crowd of requests was read as a flood](crowd-read-as-flood.md)
+- [Two empty submissions crashed every mailbox control replica](empty-submissions-crash-mailbox-control.md)
+- [A replica on a hung disk counted as ready](hung-disk-counts-as-ready.md)
+- [Members who submit late delay every round (open)](late-members-delay-every-seal.md)
+- [An outage delays uploads, and spends their quota](outage-delays-and-charges-uploads.md)
+- [One fetch request could exhaust a neighboring hop's memory](plan-exhausts-a-workers-memory.md)
+- [Another operator's documents could fill a node's memory](retained-documents-had-no-size-limit.md)
+- [A small round keeps its partition count (open)](small-round-keeps-its-partitions.md)
 
 ## Moderation's rules and server clocks
 
@@ -440,6 +554,12 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A member who was away for 31 days never saw a warning](warning-expires-unseen.md)
 - [A refused suspension still revoked the invite](refused-suspension-revokes-invite.md)
 - [A suspension after a warning never reached the reporter, and kept an earlier reason](suspension-after-resolution.md)
+- [An appeal lost its answer, or was shown with another ruling](appeal-shows-another-rulings-answer.md)
+- [A case does not show its sender's pending appeal (open)](case-hides-a-pending-appeal.md)
+- [A clock that was ahead lengthened a suspension, and blocked an invite](fast-clock-lengthens-a-suspension.md)
+- [A new inviter inherited a revoked one's invites](inviter-inherits-by-name.md)
+- [A junior's `hush mod queue` showed a case that it could not close](junior-queue-command.md)
+- [A junior's next case was a routine one, ahead of a threat](junior-queue-rank.md)
 
 ## Tests and checkers
 
@@ -449,3 +569,4 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [The privacy analysis passed small leaks](privacy-threshold.md)
 - [Five tests no longer failed for the faults that they were written for](weakened-tests.md)
 - [The checker reported partial rounds under overload](partial-receipt-in-checker.md)
+- [A click during the page's load was undone, and a test raced with the simulation](tests-that-raced.md)

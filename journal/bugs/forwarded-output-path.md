@@ -8,6 +8,6 @@
 
 **Fix.** The running client sends the bytes, and the caller's process writes them, with the code that a one-shot command uses: saved files, exports, proofs and backups. Resolving symbolic links in the caller would have left the namespaces wrong.
 
-**Cost.** The file crosses the socket once, and the caller holds it in memory. The request of the agent protocol gains the flag `CanWriteFiles`. Without it, as from an earlier release, the running client refuses such a command with "upgrade required".
+**Cost.** The file crosses the socket once. The request of the agent protocol gains the flag `CanWriteFiles`. Without it, as from an earlier release, the running client refuses such a command with "upgrade required".
 
 **Test.** `TestScripts/agent_paths`.
