@@ -187,3 +187,30 @@ func TestDeclineEndsTheEarlierRequestsThroughSharedLinks(t *testing.T) {
 	s.runUntilIdle()
 	expectEqual(t, "the other admin's request count", other.countRequests(), 0)
 }
+
+func TestDeclineEndsARequestThatItsMemberHadMadeThroughAnOwnLink(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"online", "approves offline", "reads later"} {
+		t.Run(variant, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 2, "Decliner", "Owner")
+			decliner, owner := s.members[0], s.members[1]
+			code := testutil.RequireValue(owner.CreateLink(LinkOptions{GroupID: id})).Code
+			requester := s.addRequesters(s.createSharedLink(id, decliner, 0), "Requester")[0]
+			owner.isOffline = variant == "reads later"
+			testutil.RequireValue(requester.JoinGroup(code, "", ""))
+			s.runRounds(6)
+			owner.isOffline = variant != "online"
+			testutil.PanicOnError(decliner.DeclineRequest(s.getOnlyRequest(decliner).ID))
+			if s.runUntilIdle(); variant == "approves offline" {
+				testutil.RequireValue(owner.AcceptRequest(s.getOnlyRequest(owner).ID, ""))
+			}
+			s.runOnly(s.members...)
+			expectEqual(t, "the request count", owner.countRequests(), 0)
+			expectEqual(t, "the member count", owner.findConversation(id).MemberCount, 2)
+
+			testutil.RequireValue(requester.JoinGroup(code, "", "")) // A request after the decline is a new one.
+			s.runOnly(s.members...)
+			expectEqual(t, "the request count after another request", owner.countRequests(), 1)
+		})
+	}
+}

@@ -101,3 +101,41 @@ func TestFormerAdminReturnsASharedRequestThatItHadNotRead(t *testing.T) {
 		expectEqual(t, "a requester's state", requester.findConversation(id).State, ConversationReturned)
 	}
 }
+
+func TestFileBetweenTwoAcceptancesReachesOnlyTheFirstMember(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")
+	admin, reader, dan, eve := s.members[0], s.members[1], s.addMember("Dan"), s.addMember("Eve")
+	var files []Message
+	for _, requester := range []*member{dan, eve} {
+		s.requestToJoin(id, admin, requester)
+	}
+	for index, name := range []string{"Dan", "Eve"} {
+		files = append(files, admin.sendFile(id, generatePhoto(byte(index)), "before "+name))
+		requests := testutil.RequireValue(admin.ListRequests())
+		testutil.RequireValue(admin.AcceptRequest(requests[slices.IndexFunc(requests, func(r Request) bool { return r.Name == name })].ID, ""))
+	}
+	s.runUntil(func() bool { return eve.findConversation(id).State == ConversationActive })
+	s.enableChunkStore()
+	s.runUntil(func() bool {
+		return admin.getState(files[0]) == MessageDelivered && admin.getState(files[1]) == MessageDelivered
+	})
+	s.runUntilIdle()
+	s.expectTexts(reader, id, "before Dan", "before Eve")
+	s.expectTexts(dan, id, "before Eve")
+	s.expectTexts(eve, id)
+}
+
+func TestAcceptanceThatFailsAfterAHandoverReturnsItsRequest(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Successor")
+	admin, successor := s.members[0], s.members[1]
+	requester := s.addRequesters(s.createSharedLink(id, admin, 0), "Requester")[0]
+	testutil.PanicOnError(admin.SetGroupAdmin(id, successor.GetProfile().Member, true))
+	s.runUntilIdle()
+	testutil.PanicOnError(successor.SetGroupAdmin(id, admin.GetProfile().Member, false))
+	s.runOnly(successor)
+	testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+	s.runOnly(s.members...)
+	expectEqual(t, "the requester's state", requester.findConversation(id).State, ConversationReturned)
+}

@@ -85,3 +85,23 @@ func TestFalseOriginHasBounds(t *testing.T) {
 	sendOrigin(author, post, joinRound)
 	expectEqual(t, "the timer", reader.getMessage(post).TimerSeconds, 0)
 }
+
+// The attempt's round never commits, and the author is removed between the post and its origin.
+func TestAuthorTakesOnlyAnOriginThatItHasStated(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author, backupRound := s.members[0], s.members[1], s.round
+	post := author.sendText(id, "post")
+	s.chooseFault = func(*member) fault { return faultAborted }
+	s.runRound()
+	s.chooseFault, author.isOffline = nil, true
+	s.restoreServers(backupRound)
+	s.sendDelivered(admin, id, "earlier")
+	author.isOffline = false
+	s.runUntil(func() bool { return author.getState(post) == MessageDelivered })
+	author.isOffline = true
+	testutil.PanicOnError(admin.RemoveGroupMember(id, author.GetProfile().Member))
+	s.runOnly(admin)
+	s.runOnly(admin, author)
+	s.expectSameHistory(id, admin, author)
+}

@@ -15,6 +15,7 @@ What failed on the way:
 
 - The statements first preceded the whole backlog of copies, and a new text then missed its limit of 20 rounds. Each batch now goes just before its newest post.
 - A reader showed copies from the end of its backlog before their origins, and 300 texts moved 1,117 rows. Reading origins ahead of their turn still moved 769. Such a text now waits for its turn, and the limit of 300 holds again.
+- An author took its own origin at once. If it was removed before stating that, only it showed the post earlier. It now takes the origin on reading it.
 - A separate statement doubled the writes of a renewal, which is sealed anyway. It now goes in that wrapper.
 
 An unbounded origin would let an author move any post, or give it a timer of 30 s in a group without one. So a reader takes a round only if it can have missed that round, and a timer only if the group had it.

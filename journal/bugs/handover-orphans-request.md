@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestHandoverReturnsASharedRequestThatNoOtherAdminHas`, `TestFormerAdminReturnsASharedRequestThatItHadNotRead`.
+**Tests.** `TestHandoverReturnsASharedRequestThatNoOtherAdminHas`, `TestFormerAdminReturnsASharedRequestThatItHadNotRead`, `TestAcceptanceThatFailsAfterAHandoverReturnsItsRequest`.

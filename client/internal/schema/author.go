@@ -23,6 +23,8 @@ type Author struct {
 	// ApprovedKey is the author key of the request that this admin last accepted, which ApprovedRound stored.
 	ApprovedKey   [32]byte `cbor:",omitzero"`
 	ApprovedRound uint64   `cbor:",omitzero"`
+	// DeclinedRound stored the newest decline of the author's request to a shared link. It ends the requests of earlier rounds too.
+	DeclinedRound uint64 `cbor:",omitzero"`
 	// UnwelcomedKey is the author key that another copy of this profile added before this copy had read its request.
 	UnwelcomedKey [32]byte `cbor:",omitzero"`
 	// RenewedRound is the round up to which the author has asked for renewals, and RenewalRequests holds its newest requests.

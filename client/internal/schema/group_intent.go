@@ -47,6 +47,8 @@ type Intent struct {
 	// ApprovalRound was open when this admin approved the request of an IntentAdd. A decline of an earlier round sets IsDeclined.
 	ApprovalRound uint64 `cbor:",omitzero"`
 	IsDeclined    bool   `cbor:",omitzero"`
+	// EarlierDeclineID identifies the decline of the member's previous request, if that came through a shared link and this one did not.
+	EarlierDeclineID ID `cbor:",omitzero"`
 	// FailsIfRemoved is set on an IntentAdd whose admin knew of no removal of its member.
 	FailsIfRemoved bool `cbor:",omitzero"`
 	// IsWithdrawal is set on an IntentRemove whose member has withdrawn its request, and so is not expelled.

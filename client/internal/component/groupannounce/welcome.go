@@ -175,7 +175,7 @@ func (w *Welcomer) RefuseAddition(conversation *schema.Conversation, addition sc
 func (w *Welcomer) ReturnRequests(conversation *schema.Conversation) {
 	for _, request := range w.requests.TakeRequests(conversation.ID) {
 		if message := w.messages.FindMessage(request.MessageID); message != nil && !w.Profile.IsBlocked(message.Author) &&
-			(!request.WelcomeRoute.IsSharedAnswer || !w.hasOtherAdminSince(conversation, message.Round)) {
+			(!request.WelcomeRoute.IsSharedAnswer || !w.HasOtherAdminSince(conversation, message.Round)) {
 			w.SendRefusal(conversation, message.Author, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 			w.timeline.InsertEvent(conversation, w.Clock.GetCurrentRound(), schema.HistoryEvent{
 				Kind: schema.HistoryRequestReturned, Subject: w.authors.DescribeMember(conversation, message.Author),
@@ -184,8 +184,8 @@ func (w *Welcomer) ReturnRequests(conversation *schema.Conversation) {
 	}
 }
 
-// hasOtherAdminSince reports whether another member has been an admin ever since round, and so reads the shared requests of that.
-func (w *Welcomer) hasOtherAdminSince(conversation *schema.Conversation, round uint64) bool {
+// HasOtherAdminSince reports whether another member has been an admin ever since round, and so reads the shared requests of that.
+func (w *Welcomer) HasOtherAdminSince(conversation *schema.Conversation, round uint64) bool {
 	resolution := grouphistory.ResolveGroup(w.Environment, conversation)
 	if resolution == nil { // An admin has removed this member, or its last other member has left.
 		return conversation.State == schema.ConversationRemoved

@@ -19,7 +19,7 @@ func (p *Posts) receiveOrigins(conversation *schema.Conversation, post receivedP
 	var origins []messages.PostOrigin
 	for _, stated := range post.payload.Origins {
 		if len(stated.Id) != len(schema.ID{}) || stated.Round == 0 || stated.Round > post.CompletionRound ||
-			!p.mayHaveMissedRound(conversation, stated.Round) {
+			post.author.MemberKey != p.Profile.MemberKey && !p.mayHaveMissedRound(conversation, stated.Round) {
 			continue
 		}
 		origin := messages.PostOrigin{ID: schema.ID(stated.Id), Round: stated.Round}

@@ -186,7 +186,9 @@ func (gi *Intents) proposeChange(conversation *schema.Conversation) {
 		case i.Kind != schema.IntentAdd || isSendingSnapshot || !isInRoster && memberCount >= schema.MaxGroupSize:
 			i.IsProposed = false
 		case slices.ContainsFunc(gi.outbox.ListEntries(conversation, schema.RoutePost), func(entry *schema.OutboxEntry) bool {
-			return i.PrecedesAddition(entry) && !gi.outbox.AwaitsUpload(entry) // An upload can take any time.
+			// An upload can take any time. A post between two additions needs a version that has only the first.
+			return i.PrecedesAddition(entry) && (!gi.outbox.AwaitsUpload(entry) || slices.ContainsFunc(g.Intents[:index],
+				func(earlier schema.Intent) bool { return earlier.Sequence != 0 && !earlier.PrecedesAddition(entry) }))
 		}):
 			i.IsProposed = false
 		case !isInRoster:

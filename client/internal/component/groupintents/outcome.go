@@ -92,7 +92,8 @@ func (o *Outcomes) RecordOutcome(conversation *schema.Conversation, i schema.Int
 		}
 		o.timeline.InsertEvent(conversation, o.Clock.GetCurrentRound(), event)
 		o.notices.AddNotice(schema.NoticeChangeFailed, conversation.ID, change.Time)
-		isLeftToOthers := i.WelcomeRoute.IsSharedAnswer && (cause == schema.CauseNotAdmin || cause == schema.CauseSuspended)
+		isLeftToOthers := i.WelcomeRoute.IsSharedAnswer &&
+			(cause == schema.CauseNotAdmin && o.welcomer.HasOtherAdminSince(conversation, i.RequestRound) || cause == schema.CauseSuspended)
 		if i.Kind == schema.IntentAdd && !isLeftToOthers && cause != schema.CauseDeclined {
 			o.welcomer.RefuseAddition(conversation, i)
 		}

@@ -149,6 +149,9 @@ func (v *Versions) SweepWithdrawalKeys(conversation *schema.Conversation) {
 	}
 	for _, request := range database.ListValues[requests.RequestRecord](&v.DB, schema.TableRequests.BuildKey(conversation.ID[:])) {
 		isNeeded[outbox.DeriveWithdrawalKey(request.ApprovalKey)] = true
+		for _, decline := range request.EarlierDeclines {
+			isNeeded[decline.Key] = true
+		}
 	}
 	for _, i := range g.Intents {
 		isNeeded[outbox.DeriveWithdrawalKey(i.ApprovalKey)] = true
@@ -158,7 +161,9 @@ func (v *Versions) SweepWithdrawalKeys(conversation *schema.Conversation) {
 	}
 	isUnused := func(key channel.Key) bool { return !isNeeded[key] }
 	g.WithdrawalKeys = slices.DeleteFunc(g.WithdrawalKeys, isUnused)
-	g.SharedWithdrawalKeys = slices.DeleteFunc(g.SharedWithdrawalKeys, isUnused)
+	if !slices.ContainsFunc(g.Intents, func(i schema.Intent) bool { return !i.EarlierDeclineID.IsZero() }) {
+		g.SharedWithdrawalKeys = slices.DeleteFunc(g.SharedWithdrawalKeys, isUnused)
+	}
 	v.DB.SaveRecord(conversation)
 	v.readers.UpdateReaders(conversation)
 }

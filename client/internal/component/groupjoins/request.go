@@ -203,7 +203,7 @@ func (a *Admissions) approveRequest(
 	a.intents.AddIntent(conversation, schema.Intent{
 		Kind: schema.IntentAdd, Member: requester, WelcomeRoute: request.WelcomeRoute, ApprovalKey: request.ApprovalKey, RequestRound: round,
 		Sequence: conversation.Sequence + 1, AdmissionSeed: admissionSeed, ApprovalSecret: request.ApprovalSecret,
-		ApprovalRound: a.Clock.GetOpenRound(), FailsIfRemoved: !knowsRemoval,
+		ApprovalRound: a.Clock.GetOpenRound(), FailsIfRemoved: !knowsRemoval, EarlierDeclineID: deriveEarlierDeclineID(request),
 	})
 	return nil
 }

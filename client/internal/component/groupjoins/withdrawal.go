@@ -65,15 +65,16 @@ func (a *Admissions) ReceiveWithdrawal(conversation *schema.Conversation, envelo
 		case message == nil:
 		case isNamed(request.WelcomeRoute):
 			a.endWithdrawnRequest(conversation, message.Author, envelope.CompletionRound)
-		case request.WelcomeRoute.IsSharedAnswer && string(encodeDecline(*request)) == string(envelope.Data):
-			a.requests.TakeRequest(conversation.ID, message.Author)
-			a.conversations.SaveConversation(conversation)
+		case request.WelcomeRoute.IsSharedAnswer && string(encodeDecline(*request)) == string(envelope.Data),
+			deriveEarlierDeclineID(*request) == envelope.ID && message.Round <= envelope.CompletionRound:
+			a.endDeclinedRequest(conversation, message.Author, envelope.CompletionRound)
 		}
 	}
 	g := conversation.Group
 	for index := range g.Intents {
-		if i := &g.Intents[index]; i.Kind == schema.IntentAdd && i.WelcomeRoute.IsSharedAnswer &&
-			string(outbox.EncodeDecline(i.ApprovalSecret, i.WelcomeRoute.Key)) == string(envelope.Data) {
+		if i := &g.Intents[index]; i.EarlierDeclineID == envelope.ID && i.RequestRound <= envelope.CompletionRound ||
+			i.Kind == schema.IntentAdd && i.WelcomeRoute.IsSharedAnswer &&
+				string(outbox.EncodeDecline(i.ApprovalSecret, i.WelcomeRoute.Key)) == string(envelope.Data) {
 			a.applyDecline(conversation, i, envelope.CompletionRound)
 			break
 		}
@@ -116,9 +117,28 @@ func (a *Admissions) applyEarlierWithdrawal(conversation *schema.Conversation, m
 	if round := database.FindTransient[uint64](&a.DB,
 		buildWithdrawalKey(conversation, outbox.EncodeWithdrawal(request.WelcomeRoute.Key))); round != nil {
 		a.endWithdrawnRequest(conversation, memberKey, *round)
-	} else if request.WelcomeRoute.IsSharedAnswer && a.DB.HasKey(buildWithdrawalKey(conversation, encodeDecline(request))) {
-		a.requests.TakeRequest(conversation.ID, memberKey)
+	} else if round := database.FindTransient[uint64](&a.DB, buildWithdrawalKey(conversation, encodeDecline(request))); round != nil &&
+		request.WelcomeRoute.IsSharedAnswer {
+		a.endDeclinedRequest(conversation, memberKey, *round)
+	} else if round := a.authors.LoadAuthor(conversation.ID, memberKey).DeclinedRound; !request.WelcomeRoute.IsSharedAnswer &&
+		a.welcomer.FindRequestRound(*a.requests.FindRequest(conversation.ID, memberKey)) <= round {
+		a.endDeclinedRequest(conversation, memberKey, round)
 	}
+}
+
+// endDeclinedRequest takes another admin's decline of round.
+func (a *Admissions) endDeclinedRequest(conversation *schema.Conversation, memberKey [32]byte, round uint64) {
+	a.requests.TakeRequest(conversation.ID, memberKey)
+	a.authors.UpdateAuthor(conversation, memberKey, func(author *schema.Author) { author.DeclinedRound = max(author.DeclinedRound, round) })
+	a.conversations.SaveConversation(conversation)
+}
+
+// deriveEarlierDeclineID returns the schema.Intent.EarlierDeclineID for request, or zero.
+func deriveEarlierDeclineID(request requests.RequestRecord) schema.ID {
+	if request.WelcomeRoute.IsSharedAnswer || len(request.EarlierDeclines) == 0 {
+		return schema.ID{}
+	}
+	return schema.DeriveID(request.EarlierDeclines[len(request.EarlierDeclines)-1].Record)
 }
 
 func encodeDecline(request requests.RequestRecord) []byte {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/component/grouphistory"
-	"hushmarket.example/hush/client/internal/component/messages"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -73,21 +72,22 @@ func (re *Retransmitter) RecordOwnPost(conversation *schema.Conversation, envelo
 	}
 }
 
-// settleOrigin takes the delivered entry of a text, and reports whether members may have read an earlier transmission.
-// The text then gets the earliest round in which one can have been complete.
-func (re *Retransmitter) settleOrigin(conversation *schema.Conversation, entry *schema.OutboxEntry) bool {
-	post, resolution := re.messages.FindMessage(entry.MessageID), grouphistory.ResolveGroup(re.Environment, conversation)
-	if post == nil || !post.IsInHistory() || resolution == nil {
-		return false
+// sendEarlierOrigin takes the delivered entry of a text. If members may have read an earlier transmission, it states the earliest round
+// in which one can have been complete. This member takes that round on reading its statement, as the others do.
+func (re *Retransmitter) sendEarlierOrigin(conversation *schema.Conversation, entry *schema.OutboxEntry) {
+	origins := re.listOrigins(conversation, entry.MessageID)
+	if len(origins) == 0 || conversation.Group.State == nil || entry.IsStoredPrivately(conversation.Group) {
+		return
 	}
 	var round uint64
 	for _, fragment := range entry.Fragments {
 		round = max(round, min(cmp.Or(fragment.FirstLostRound, fragment.StoredRound), fragment.StoredRound))
 	}
-	if round < min(entry.GetCompletionRound(), re.messages.LoadUpdate(post).StoredRound) {
-		re.messages.ApplyOrigin(conversation, post,
-			messages.PostOrigin{Round: round, TimerSeconds: &resolution.ListVersionsSince(round)[0].TimerSeconds})
-		entry.Message = nil
+	if round < origins[0].Round {
+		version := grouphistory.ResolveGroup(re.Environment, conversation).ListVersionsSince(round)[0]
+		origins[0].Round, origins[0].TimerSeconds = round, version.TimerSeconds
 	}
-	return re.messages.LoadUpdate(post).StoredRound < entry.GetCompletionRound()
+	if origins[0].Round < entry.GetCompletionRound() && re.canRetransmit(conversation, entry.JoinFragments()) {
+		re.composer.SendPayload(conversation, &hushpb.Payload{Origins: origins})
+	}
 }

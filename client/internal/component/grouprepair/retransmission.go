@@ -213,9 +213,8 @@ func (re *Retransmitter) FinishPost(conversation *schema.Conversation, entry *sc
 	}
 	isRefused := state != schema.MessageDelivered && !entry.OriginalID.IsZero()
 	isLost := state == schema.MessageDelivered && (entry.HasLostFragment() || entry.AwaitsRetransmission)
-	if state == schema.MessageDelivered && re.settleOrigin(conversation, entry) && !isLost &&
-		re.canRetransmit(conversation, entry.JoinFragments()) {
-		re.sendOrigins(conversation, entry.MessageID)
+	if state == schema.MessageDelivered {
+		re.sendEarlierOrigin(conversation, entry)
 	}
 	if !isRefused && !isLost {
 		return

@@ -33,8 +33,11 @@ func (t *Table) ApplyOrigins(conversation *schema.Conversation, author [32]byte,
 	for _, origin := range origins {
 		switch post := t.FindMessage(origin.ID); {
 		case post == nil && pendingCount < maxPendingOriginCount:
-			pendingCount++
-			database.PutTransient(&t.DB, slices.Concat(prefix, origin.ID[:]), round, origin)
+			key := slices.Concat(prefix, origin.ID[:])
+			if stored := database.FindTransient[PostOrigin](&t.DB, key); stored == nil || origin.Round <= stored.Round {
+				pendingCount++
+				database.PutTransient(&t.DB, key, round, origin)
+			}
 		case post != nil && post.ConversationID == conversation.ID && post.Author == author && post.IsInHistory() && post.Round != 0:
 			t.ApplyOrigin(conversation, post, origin)
 		}

@@ -243,7 +243,8 @@ func (o *GroupOrder) MayLackDecline(r *readers.Reader, round uint64) bool {
 		if i.ApprovalRound > round { // The device's clock was fast.
 			lastRound = round - min(round, o.Network.CountRoundsCeil(schema.MaxGroupLag))
 		}
-		return i.ApprovalRound != 0 && i.WelcomeRoute.IsSharedAnswer && !o.HasReadChannel(conversation, r.Key, lastRound)
+		return i.ApprovalRound != 0 && (i.WelcomeRoute.IsSharedAnswer || !i.EarlierDeclineID.IsZero()) &&
+			!o.HasReadChannel(conversation, r.Key, lastRound)
 	}) && o.Profile.HasOtherAdmin(conversation)
 }
 
