@@ -36,3 +36,22 @@ func TestRequesterGetsAnExpiredWelcomeOfAnAdminWhoHasLeft(t *testing.T) {
 	expectGroupIssue(t, "only the admin who accepted a request repeats an expired welcome",
 		requester.findConversation(id).State, ConversationActive)
 }
+
+func TestRequesterWhoseRefusalExpiredIsReturned(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "Admin", "Other")
+	admin, other, requester := s.members[0], s.members[1], s.addMember("Requester")
+	testutil.RequireValue(requester.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
+	s.runUntilIdle()
+	testutil.PanicOnError(admin.LeaveGroup(id))
+	s.skipPastRetention(admin, other)
+	expectGroupIssue(t, "a refusal is written once", requester.findConversation(id).State, ConversationReturned)
+}
+
+func TestRequestThatExpiredUnreadIsListedOrReturned(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
+	admin, requester := s.members[0], s.addMember("Requester")
+	testutil.RequireValue(requester.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
+	s.skipPastRetention(requester)
+	expectGroupIssue(t, "a request is written once",
+		len(testutil.RequireValue(admin.ListRequests())) == 1 || requester.findConversation(id).State == ConversationReturned, true)
+}

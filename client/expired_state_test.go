@@ -199,3 +199,18 @@ func TestRestoredAuthorDoesNotRevertAPinToATextBeforeAnExpiredEdit(t *testing.T)
 		})
 	}
 }
+
+func TestReturningAdminLearnsOfAnExpiredDecline(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "Decliner", "Absent")
+	decliner, absent, requester := s.members[0], s.members[1], s.addMember("Requester")
+	link := testutil.RequireValue(decliner.CreateLink(LinkOptions{GroupID: id, IsShared: true}))
+	s.runUntilIdle()
+	testutil.RequireValue(requester.JoinGroup(link.Code, "", ""))
+	s.runUntilIdle()
+	expectEqual(t, "the request count before the absence", len(testutil.RequireValue(absent.ListRequests())), 1)
+	testutil.PanicOnError(decliner.DeclineRequest(testutil.RequireValue(decliner.ListRequests())[0].ID))
+	s.runPastRetention(decliner)
+	s.runPastRetention(decliner)
+	s.runOnly(absent)
+	expectEqual(t, "the request count after the absence", len(testutil.RequireValue(absent.ListRequests())), 0)
+}

@@ -24,6 +24,7 @@ func (c *Checks) RenewChanges() {
 		if g == nil {
 			continue
 		}
+		c.renewDeclines(conversation, round)
 		isRenewer := c.isRenewer(conversation)
 		if c.changes.pins.RenewRelayedPosts(conversation, isRenewer); !isRenewer {
 			continue
