@@ -194,6 +194,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A departure expires while every admin is away](expired-departure.md)
 - [Pins and names are not recovered once their records have expired](expired-pins-and-names.md)
 - [A requester whose welcome has expired stays pending](expired-welcome.md)
+- [Open: a decline expires while its admin is away](expired-decline-of-absent-admin.md)
 - [A post that a short run had buffered ends the hold on posts](old-post-confirms-expired-version.md)
 - [An addition that was proposed again sent no welcome](reproposed-addition-unwelcomed.md)
 - [A run of one second hid what then expired](short-run-hides-expiry.md)

@@ -1,0 +1,18 @@
+package client
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestDeclineOfAnAbsentAdminEndsTheRequestOfAReturningOne(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "Decliner", "Returning")
+	decliner, returning := s.members[0], s.members[1]
+	requester := s.addRequesters(s.createSharedLink(id, decliner, 0), "Requester")[0]
+	testutil.PanicOnError(decliner.DeclineRequest(s.getOnlyRequest(decliner).ID))
+	s.runOnly(decliner)
+	s.runPastRetention(requester)
+	s.runOnly(returning)
+	expectGroupIssue(t, "a decline expires if its admin is away too", returning.countRequests(), 0)
+}
