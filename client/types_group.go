@@ -51,7 +51,7 @@ const (
 	CauseTooManyLinks FailureCause = "too_many_links"
 	// CauseWithdrawn means that GroupChange.Member has withdrawn its request.
 	CauseWithdrawn FailureCause = "withdrawn"
-	// CauseDeclined means that another admin had declined the request of GroupChange.Member.
+	// CauseDeclined means that another admin had declined the request of GroupChange.Member, or may have in records that have expired.
 	CauseDeclined FailureCause = "declined"
 	// CauseRemoved means that another admin has removed GroupChange.Member, and that this one approved the request without knowing that.
 	CauseRemoved FailureCause = "removed"

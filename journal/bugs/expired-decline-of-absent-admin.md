@@ -1,4 +1,4 @@
-# Open: a decline expires while its admin is away
+# A decline expired while its admin was away
 
 **Found by** a model, as an independent tester, with real processes.
 
@@ -6,4 +6,8 @@
 
 **Cause.** Only the admin who declined [renews the decline](expired-decline.md), and the expiry of the withdrawals ends no stored request.
 
-**Status.** Open. `TestDeclineOfAnAbsentAdminEndsTheRequestOfAReturningOne` in `client` is an expected failure.
+**Fix.** An admin whose records have expired unread no longer lists the shared requests of that time.
+
+**Cost.** If every admin was away for over 30 days, such a request stays `pending` until its member asks again.
+
+**Test.** `TestDeclineOfAnAbsentAdminEndsTheRequestOfAReturningOne`.

@@ -184,6 +184,17 @@ func (w *Welcomer) ReturnRequests(conversation *schema.Conversation) {
 	}
 }
 
+// DropSharedRequests ends the requests to shared links from before round that another admin can have declined.
+// It sends no refusal, because that admin may still accept one.
+func (w *Welcomer) DropSharedRequests(conversation *schema.Conversation, round uint64) {
+	for _, request := range database.ListValues[requests.RequestRecord](&w.DB, schema.TableRequests.BuildKey(conversation.ID[:])) {
+		if message := w.messages.FindMessage(request.MessageID); message != nil && request.WelcomeRoute.IsSharedAnswer &&
+			message.Round < round && w.HasOtherAdminSince(conversation, message.Round) {
+			w.requests.TakeRequest(conversation.ID, message.Author)
+		}
+	}
+}
+
 // HasOtherAdminSince reports whether another member has been an admin ever since round, and so reads the shared requests of that.
 func (w *Welcomer) HasOtherAdminSince(conversation *schema.Conversation, round uint64) bool {
 	resolution := grouphistory.ResolveGroup(w.Environment, conversation)

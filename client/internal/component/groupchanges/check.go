@@ -67,6 +67,7 @@ func (c *Checks) RecordGap(conversation *schema.Conversation, firstRound, lastRo
 		g.MayBeStale, g.IsCheckDue, g.IsUnconfirmed, g.IsWaitNotified = true, true, true, false
 		g.IsContested = g.IsContested && g.ReturnRound >= firstLiveRound // The rest of one absence can expire during its catch-up.
 		c.forks.WatchRenewals(conversation, lastRound)
+		c.intents.EndUnverifiableRequests(conversation, c.Clock.GetFirstLiveRound(lastRound))
 		c.conversations.SaveConversation(conversation)
 	}
 }

@@ -26,3 +26,21 @@ func (gi *Intents) failExcludedAdditions(conversation *schema.Conversation) {
 	gi.outcomes.FinishIntents(conversation, schema.CauseDeclined, isDeclined)
 	gi.outcomes.FinishIntents(conversation, schema.CauseRemoved, isRemoved)
 }
+
+// EndUnverifiableRequests follows the expiry of unread records before firstLiveRound, which may include another admin's declines.
+// It ends this admin's earlier requests to shared links, and its approvals of those.
+func (gi *Intents) EndUnverifiableRequests(conversation *schema.Conversation, firstLiveRound uint64) {
+	g := conversation.Group
+	if !gi.Profile.IsAdmin(conversation) || !gi.Profile.HasOtherAdmin(conversation) {
+		return
+	}
+	gi.welcomer.DropSharedRequests(conversation, firstLiveRound)
+	for index := range g.Intents {
+		if i := &g.Intents[index]; i.Kind == schema.IntentAdd && i.WelcomeRoute.IsSharedAnswer && i.RequestRound < firstLiveRound {
+			i.IsDeclined = true
+		}
+	}
+	if slices.ContainsFunc(g.Intents, func(i schema.Intent) bool { return i.IsDeclined }) {
+		gi.ReplaceProposal(conversation)
+	}
+}

@@ -14,5 +14,5 @@ func TestDeclineOfAnAbsentAdminEndsTheRequestOfAReturningOne(t *testing.T) {
 	s.runOnly(decliner)
 	s.runPastRetention(requester)
 	s.runOnly(returning)
-	expectGroupIssue(t, "a decline expires if its admin is away too", returning.countRequests(), 0)
+	expectEqual(t, "the request count", returning.countRequests(), 0)
 }
