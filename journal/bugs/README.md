@@ -198,6 +198,8 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A post that a short run had buffered ends the hold on posts](old-post-confirms-expired-version.md)
 - [An addition that was proposed again sent no welcome](reproposed-addition-unwelcomed.md)
 - [A run of one second hid what then expired](short-run-hides-expiry.md)
+- [An admin who was away admitted a member whose decline had expired](expired-decline.md)
+- [A request or its refusal expires, and the requester stays pending](expired-request-or-refusal.md)
 
 ## Retransmission after a loss by the servers
 
@@ -219,6 +221,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [New texts waited behind over 1,500 copies, and behind copies of snapshots](texts-behind-copies.md)
 - [A removed member's lost edit held for some members](lost-edits-split-members.md)
 - [A post that was written again had another position and timer](rewritten-post-origin.md)
+- [A member who is removed just after an outage shows a post at another position (open)](origin-follows-a-removal.md)
 
 ## Slots, clocks and Data saver in the client
 
@@ -480,6 +483,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [Replacing a mailbox shard's disks as documented lost every file](replaced-disks-lose-every-file.md)
 - [A restore from during a handover erased the only copy of its chunks](restore-during-chunk-handover.md)
 - [A shard's rollback did not announce the chunks that it had imported](rollback-omits-imported-chunks.md)
+- [A restore from during the fourth release's handover loses files unannounced (open)](restore-of-an-earlier-releases-handover.md)
 
 ## Partial failures, overload and resource limits of servers
 

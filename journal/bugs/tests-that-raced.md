@@ -19,3 +19,7 @@
 **Cause.** It called `WaitFile` in a goroutine, which read the simulation's round while `runRound` wrote it. The simulation has no locks.
 
 **Fix.** `simulation.newWaitContext` runs a round whenever the call would block, in the test's own goroutine. The assertions and the limit of three rounds are unchanged. The package's two other tests that start a goroutine beside a simulation run no round meanwhile.
+
+## A later test
+
+`TestDialogFollowsItsMessage` failed once in 7 runs at a load average of over 100. It waited for an edit's text, which the previous version also contained, and so chose a chat before the edit cleared that choice. It now also waits until the previous text has gone.

@@ -253,7 +253,7 @@ func TestDialogFollowsItsMessage(t *testing.T) {
 	g.runScript("window.release = holdCalls('forwardMessage')")
 	g.clickControls("Family", "Send")
 	g.waitForDelivery(g.author.EditMessage(post.ID, "At eight"))
-	g.waitForText("dialog .evidence", "At eight")
+	g.waitUntil("hasText('dialog .evidence', 'At eight') && !hasText('dialog .evidence', 'A threat')")
 	g.runScript("release()")
 	g.waitForText(".form-error", "just edited")
 	takeMessages(t, g.reader, targetID)
