@@ -77,6 +77,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A restored profile read nothing while a shard was full](restore-waits-for-full-shard.md)
 - [A restore delivered a retried text a second time](retried-text-delivered-twice.md)
 - [A snapshot sent an uploaded file a second time](snapshot-repeats-uploaded-file.md)
+- [A restore returns an expired text whose edit was read after the backup](restore-returns-read-edit.md)
 
 ## State that was updated in order of arrival
 
