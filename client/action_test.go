@@ -240,6 +240,8 @@ func TestEditRestartsTheTimerAndDisappearsWithItsText(t *testing.T) {
 	s.skipTime(45 * time.Second)
 	bob.editText(sent, "secret threat")
 	s.runUntilIdle()
+	remainingTime := alice.getMessage(sent).ExpiresAt.Sub(s.network.CloseTime(s.round))
+	expectEqual(t, "whether the timer has restarted", remainingTime > 45*time.Second, true)
 	s.skipTime(45 * time.Second)
 	s.runRounds(1)
 	s.expectTexts(alice, id, "secret threat")
