@@ -105,3 +105,21 @@ func TestAuthorTakesOnlyAnOriginThatItHasStated(t *testing.T) {
 	s.runOnly(admin, author)
 	s.expectSameHistory(id, admin, author)
 }
+
+// Only the first of the author's attempts stores the post, and the outbox prunes its list of those.
+func TestLostPostWithManyUnansweredAttemptsKeepsItsPosition(t *testing.T) {
+	t.Parallel()
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author, backupRound := s.members[0], s.members[1], s.round
+	author.sendText(id, "question")
+	s.chooseFault = func(m *member) fault { return map[*member]fault{author: faultRepliesLost}[m] }
+	s.runRound()
+	admin.sendText(id, "answer")
+	s.runRounds(6)
+	s.chooseFault = nil
+	s.restoreServers(backupRound)
+	s.runOnly(s.members...)
+	for _, m := range s.members {
+		s.expectTexts(m, id, "question", "answer")
+	}
+}

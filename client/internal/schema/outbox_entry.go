@@ -105,6 +105,8 @@ type OutboxFragment struct {
 	StoredRound uint64 `cbor:",omitzero"`
 	// UnansweredRounds holds a text's attempts that were neither acknowledged, refused nor aborted, in ascending order.
 	UnansweredRounds []uint64 `cbor:",omitempty"`
+	// FirstPrunedRound is the oldest attempt that RecordAttempt has dropped from UnansweredRounds, or 0.
+	FirstPrunedRound uint64 `cbor:",omitzero"`
 	// MayBeRead means that a recipient may hold the fragment although the mailbox lacks it.
 	MayBeRead bool `cbor:",omitzero"`
 	// FirstLostRound is that of the first attempt that the servers may have stored and then lost, or whose record another
@@ -205,6 +207,9 @@ func (e *OutboxEntry) IsStoredPrivately(g *Group) bool {
 // RecordAttempt adds round to UnansweredRounds. Of the rounds up to indexRound it keeps the newest, which a later rollback would include.
 func (f *OutboxFragment) RecordAttempt(round, indexRound uint64) {
 	indexedCount, _ := slices.BinarySearch(f.UnansweredRounds, indexRound+1)
+	if indexedCount > 1 && f.FirstPrunedRound == 0 {
+		f.FirstPrunedRound = f.UnansweredRounds[0]
+	}
 	f.UnansweredRounds = append(slices.Delete(f.UnansweredRounds, 0, max(indexedCount-1, 0)), round)
 }
 

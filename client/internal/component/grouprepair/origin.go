@@ -46,7 +46,12 @@ func (re *Retransmitter) RecordLostAttempts(lost schema.RoundRange) {
 			continue
 		}
 		for _, fragment := range entry.Fragments {
-			for _, round := range append([]uint64{fragment.StoredRound}, fragment.UnansweredRounds...) {
+			rounds := append([]uint64{fragment.StoredRound}, fragment.UnansweredRounds...)
+			// Readers move a post only to an earlier round, so the origin must not follow any attempt that can have been stored.
+			if fragment.FirstPrunedRound != 0 && slices.Max(rounds) > lost.FirstRound {
+				rounds = append(rounds, max(fragment.FirstPrunedRound, lost.FirstRound))
+			}
+			for _, round := range rounds {
 				if lost.ContainsRound(round) && round < cmp.Or(fragment.FirstLostRound, round+1) {
 					fragment.FirstLostRound = round
 					re.DB.SaveRecord(entry)
