@@ -223,6 +223,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A removed member's lost edit held for some members](lost-edits-split-members.md)
 - [A post that was written again had another position and timer](rewritten-post-origin.md)
 - [A member who is removed just after an outage shows a post at another position (open)](origin-follows-a-removal.md)
+- [A lost post with many unanswered attempts had two positions](origin-after-pruned-attempts.md)
 
 ## Slots, clocks and Data saver in the client
 
@@ -537,6 +538,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [One fetch request could exhaust a neighboring hop's memory](plan-exhausts-a-workers-memory.md)
 - [Another operator's documents could fill a node's memory](retained-documents-had-no-size-limit.md)
 - [A small round keeps its partition count (open)](small-round-keeps-its-partitions.md)
+- [A partition between the entry's control leader and a shard can delay a reader (open)](partitioned-leader-delays-a-reader.md)
 
 ## Moderation's rules and server clocks
 
