@@ -20,6 +20,8 @@
 
 **Fix.** `simulation.newWaitContext` runs a round whenever the call would block, in the test's own goroutine. The assertions and the limit of three rounds are unchanged. The package's two other tests that start a goroutine beside a simulation run no round meanwhile.
 
-## A later test
+## Two later tests
 
 `TestDialogFollowsItsMessage` failed once in 7 runs at a load average of over 100. It waited for an edit's text, which the previous version also contained, and so chose a chat before the edit cleared that choice. It now also waits until the previous text has gone.
+
+`TestScripts/restore` failed in one whole run, and in none of 20 repetitions. It expected a restored profile to show a text that its contact's running client returns, but nothing made that answer precede the `read`. The output said correctly that texts were awaited. It now waits for the same text.
