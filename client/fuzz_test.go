@@ -60,6 +60,8 @@ func FuzzPayload(f *testing.F) {
 		},
 		{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}},
 		{Sequence: 1, Control: &hushpb.Payload_TimerSeconds{TimerSeconds: 1}},
+		{IsPaired: true},
+		{IsPaired: true, Seed: key[1:], Content: []byte{1, 1, 0, 't'}},
 	} {
 		f.Add(hushpb.Marshal(payload))
 	}

@@ -14,11 +14,8 @@ const (
 	PairIndexName = 1
 )
 
-// BuildPair takes a payload whose seed has franking.SeedSize bytes.
 func BuildPair(payload *hushpb.Payload) franking.Pair {
-	return franking.Pair{
-		Secret: franking.Seed(payload.Seed), Contents: [2][]byte{PairIndexText: payload.Content, PairIndexName: payload.PairedName},
-	}
+	return franking.Pair{Secret: getSeed(payload), Contents: [2][]byte{PairIndexText: payload.Content, PairIndexName: payload.PairedName}}
 }
 
 // CommitPayload returns the seed and the content of the tag of payload's head. Both are empty without content.
@@ -26,6 +23,11 @@ func CommitPayload(payload *hushpb.Payload) (seed franking.Seed, content []byte)
 	if payload.GetIsPaired() {
 		return BuildPair(payload).Commit()
 	}
+	return getSeed(payload), payload.GetContent()
+}
+
+// getSeed pads or truncates payload.Seed to franking.SeedSize bytes. A recipient refuses content with a seed of another size.
+func getSeed(payload *hushpb.Payload) (seed franking.Seed) {
 	copy(seed[:], payload.GetSeed())
-	return seed, payload.GetContent()
+	return seed
 }
