@@ -105,7 +105,8 @@ func (d *Diagnosis) findClockSkews(network *directory.Network, statuses []NodeSt
 }
 
 // findLateTask looks at the oldest round that has been closed for an interval, and at least 1 s. All of
-// its tasks wait for the one that comes first in the round's pipeline.
+// its tasks wait for the one that comes first in the round's pipeline. After an outage, the tasks of a decided
+// round wait for inputs until its timeout. They delay nothing, so it ignores a round that several commits have followed.
 func (d *Diagnosis) findLateTask(network *directory.Network, statuses []NodeStatus) {
 	type lateTask struct {
 		daemon.TaskStatus
@@ -116,7 +117,8 @@ func (d *Diagnosis) findLateTask(network *directory.Network, statuses []NodeStat
 	for _, status := range statuses {
 		operator, _ := directory.ParseOperator(status.Group) // GetNodeStatus formatted it.
 		for _, task := range status.Detail.Tasks {
-			if task.Round+network.CountRoundsCeil(time.Second) < status.Detail.Round {
+			isObsolete := task.Round+directory.MaxUndecidedRounds < d.CommittedRound
+			if !isObsolete && task.Round+network.CountRoundsCeil(time.Second) < status.Detail.Round {
 				tasks = append(tasks, lateTask{task, status, getPipelinePosition(operator, task.Stage)})
 			}
 		}
