@@ -127,6 +127,18 @@ func (c *cluster) getOutlierDetector(name string) *outlier.Detector {
 	return env.(*role.Environment).Outlier
 }
 
+// countReadOnions returns the number of read slots that the named entry replicas have sealed.
+func (c *cluster) countReadOnions(names []string) (count float64) {
+	for _, name := range names {
+		for _, family := range testutil.RequireValue(c.nodes[name].Gather()) {
+			if family.GetName() == "hush_read_lane_onions_total" {
+				count += family.Metric[0].Counter.GetValue()
+			}
+		}
+	}
+	return count
+}
+
 func (c *cluster) listSiteNodes(site string) (names []string) {
 	for name := range c.nodes {
 		names = append(names, name)

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
@@ -28,6 +29,10 @@ type simulation struct {
 
 // runSimulation must not run in parallel with another, because synctest bubbles cannot share the process's semaphores.
 func runSimulation(t *testing.T, shape provision.Shape, sites []string, run func(*testing.T, *simulation)) {
+	runSimulationWithUsage(t, shape, sites, client.DataNormal, run)
+}
+
+func runSimulationWithUsage(t *testing.T, shape provision.Shape, sites []string, usage client.DataUsage, run func(*testing.T, *simulation)) {
 	if testing.Short() || testutil.IsRaceEnabled() {
 		t.Skip("the simulation takes about 30 s of one core without the race detector")
 	}
@@ -36,7 +41,7 @@ func runSimulation(t *testing.T, shape provision.Shape, sites []string, run func
 		time.Sleep(time.Until(realTime))              // Tickers and sessions measure from the start of the process.
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Idle workers and timers end.
 		s := &simulation{cluster: startCluster(t, shape, sites)}
-		s.load = startTraffic(t, s.cluster, memberCount)
+		s.load = startTraffic(t, s.cluster, memberCount, usage)
 		time.Sleep(3 * time.Second)
 		start := time.Now()
 		time.Sleep(sendInterval + settleTime)

@@ -28,7 +28,7 @@ type traffic struct {
 // readTime is zero until the recipient has the text.
 type message struct{ sendTime, readTime time.Time }
 
-func startTraffic(t *testing.T, c *cluster, memberCount int) *traffic {
+func startTraffic(t *testing.T, c *cluster, memberCount int, usage client.DataUsage) *traffic {
 	load, members := new(traffic), make([]*client.Client, memberCount)
 	var workers sync.WaitGroup
 	for index := range members {
@@ -38,6 +38,7 @@ func startTraffic(t *testing.T, c *cluster, memberCount int) *traffic {
 			shared.SkipCatchUp(true)
 			harness.SetShared(&options, shared)
 			members[index] = testutil.RequireValue(client.Join(t.Context(), options, c.inviteCode, fmt.Sprint("Member ", index)))
+			testutil.RequireNoError(t, members[index].SetDataUsage(usage))
 		})
 	}
 	workers.Wait()

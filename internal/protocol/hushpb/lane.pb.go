@@ -31,7 +31,11 @@ type JoinRoundRequest struct {
 	// The newest committed write round that the caller knows.
 	CommittedRound uint64 `protobuf:"varint,4,opt,name=committed_round,json=committedRound,proto3" json:"committed_round,omitempty"`
 	// The lane's last finished round, or its oldest running one if that has taken longer.
-	Sample        *LaneSample `protobuf:"bytes,5,opt,name=sample,proto3" json:"sample,omitempty"`
+	Sample *LaneSample `protobuf:"bytes,5,opt,name=sample,proto3" json:"sample,omitempty"`
+	// The control replicas that the caller cannot reach. A follower relays the request to them.
+	SuspectedNodes []string `protobuf:"bytes,14,rep,name=suspected_nodes,json=suspectedNodes,proto3" json:"suspected_nodes,omitempty"`
+	// In a relayed request, the node that holds the lane.
+	LaneNodeName  string `protobuf:"bytes,15,opt,name=lane_node_name,json=laneNodeName,proto3" json:"lane_node_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +103,20 @@ func (x *JoinRoundRequest) GetSample() *LaneSample {
 		return x.Sample
 	}
 	return nil
+}
+
+func (x *JoinRoundRequest) GetSuspectedNodes() []string {
+	if x != nil {
+		return x.SuspectedNodes
+	}
+	return nil
+}
+
+func (x *JoinRoundRequest) GetLaneNodeName() string {
+	if x != nil {
+		return x.LaneNodeName
+	}
+	return ""
 }
 
 // LaneSample describes the load and the duration of one round in one lane.
@@ -230,13 +248,15 @@ var File_hush_v1_lane_proto protoreflect.FileDescriptor
 
 const file_hush_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x12hush/v1/lane.proto\x12\ahush.v1\x1a\x13hush/v1/round.proto\"\xce\x01\n" +
+	"\x12hush/v1/lane.proto\x12\ahush.v1\x1a\x13hush/v1/round.proto\"\x9d\x02\n" +
 	"\x10JoinRoundRequest\x12#\n" +
 	"\rtraffic_class\x18\x01 \x01(\rR\ftrafficClass\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12)\n" +
 	"\x10submission_count\x18\x03 \x01(\rR\x0fsubmissionCount\x12'\n" +
 	"\x0fcommitted_round\x18\x04 \x01(\x04R\x0ecommittedRound\x12+\n" +
-	"\x06sample\x18\x05 \x01(\v2\x13.hush.v1.LaneSampleR\x06sample\"\xa9\x01\n" +
+	"\x06sample\x18\x05 \x01(\v2\x13.hush.v1.LaneSampleR\x06sample\x12'\n" +
+	"\x0fsuspected_nodes\x18\x0e \x03(\tR\x0esuspectedNodes\x12$\n" +
+	"\x0elane_node_name\x18\x0f \x01(\tR\flaneNodeName\"\xa9\x01\n" +
 	"\n" +
 	"LaneSample\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +

@@ -94,9 +94,10 @@ func (p *Planner) SetLeader(leader Leader) {
 // JoinRound implements hushrpc.LanePlansServer.
 func (p *Planner) JoinRound(ctx context.Context, request *hushpb.JoinRoundRequest) (*hushpb.JoinRoundResponse, error) {
 	_, nodeName := transport.GetCaller(ctx)
+	nodeName = cmp.Or(request.LaneNodeName, nodeName)
 	round, err := p.addJoin(nodeName, join{request, ctx})
 	if err != nil {
-		return nil, err
+		return p.relayJoin(ctx, nodeName, request, err)
 	}
 	if err := p.env.Clock.WaitUntil(ctx, round.planTime); err != nil {
 		return nil, err

@@ -87,7 +87,9 @@ func (l *Lane[R]) joinRound(ctx context.Context, r *round[R]) (*hushpb.RoundPlan
 	defer cancel()
 	replicas := transport.PreferNode(l.Env.Topology().Control, *cmp.Or(l.plannerName.Load(), &l.Env.NodeName))
 	plan, err := transport.Hedge(ctx, l.Env.Pool, replicas, nil, func(ctx context.Context, attempt *transport.Attempt) (*hushpb.RoundPlan, error) {
-		response, err := hushrpc.NewLanePlansClient(attempt.Connection).JoinRound(ctx, request)
+		sent := proto.CloneOf(request)
+		sent.SuspectedNodes = l.Env.Pool.ListSuspectedNodes(replicas)
+		response, err := hushrpc.NewLanePlansClient(attempt.Connection).JoinRound(ctx, sent)
 		if err == nil {
 			l.plannerName.Store(&attempt.NodeName)
 		}
