@@ -110,7 +110,7 @@ func (o *runOptions) runWorkload(command *cobra.Command, workloadPath string) (e
 	if err != nil {
 		return err
 	}
-	return printSummary(command.OutOrStdout(), o.isJSON, historyPaths, 0)
+	return printSummary(command.OutOrStdout(), o.isJSON, historyPaths, 0, 0)
 }
 
 func (o *runOptions) loadWorkload(workloadPath string) (*workload.Workload, error) {

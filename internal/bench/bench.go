@@ -92,7 +92,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.writer, err = history.NewWriter(r.History, history.Header{Workload: encodedWorkload, Slice: r.Plan.Slice, Genesis: network.Genesis}); err != nil {
+	header := history.Header{Workload: encodedWorkload, Slice: r.Plan.Slice, Genesis: network.Genesis, AwaitsDownloads: true}
+	if r.writer, err = history.NewWriter(r.History, header); err != nil {
 		return err
 	}
 	r.generator = load.New(load.Config{

@@ -1,7 +1,7 @@
 // Package check decides whether the histories of a run keep the promises of docs/guarantees.md.
 // It uses only what clients sent and got back, and no server's own account.
 //
-// It makes one pass over each file. Its memory grows with the number of members, reports and rounds,
+// It makes one pass over each file. Its memory grows with the number of members, reports, photos and rounds,
 // and with the messages that are unfinished at one time, but not with the finished ones, unless
 // the workload sets keep_histories.
 //
@@ -32,6 +32,8 @@
 //   - false_failure: a failed message was read, or all of its fragments were stored.
 //   - unfinished_message, failed_message: a message had no final state after the drain; or it failed, without
 //     allow_failed_messages.
+//   - unfinished_transfer, wrong_file: an upload or a download had not ended after the drain; or a download has other
+//     bytes than the upload.
 //   - wrong_verdict, unanswered_report, unknown_report: a genuine report was not verified, or another was not rejected.
 //   - missing_case, wrong_case: a verified report has no case; or a case is repeated, has another text, or has no genuine
 //     report.
@@ -121,6 +123,7 @@ type sliceState struct {
 	reports     map[uint64]report
 	cases       caseList
 	timeline    timeline
+	transfers   transferState
 }
 
 // New returns a Checker that has seen no file.
@@ -146,6 +149,7 @@ func (c *Checker) StartFile(header history.Header) error {
 		messages:      map[uint64]*message{},
 		submissions:   map[submissionKey][]*attempt{},
 		reports:       map[uint64]report{},
+		transfers:     transferState{header.AwaitsDownloads, map[transferKey]int{}, map[renditionKey]string{}},
 	}
 	return nil
 }
@@ -184,6 +188,8 @@ func (c *Checker) AddEvent(event history.Event) {
 		c.addReport(event)
 	case history.TypeVerdict:
 		c.addVerdict(event)
+	case history.TypeTransfer:
+		c.addTransfer(event)
 	case history.TypeCase:
 		c.addCase(event)
 	case history.TypeCasesListed:
@@ -217,6 +223,7 @@ func (c *Checker) FinishFile() {
 		c.finishMessage(message)
 	}
 	c.finishReports()
+	c.finishTransfers()
 }
 
 // FinishRun returns the result. Call it once, after the last file.

@@ -27,6 +27,8 @@ type Header struct {
 	Genesis []byte `json:"genesis"`
 	// Origin is the wall time at which Event.Time is 0.
 	Origin time.Time `json:"origin"`
+	// AwaitsDownloads means that the drain waited for downloads. An earlier generator ended them.
+	AwaitsDownloads bool `json:"awaits_downloads,omitempty"`
 }
 
 // Type says what an Event records, and which of its fields are set.
@@ -72,6 +74,7 @@ const (
 	// Time is the scheduled time.
 	TypeReport Type = "report"
 	// TypeVerdict is moderation's verified answer to Member's Report. State is a franking.Verdict.
+	// For a flooding member, Latency is the time since the report's first fragment got a slot.
 	TypeVerdict Type = "verdict"
 	// TypeAction is a stage, in State, of Member's workload.Action: Kind, Peer, Group.
 	TypeAction Type = "action"
@@ -105,7 +108,7 @@ const (
 	// TypeAbsenceTraffic is the computed Size of the digests for an absence of Latency, in a production network.
 	TypeAbsenceTraffic Type = "absence_traffic"
 	// TypeTransfer is Member's transfer of the photo of Message: its Kind, and StageStarted or StageFinished in State.
-	// A finished download has matched the sender's digest.
+	// A finished download has the Hash of its plaintext. A finished upload has that of its file, and PreviewHash.
 	TypeTransfer Type = "transfer"
 	// TypeError is an unexpected error from a client or a fault: Member, Detail.
 	TypeError Type = "error"
@@ -170,6 +173,7 @@ type Event struct {
 	IsIndexLate   bool              `json:"index_late,omitempty"`
 	Size          uint64            `json:"size,omitempty"`
 	Hash          string            `json:"hash,omitempty"`
+	PreviewHash   string            `json:"preview_hash,omitempty"`
 	Tag           string            `json:"tag,omitempty"`
 	State         string            `json:"state,omitempty"`
 	Kind          string            `json:"kind,omitempty"`

@@ -60,7 +60,7 @@ func (g *Generator) drainUntilIdle(ctx context.Context) {
 		}
 	}
 	for idlePassCount := 0; idlePassCount < requiredIdlePassCount && ctx.Err() == nil; {
-		readCount, isSending := g.readCount.Load(), g.unsentCount.Load() > 0
+		readCount, isSending := g.readCount.Load(), g.unsentCount.Load()+g.transferCount.Load() > 0
 		err := syncMembers(ctx, g.members)
 		if idlePassCount++; err != nil || isSending || g.readCount.Load() != readCount || g.verdictCount.Load() < g.reportCount.Load() {
 			idlePassCount = 0

@@ -3,6 +3,7 @@ package load
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
@@ -18,8 +19,8 @@ type flooder struct {
 	session *session.Session
 
 	mutex sync.Mutex
-	// reports holds the reports without a verdict, oldest first.
-	reports []*floodReport
+	// queuedReports holds the reports that have had no slot, and reports the others without a verdict. Both are oldest first.
+	queuedReports, reports []*floodReport
 	// slotsByRound holds the slots that await their outcome.
 	slotsByRound map[classRound][]floodSlot
 }
@@ -28,6 +29,8 @@ type floodReport struct {
 	number   uint64
 	filing   reportwire.Filing
 	isSealed bool
+	// startedAt is when the first fragment got a slot.
+	startedAt time.Time
 	// unsent holds the fragments that are neither acknowledged nor in flight.
 	unsent        []onion.Operation
 	inFlightCount int
@@ -46,7 +49,7 @@ func (f *flooder) addReport(number uint64, encoded []byte) {
 	filing := reportwire.Filing{Secret: reportwire.NewSecret(), Category: reportwire.CategorySpam, Report: encoded}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.reports = append(f.reports, &floodReport{number: number, filing: filing})
+	f.queuedReports = append(f.queuedReports, &floodReport{number: number, filing: filing})
 }
 
 type classRound struct {
@@ -58,7 +61,16 @@ func (r *floodReport) buildProbe() onion.Operation {
 	return onion.Operation{Kind: onion.OperationRead, Address: r.filing.Secret.DeriveAnswerSecret().DeriveAddress(), StartIndex: r.answerIndex}
 }
 
-// FillSlots writes fragments and reads answers, for the oldest reports first.
+// startNewestReport requires a queued report. Each report stands for an independent reporter, so a new one must not
+// wait behind the backlog of an outage. The backlog gets all remaining slots.
+func (f *flooder) startNewestReport() {
+	last := len(f.queuedReports) - 1
+	f.queuedReports[last].startedAt = time.Now()
+	f.reports = append(f.reports, f.queuedReports[last])
+	f.queuedReports = slices.Delete(f.queuedReports, last, last+1)
+}
+
+// FillSlots writes fragments and reads answers for the started reports, and then starts further ones.
 func (f *flooder) FillSlots(offer session.Offer) (slots session.Slots, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -69,7 +81,11 @@ func (f *flooder) FillSlots(offer session.Offer) (slots session.Slots, err error
 		key := classRound{class, offer.Round}
 		f.slotsByRound[key] = append(f.slotsByRound[key], floodSlot{report, operation})
 	}
-	for _, report := range f.reports {
+	for index := 0; index < len(f.reports) || len(f.queuedReports) > 0 && hasSlot(onion.ClassWrite); index++ {
+		if index == len(f.reports) {
+			f.startNewestReport()
+		}
+		report := f.reports[index]
 		if !hasSlot(onion.ClassWrite) && (!hasSlot(onion.ClassRead) || !report.isSealed) {
 			break
 		}
@@ -129,7 +145,7 @@ func (f *flooder) handleAnswers(report *floodReport, records []onion.Record) {
 			f.recordError("open an answer", err)
 			continue
 		}
-		f.recordVerdict(report.number, answer.Verdict.String())
+		f.recordVerdict(report.number, answer.Verdict.String(), time.Since(report.startedAt))
 		if answer.Verdict != franking.VerdictUnavailable {
 			report.isAnswered = true
 			f.finishReport()

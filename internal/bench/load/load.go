@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/parallel"
 	"hushmarket.example/hush/internal/bench/history"
@@ -31,6 +32,8 @@ const (
 	pollInterval        = 20 * time.Millisecond
 	// After unboostedDrainTime, which no latency target exceeds, any member with a queue is boosted.
 	unboostedDrainTime = 10 * time.Second
+	// After lowDataDrainTime, or half of drain_timeout if that is less, a member who still has downloads leaves client.DataLow.
+	lowDataDrainTime = 2 * time.Minute
 )
 
 // Config describes a Generator.
@@ -74,6 +77,8 @@ type Generator struct {
 	sentCount, readCount, reportCount, verdictCount          atomic.Int64
 	// unsentCount is the number of scheduled messages that no client has accepted yet.
 	unsentCount atomic.Int64
+	// transferCount is the number of photos that are being uploaded or downloaded.
+	transferCount atomic.Int64
 }
 
 // New returns a Generator without members.
@@ -107,8 +112,8 @@ func (g *Generator) FormatProgress() string {
 		return fmt.Sprintf("%d joined, %d of %d contacts made, %d connected, %d onions saved",
 			g.joinedCount.Load(), g.introducedCount.Load(), len(g.Plan.Contacts), g.connectedCount.Load(), g.onionCount.Load())
 	}
-	return fmt.Sprintf("%d of %d sent, %d read, %d of %d reports answered, %d onions saved",
-		g.sentCount.Load(), len(g.Plan.Sends), g.readCount.Load(), g.verdictCount.Load(), g.reportCount.Load(), g.onionCount.Load())
+	return fmt.Sprintf("%d of %d sent, %d read, %d of %d reports answered, %d transfers unfinished, %d onions saved",
+		g.sentCount.Load(), len(g.Plan.Sends), g.readCount.Load(), g.verdictCount.Load(), g.reportCount.Load(), g.transferCount.Load(), g.onionCount.Load())
 }
 
 // Generate offers the load of the warm-up, which precedes start, and of the phases. The load is
@@ -175,10 +180,11 @@ func (g *Generator) measureTraffic(ctx context.Context, start time.Time) error {
 	return nil
 }
 
-// Drain waits for the online members' outstanding answers, and then connects the offline members until
+// Drain waits for the online members' outstanding answers and transfers, and then connects the offline members until
 // they have theirs. It returns early when ctx ends.
 func (g *Generator) Drain(ctx context.Context) {
 	defer time.AfterFunc(unboostedDrainTime, g.boostBackloggedMembers).Stop()
+	defer time.AfterFunc(min(lowDataDrainTime, time.Duration(g.Plan.Workload.DrainTimeout)/2), g.accelerateDownloads).Stop()
 	defer g.recordPhoneTraffic()
 	g.openWaitingPhones()
 	if g.Plan.Workload.KeepHistories {
@@ -205,7 +211,7 @@ func (g *Generator) Drain(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(max(len(online)/16, 16))
 	for _, member := range offline {
-		if member.outstandingCount.Load() > 0 && ctx.Err() == nil {
+		if member.isAwaitingAnswers() && ctx.Err() == nil {
 			group.Go(func() error {
 				disconnect := member.startConnection(member.client.Run)
 				defer disconnect()
@@ -222,6 +228,14 @@ func (g *Generator) boostBackloggedMembers() {
 		// A boost would shorten an open that is still being timed.
 		if member.presence != workload.PresenceOffline && !g.isLastOpenTimed(index) && member.outstandingCount.Load() > 1 {
 			member.boostClient(time.Duration(g.Plan.Workload.DrainTimeout))
+		}
+	}
+}
+
+func (g *Generator) accelerateDownloads() {
+	for _, member := range g.members {
+		if member.downloadCount.Load() > 0 {
+			member.recordError("leave low data", member.callClient(func(c *client.Client) error { return c.SetDataUsage(client.DataNormal) }))
 		}
 	}
 }

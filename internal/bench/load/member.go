@@ -32,6 +32,9 @@ type member struct {
 	clientMutex      sync.RWMutex
 	client           *client.Client
 	earlierByteCount uint64
+	// clientLifetime ends when client is replaced.
+	clientLifetime    context.Context
+	endClientLifetime context.CancelFunc
 
 	// Only the trace hooks use these fields, and the client serializes those. The maps are keyed by message ID.
 	unfinishedMessages map[string]uint64
@@ -51,6 +54,7 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 		unfinishedMessages: map[string]uint64{},
 		reports:            map[string]*sampledReport{},
 	}
+	m.clientLifetime, m.endClientLifetime = context.WithCancel(g.lifetime)
 	m.options = client.Options{Trace: &client.Trace{
 		Event: m.handleEvent, Fill: m.handleFill, Receipt: m.handleReceipt, Outcome: m.handleOutcome, Decision: g.recordDecision, Index: m.handleIndex,
 		Pages: m.handlePages, LiveRow: m.handleLiveRow, Record: m.handleRecord,
@@ -259,7 +263,7 @@ func (m *member) deleteMessage(messageID string) {
 
 func (m *member) handleReport(status *client.Report) {
 	if report := m.reports[status.MessageID]; report != nil && status.Verdict != report.verdict {
-		m.recordVerdict(report.number, status.Verdict)
+		m.recordVerdict(report.number, status.Verdict, 0)
 		if report.verdict == "" {
 			m.finishReport()
 		}

@@ -18,10 +18,12 @@ type participant struct {
 	generator *Generator
 	number    int
 	presence  workload.Presence
-	// outstandingCount is the number of final states, reads and verdicts that are still expected.
+	// outstandingCount is the number of final states, reads, uploads and verdicts that are still expected.
 	outstandingCount atomic.Int64
-	status           atomic.Pointer[connectionStatus]
-	statusChanged    notify.Signal
+	// downloadCount is the number of photos that are still to be downloaded. A boost does not speed those up.
+	downloadCount atomic.Int64
+	status        atomic.Pointer[connectionStatus]
+	statusChanged notify.Signal
 	// recordedTypes, if not nil, gets the type of each event while it has a waiting receiver.
 	recordedTypes chan history.Type
 }
@@ -80,8 +82,8 @@ func (p *participant) recordReport(scheduled time.Time, kind string, messageNumb
 	return number
 }
 
-func (p *participant) recordVerdict(reportNumber uint64, verdict string) {
-	p.recordEvent(history.Event{Type: history.TypeVerdict, Report: reportNumber, State: verdict})
+func (p *participant) recordVerdict(reportNumber uint64, verdict string, sinceFirstSlot time.Duration) {
+	p.recordEvent(history.Event{Type: history.TypeVerdict, Report: reportNumber, State: verdict, Latency: sinceFirstSlot})
 }
 
 func (p *participant) finishReport() {
@@ -115,8 +117,13 @@ func (p *participant) waitUntilOnline(ctx context.Context) error {
 	return nil
 }
 
+// isAwaitingAnswers loads downloadCount last, because a read increments it before it decrements outstandingCount.
+func (p *participant) isAwaitingAnswers() bool {
+	return p.outstandingCount.Load() > 0 || p.downloadCount.Load() > 0
+}
+
 // waitForAnswers returns when nothing is outstanding or ctx ends.
 func (p *participant) waitForAnswers(ctx context.Context) {
-	for p.outstandingCount.Load() > 0 && notify.Sleep(ctx, pollInterval) == nil {
+	for p.isAwaitingAnswers() && notify.Sleep(ctx, pollInterval) == nil {
 	}
 }

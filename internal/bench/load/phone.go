@@ -140,7 +140,7 @@ func (m *member) openApp(source *atomic.Pointer[netip.Addr]) (closeApp func()) {
 // openWaitingPhones opens each closed phone that awaits an answer, or has a history to list. These opens are not timed.
 func (g *Generator) openWaitingPhones() {
 	for _, m := range g.members {
-		if m.presence == workload.PresencePhone && !m.isAppOpen && (m.outstandingCount.Load() > 0 || g.Plan.Workload.KeepHistories) {
+		if m.presence == workload.PresencePhone && !m.isAppOpen && (m.isAwaitingAnswers() || g.Plan.Workload.KeepHistories) {
 			m.openApp(nil)
 			time.Sleep(drainConnectInterval)
 		}

@@ -1,7 +1,9 @@
 package load
 
 import (
+	"context"
 	"crypto/rand"
+	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/internal/bench/history"
@@ -22,92 +24,113 @@ type photo struct {
 	messageRound uint64
 }
 
-func sealRandomRendition(seed rendition.Seed, size int) (*rendition.Sealed, error) {
+func sealRandomRendition(seed rendition.Seed, size int) (sealed *rendition.Sealed, hash string, err error) {
 	plaintext := make([]byte, size)
 	rand.Read(plaintext)
-	return rendition.Seal(seed, plaintext)
+	hash = history.HashText(string(plaintext))
+	sealed, err = rendition.Seal(seed, plaintext)
+	return sealed, hash, err
 }
 
-func (m *member) getSession() *session.Session {
+// getSession returns the current client's session, and a context that ends when that client is replaced.
+func (m *member) getSession() (*session.Session, context.Context) {
 	m.clientMutex.RLock()
 	defer m.clientMutex.RUnlock()
-	return harness.GetSession(m.client)
+	return harness.GetSession(m.client), m.clientLifetime
 }
 
-// recordTransfer calls transfer, and records its start at scheduled and its success.
-func (m *member) recordTransfer(kind string, messageNumber uint64, scheduled time.Time, transfer func() error) error {
+// recordTransfer records a start at scheduled, and then the success or the error of transfer, which sets the hashes of
+// finished. A transfer that Close ends has neither, so the checker finds it unfinished.
+func (m *member) recordTransfer(kind string, messageNumber uint64, scheduled time.Time, transfer func(finished *history.Event) error) (isFinished bool) {
 	event := history.Event{Type: history.TypeTransfer, Kind: kind, Message: messageNumber, State: history.StageStarted}
 	m.recordEventAt(scheduled, event)
-	err := transfer()
+	err := transfer(&event)
 	if event.State = history.StageFinished; err == nil {
 		m.recordEvent(event)
+	} else if m.generator.lifetime.Err() == nil {
+		m.recordError(kind, err)
 	}
-	return err
+	return err == nil
 }
 
-// startUpload does not wait for the upload. One that outlasts the drain is an error.
-func (m *member) startUpload(messageNumber uint64, scheduled time.Time) {
-	added := &photo{uploaded: make(chan struct{})}
-	m.generator.photos.Store(messageNumber, added)
-	m.outstandingCount.Add(1)
+// startTransfer runs job concurrently, and counts it in memberCount meanwhile, so that the drain waits for it.
+func (m *member) startTransfer(memberCount *atomic.Int64, job func()) {
+	memberCount.Add(1)
+	m.generator.transferCount.Add(1)
 	m.generator.startJob(func() {
-		defer m.outstandingCount.Add(-1)
-		defer close(added.uploaded)
-		m.recordError("upload a photo", m.recordTransfer(history.TransferUpload, messageNumber, scheduled, func() error { return m.uploadPhoto(added) }))
+		job()
+		memberCount.Add(-1)
+		m.generator.transferCount.Add(-1)
 	})
 }
 
-func (m *member) uploadPhoto(added *photo) error {
+// startUpload does not wait for the upload.
+func (m *member) startUpload(messageNumber uint64, scheduled time.Time) {
+	added := &photo{uploaded: make(chan struct{})}
+	m.generator.photos.Store(messageNumber, added)
+	m.startTransfer(&m.outstandingCount, func() {
+		defer close(added.uploaded)
+		m.recordTransfer(history.TransferUpload, messageNumber, scheduled, func(finished *history.Event) error { return m.uploadPhoto(added, finished) })
+	})
+}
+
+func (m *member) uploadPhoto(added *photo, finished *history.Event) error {
 	g, seed := m.generator, rendition.NewSeed()
-	preview, err := sealRandomRendition(seed, g.Plan.Workload.Photos.PreviewBytes)
+	preview, previewHash, err := sealRandomRendition(seed, g.Plan.Workload.Photos.PreviewBytes)
 	if err != nil {
 		return err
 	}
-	file, err := sealRandomRendition(seed, g.Plan.Workload.Photos.Bytes)
+	file, fileHash, err := sealRandomRendition(seed, g.Plan.Workload.Photos.Bytes)
 	if err != nil {
 		return err
 	}
+	finished.Hash, finished.PreviewHash = fileHash, previewHash
 	operations, err := rendition.ListUploadSlots(preview, file)
 	if err != nil {
 		return err
 	}
-	progress, err := m.getSession().UploadChunks(g.buildUploadContext(), session.Upload{Operations: operations})
+	current, _ := m.getSession() // Only phones upload, and their clients are never replaced.
+	progress, err := current.UploadChunks(g.buildUploadContext(), session.Upload{Operations: operations})
 	if preview.Operations, file.Operations = nil, nil; err == nil {
 		added.preview, added.file, added.messageRound = *preview, *file, progress.LastRound+1
 	}
 	return err
 }
 
-// startDownloads fetches the preview, and then the file if hasFile. The session checks each against the sender's SHA-256.
-// Downloads use only idle slots, so the drain does not wait for them, and one that it ends is not an error.
+// startDownloads fetches the preview, and then the file if hasFile.
 func (m *member) startDownloads(messageNumber uint64, hasFile bool) {
-	g := m.generator
-	stored, _ := g.photos.Load(messageNumber)
+	stored, _ := m.generator.photos.Load(messageNumber)
 	source := stored.(*photo)
-	g.startJob(func() {
+	m.startTransfer(&m.downloadCount, func() {
 		if <-source.uploaded; source.messageRound == 0 {
 			return
 		}
-		download := func(kind string, sealed *rendition.Sealed, priority int) error {
-			return m.recordTransfer(kind, messageNumber, time.Now(), func() error { return m.downloadRendition(sealed, source.messageRound, priority) })
+		download := func(kind string, sealed *rendition.Sealed, priority int) (isFinished bool) {
+			return m.recordTransfer(kind, messageNumber, time.Now(), func(finished *history.Event) error {
+				plaintext, err := m.downloadRendition(sealed, source.messageRound, priority)
+				finished.Hash = history.HashText(string(plaintext))
+				return err
+			})
 		}
-		err := download(history.TransferPreview, &source.preview, 1)
-		if err == nil && hasFile {
-			err = download(history.TransferPhoto, &source.file, 0)
-		}
-		if g.lifetime.Err() == nil {
-			m.recordError("download a photo", err)
+		if download(history.TransferPreview, &source.preview, 1) && hasFile {
+			download(history.TransferPhoto, &source.file, 0)
 		}
 	})
 }
 
-func (m *member) downloadRendition(sealed *rendition.Sealed, messageRound uint64, priority int) error {
+// downloadRendition continues with the next client after a restart.
+func (m *member) downloadRendition(sealed *rendition.Sealed, messageRound uint64, priority int) ([]byte, error) {
 	m.downloadTurns <- struct{}{}
 	defer func() { <-m.downloadTurns }()
 	assembly, err := rendition.NewAssembly(sealed.Descriptor, sealed.Locator)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, err = m.getSession().DownloadRendition(m.generator.lifetime, session.Download{Assembly: assembly, MessageRound: messageRound, Priority: priority})
-	return err
+	for {
+		current, ctx := m.getSession()
+		plaintext, err := current.DownloadRendition(ctx, session.Download{Assembly: assembly, MessageRound: messageRound, Priority: priority})
+		if err == nil || ctx.Err() == nil || m.generator.lifetime.Err() != nil {
+			return plaintext, err
+		}
+	}
 }

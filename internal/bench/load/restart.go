@@ -87,6 +87,8 @@ func (m *member) replaceClient(stop func(*client.Client) error, open func(client
 		return err
 	}
 	m.client, m.earlierByteCount = opened, m.earlierByteCount+traffic.SentBytes+traffic.ReceivedBytes
+	m.endClientLifetime()
+	m.clientLifetime, m.endClientLifetime = context.WithCancel(m.generator.lifetime)
 	m.startRun()
 	return nil
 }

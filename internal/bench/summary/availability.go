@@ -12,7 +12,7 @@ const stateRefused = "refused"
 
 func (s *sliceState) addOutcome(event history.Event) {
 	s.Outcomes[event.State]++
-	if 0 <= event.Time && event.Time < s.duration {
+	if s.isMeasured(event.Time) {
 		if s.outcomeCount++; event.State == stateRefused {
 			s.refusedCount++
 		}
@@ -27,10 +27,10 @@ func (s *sliceState) addDecision(event history.Event) {
 
 // findLongestGap returns the longest part of the phases without a read.
 func (s *sliceState) findLongestGap() (longest time.Duration) {
-	times := []time.Duration{0, s.duration}
+	times := []time.Duration{s.from, s.duration}
 	for _, message := range s.messages {
 		for _, readAt := range message.readAt {
-			times = append(times, min(max(readAt, 0), s.duration))
+			times = append(times, min(max(readAt, s.from), s.duration))
 		}
 	}
 	slices.Sort(times)

@@ -44,6 +44,22 @@ type sample struct {
 	latency Latency
 }
 
+// computeEnd returns never for an unanswered request.
+func (s sample) computeEnd() time.Duration {
+	if s.latency == Infinite {
+		return never
+	}
+	return s.start + time.Duration(s.latency)
+}
+
+// newSample takes never as the end of an unanswered request.
+func newSample(start, end time.Duration) sample {
+	if end == never {
+		return sample{start, Infinite}
+	}
+	return sample{start, Latency(end - start)}
+}
+
 // computePercentiles describes the samples that start in [from, to).
 func computePercentiles(samples []sample, from, to time.Duration) Percentiles {
 	var latencies []Latency

@@ -99,7 +99,7 @@ func (m *member) isIsolated(sentAt time.Duration) bool {
 }
 
 func (s *sliceState) sampleMessage(message *message) {
-	sender := s.getMember(message.sender)
+	sender, end := s.getMember(message.sender), s.workload.SumDurations()
 	s.addSample(SendToAttempt, message.sentAt, message.attemptedAt)
 	s.addSample(SendToDelivered, message.sentAt, message.deliveredAt)
 	for index, readAt := range message.readAt {
@@ -113,6 +113,9 @@ func (s *sliceState) sampleMessage(message *message) {
 			s.addSample(ConnectToRead, recipient.connectedAt, readAt)
 		default:
 			s.addSample(SendToRead, message.sentAt, readAt)
+			if sender.isOnlineThroughout(message.sentAt, end) && recipient.isOnlineThroughout(message.sentAt, end) {
+				s.addSample(SendToReadAlwaysOnline, message.sentAt, readAt)
+			}
 			if sender.presence == workload.PresencePhone && recipient.presence == workload.PresencePhone {
 				s.addSample(PhoneSendToRead, message.sentAt, readAt)
 			}

@@ -55,6 +55,11 @@ func (m *member) isOpen(at time.Duration) bool {
 	return slices.ContainsFunc(m.opens, func(o *open) bool { return o.start <= at && at < o.end })
 }
 
+// isOnlineThroughout requires a member who is not offline. A phone that is open at the end of the phases stays open.
+func (m *member) isOnlineThroughout(from, to time.Duration) bool {
+	return m.presence != workload.PresencePhone || slices.ContainsFunc(m.opens, func(o *open) bool { return o.start <= from && to <= o.end })
+}
+
 // addWaitingMessage adds a message to each open that started between its send and its read.
 func (m *member) addWaitingMessage(sent *message, readAt time.Duration) {
 	key := conversation{group: sent.group}

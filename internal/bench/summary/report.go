@@ -8,22 +8,31 @@ import (
 )
 
 type report struct {
-	kind                string
-	filedAt, answeredAt time.Duration
+	kind                           string
+	filedAt, startedAt, answeredAt time.Duration
 }
 
 func (s *sliceState) addVerdict(event history.Event) {
 	if report := s.reports[event.Report]; report != nil && report.answeredAt == never && event.State != franking.VerdictUnavailable.String() {
-		report.answeredAt = event.Time
+		report.startedAt, report.answeredAt = event.Time-event.Latency, event.Time
+		s.hasFloodStages = s.hasFloodStages || event.Latency > 0
 		s.Verdicts[report.kind+"/"+event.State]++
 		s.VerdictsPerSecond += s.computeRate(event.Time, 1)
 	}
 }
 
 func (s *sliceState) sampleReport(report *report) {
-	name := Verdict
-	if report.kind != history.ReportSampled {
-		name = FloodVerdict
+	if report.kind == history.ReportSampled {
+		s.addSample(Verdict, report.filedAt, report.answeredAt)
+		return
 	}
-	s.addSample(name, report.filedAt, report.answeredAt)
+	s.addSample(FloodVerdict, report.filedAt, report.answeredAt)
+	if s.hasFloodStages {
+		end := never
+		if report.answeredAt != never {
+			end = report.filedAt + report.answeredAt - report.startedAt
+		}
+		s.addSample(FloodSlotWait, report.filedAt, report.startedAt)
+		s.addSample(FloodWriteToVerdict, report.filedAt, end)
+	}
 }

@@ -23,6 +23,8 @@ type sliceState struct {
 	messages  map[uint64]*message
 	reports   map[uint64]*report
 	isSampled map[string]bool // by process name
+	// hasFloodStages is false in the file of an earlier generator, whose verdicts have no Latency.
+	hasFloodStages bool
 	// transferStarts holds the unfinished transfers.
 	transferStarts map[transferKey]time.Duration
 	// indexTimes holds, by round, when the first index arrived. A decision itself arrives only with replies.
@@ -84,7 +86,7 @@ func (s *sliceState) AddEvent(event history.Event) {
 	case history.TypeAttempt, history.TypeState, history.TypeRead:
 		s.addMessageEvent(event)
 	case history.TypeReport:
-		s.reports[event.Report] = &report{kind: event.Kind, filedAt: event.Time, answeredAt: never}
+		s.reports[event.Report] = &report{kind: event.Kind, filedAt: event.Time, startedAt: never, answeredAt: never}
 	case history.TypeVerdict:
 		s.addVerdict(event)
 	case history.TypeReceipt:
@@ -125,7 +127,7 @@ func (s *sliceState) AddEvent(event history.Event) {
 func (s *sliceState) addReceipt(event history.Event) {
 	s.addSample(Receipt, event.Time-event.Latency, event.Time)
 	s.OnionsPerSecond += s.computeRate(event.Time, float64(event.SlotCount))
-	if 0 <= event.Time && event.Time < s.duration && s.getMember(event.Member).presence == workload.PresenceForeground {
+	if s.isMeasured(event.Time) && s.getMember(event.Member).presence == workload.PresenceForeground {
 		s.foregroundReceiptCount++
 		if event.IsIndexLate {
 			s.lateIndexCount++

@@ -4,6 +4,7 @@ package summary
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"hushmarket.example/hush/internal/bench/check"
@@ -22,6 +23,9 @@ const (
 	SendToReadOneFragment = "send_to_read_one_fragment"
 	// SendToReadIsolated has the one-fragment messages whose sender and recipient have no other within 4 s.
 	SendToReadIsolated = "send_to_read_isolated"
+	// SendToReadAlwaysOnline has the deliveries of SendToRead whose sender and recipient stay online from the send until
+	// the run ends. So its maximum includes no time in which an app was closed.
+	SendToReadAlwaysOnline = "send_to_read_always_online"
 	// PhoneSendToRead has the deliveries of SendToRead from one phone to another.
 	PhoneSendToRead = "phone_send_to_read"
 	// OpenToCurrent runs from the start of a phone's open until it has shown every message that was sent before. It has each
@@ -43,6 +47,10 @@ const (
 	// Verdict and FloodVerdict end when the reporter has verified the verdict.
 	Verdict      = "verdict"
 	FloodVerdict = "flood_verdict"
+	// These two add up to FloodVerdict. The first is the queue of the flooding member, and ends when the report's first
+	// fragment gets a slot. The second is the time that the network takes.
+	FloodSlotWait       = "flood_slot_wait"
+	FloodWriteToVerdict = "flood_write_to_verdict"
 
 	// PhotoUpload ends with the last acknowledgement. PreviewDownload starts when the recipient has the text and the upload has
 	// ended, and PhotoDownload when it has the preview. A download is infinite if the run ends first.
@@ -73,9 +81,10 @@ const (
 )
 
 var latencyNames = []string{
-	SendToRead, SendToReadOneFragment, SendToReadIsolated, PhoneSendToRead,
+	SendToRead, SendToReadOneFragment, SendToReadIsolated, SendToReadAlwaysOnline, PhoneSendToRead,
 	OpenToCurrent, NightToCurrent, LongAbsenceToNewest, LongAbsenceToCurrent,
-	ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict, PhotoUpload, PreviewDownload, PhotoDownload,
+	ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict, FloodSlotWait, FloodWriteToVerdict,
+	PhotoUpload, PreviewDownload, PhotoDownload,
 	StageSlotWait, LiveWriteToOffer, LiveOfferToAnswer, LiveAnswerToDisplay, StageWriteToIndex, StageIndexToRead, StageReadToDisplay,
 	WriteToClose, CloseToDecision, CloseToOffer, CloseToIndex,
 }
@@ -83,9 +92,11 @@ var latencyNames = []string{
 // Summary is the result of a run. Rates, latencies and usage cover the phases. Counts and violations
 // also cover the warm-up and the drain.
 type Summary struct {
-	Version         int     `json:"version"`
-	Workload        string  `json:"workload"`
-	Seed            uint64  `json:"seed"`
+	Version  int    `json:"version"`
+	Workload string `json:"workload"`
+	Seed     uint64 `json:"seed"`
+	// The figures describe DurationSeconds of the phases, from FromSeconds.
+	FromSeconds     float64 `json:"from_seconds,omitempty"`
 	DurationSeconds float64 `json:"duration_seconds"`
 	// The figures describe IncludedSlices of the run's TotalSlices.
 	IncludedSlices int `json:"included_slices"`
@@ -102,6 +113,8 @@ type Summary struct {
 	Verdicts map[string]int `json:"verdicts"`
 	// Transfers is keyed by kind and stage, as in "photo_upload/finished".
 	Transfers map[string]int `json:"transfers,omitempty"`
+	// Uploads is nil if no upload was scheduled in the measured period.
+	Uploads *Uploads `json:"uploads,omitempty"`
 	// Rounds is keyed by "committed", "aborted", "skipped", and "epochs" for the epochs that they span.
 	Rounds map[string]int `json:"rounds"`
 	// Outcomes counts how the submissions with real write slots ended, and ReadOutcomes those with real read slots.
@@ -151,6 +164,8 @@ type Fault struct {
 	Kind      string                 `json:"kind"`
 	Nodes     []string               `json:"nodes"`
 	Latencies map[string]Percentiles `json:"latencies"`
+	// QueuedUploads runs from the fault's start until the end of each upload that was unfinished then.
+	QueuedUploads Percentiles `json:"queued_uploads,omitzero"`
 }
 
 // Usage describes the processes of one role.
@@ -165,18 +180,21 @@ type Usage struct {
 // SummarizeFiles merges and checks the history files of one run. externalFaultTimes are the times, from
 // the start of the first phase, of faults that the histories do not record. They excuse no violation.
 func SummarizeFiles(paths []string, externalFaultTimes ...time.Duration) (*Summary, error) {
-	return SummarizePrefix(paths, 0, externalFaultTimes...)
+	return SummarizePeriod(paths, 0, 0, externalFaultTimes...)
 }
 
-// SummarizePrefix is SummarizeFiles with the figures of only the first maxDuration of the phases, unless that is 0.
-func SummarizePrefix(paths []string, maxDuration time.Duration, externalFaultTimes ...time.Duration) (*Summary, error) {
+// SummarizePeriod is SummarizeFiles with the figures of only a period of the phases. If until is 0, it lasts to their end.
+func SummarizePeriod(paths []string, from, until time.Duration, externalFaultTimes ...time.Duration) (*Summary, error) {
 	checker, figures := check.New(), &sliceState{totals: newTotals()}
-	figures.duration = cmp.Or(maxDuration, never)
+	figures.from, figures.duration = from, cmp.Or(until, never)
 	for _, faultTime := range externalFaultTimes {
 		figures.faults = append(figures.faults, history.Event{Time: faultTime, Kind: "external"})
 	}
 	if err := history.VisitFiles(paths, checker, figures); err != nil {
 		return nil, err
+	}
+	if from < 0 || from >= figures.duration {
+		return nil, fmt.Errorf("the period starts at %v, expected a time from 0s and before its end at %v", from, figures.duration)
 	}
 	figures.Result = checker.FinishRun()
 	return figures.finishSummary(), nil

@@ -16,11 +16,18 @@ func (s *Summary) WriteText(output io.Writer) error {
 	printRow := func(format string, arguments ...any) { fmt.Fprintf(table, format+"\n", arguments...) }
 
 	printRow("workload\t%q, seed %d, %g s, %d of %d slices, started within %.1f s", s.Workload, s.Seed, s.DurationSeconds, s.IncludedSlices, s.TotalSlices, s.StartSkewSeconds)
+	if s.FromSeconds > 0 {
+		printRow("period\tfrom %g s", s.FromSeconds)
+	}
 	printRow("members\t%s", formatCounts(s.Members))
 	printRow("messages\t%s", formatCounts(s.Messages))
 	printRow("verdicts\t%s", formatCounts(s.Verdicts))
 	if len(s.Transfers) > 0 {
 		printRow("transfers\t%s", formatCounts(s.Transfers))
+	}
+	if uploads := s.Uploads; uploads != nil {
+		printRow("uploads\t%d scheduled; %.2f%% ended, and %.2f%% within the period; the last at %v ms",
+			uploads.Count, 100*uploads.FinishedShare, 100*uploads.FinishedInPeriodShare, uploads.LastEnd)
 	}
 	printRow("rounds\t%s", formatCounts(s.Rounds))
 	printRow("faults\t%s", formatCounts(s.FaultCounts))
@@ -63,16 +70,16 @@ func (s *Summary) WriteText(output io.Writer) error {
 		}
 	}
 	if len(s.Faults) > 0 {
-		printRow("\nFAULT\tAT\tSEND TO READ P50/P99/MAX MS\tRECEIPT\tVERDICT\tISOLATED")
+		printRow("\nFAULT\tAT\tSEND TO READ P50/P99/MAX MS\tRECEIPT\tVERDICT\tISOLATED\tQUEUED UPLOADS")
 	}
 	for _, fault := range s.Faults {
 		target := fmt.Sprintf("%d nodes", len(fault.Nodes))
 		if len(fault.Nodes) <= 3 {
 			target = strings.Join(fault.Nodes, " ")
 		}
-		printRow("%s %s\t%.1f s\t%s\t%s\t%s\t%s", fault.Kind, target, fault.AtSeconds,
+		printRow("%s %s\t%.1f s\t%s\t%s\t%s\t%s\t%s", fault.Kind, target, fault.AtSeconds,
 			formatPercentiles(fault.Latencies[SendToRead]), formatPercentiles(fault.Latencies[Receipt]), formatPercentiles(fault.Latencies[Verdict]),
-			formatPercentiles(fault.Latencies[SendToReadIsolated]))
+			formatPercentiles(fault.Latencies[SendToReadIsolated]), formatPercentiles(fault.QueuedUploads))
 	}
 	printRow("\nROLE\tPROCESSES\tCORES\tPEAK MB PER PROCESS")
 	for _, role := range slices.Sorted(maps.Keys(s.Roles)) {

@@ -7,7 +7,7 @@ const (
 	maxWindowCount    = 40
 )
 
-var windowLatencyNames = []string{SendToRead, SendToReadIsolated, OpenToCurrent, FloodVerdict, PhotoUpload, CloseToDecision}
+var windowLatencyNames = []string{SendToRead, SendToReadIsolated, OpenToCurrent, FloodVerdict, FloodWriteToVerdict, PhotoUpload, CloseToDecision}
 
 // Window gives the latencies of the requests that were scheduled from StartSeconds until the next window.
 type Window struct {
@@ -16,8 +16,8 @@ type Window struct {
 }
 
 func (t *totals) computeTimeline() (timeline []Window) {
-	windowDuration := max(minWindowDuration, t.duration/maxWindowCount)
-	for start := time.Duration(0); start < t.duration; start += windowDuration {
+	windowDuration := max(minWindowDuration, (t.duration-t.from)/maxWindowCount)
+	for start := t.from; start < t.duration; start += windowDuration {
 		latencies := t.computeLatencies(windowLatencyNames, start, min(start+windowDuration, t.duration))
 		timeline = append(timeline, Window{StartSeconds: start.Seconds(), Latencies: latencies})
 	}

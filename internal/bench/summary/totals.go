@@ -20,7 +20,8 @@ type totals struct {
 	header   history.Header
 	workload *workload.Workload
 	network  *directory.Network
-	duration time.Duration
+	// The measured period is [from, duration).
+	from, duration time.Duration
 
 	// sliceStarts holds the wall time at which each slice started its first phase.
 	sliceStarts                            []time.Time
@@ -80,20 +81,18 @@ func (t *totals) addHeader(header history.Header) (err error) {
 
 // addSample takes never as the end of an unanswered request.
 func (t *totals) addSample(name string, start, end time.Duration) {
-	latency := Infinite
-	if end != never {
-		latency = Latency(end - start)
-	}
-	t.samples[name] = append(t.samples[name], sample{start, latency})
+	t.samples[name] = append(t.samples[name], newSample(start, end))
 }
 
 // computeRate returns what an amount at the given time contributes to a rate per second over the phases.
 func (t *totals) computeRate(at time.Duration, amount float64) float64 {
-	if at < 0 || at >= t.duration {
+	if !t.isMeasured(at) {
 		return 0
 	}
-	return amount / t.duration.Seconds()
+	return amount / (t.duration - t.from).Seconds()
 }
+
+func (t *totals) isMeasured(at time.Duration) bool { return t.from <= at && at < t.duration }
 
 func (t *totals) computeLatencies(names []string, from, to time.Duration) map[string]Percentiles {
 	latencies := map[string]Percentiles{}
@@ -106,7 +105,8 @@ func (t *totals) computeLatencies(names []string, from, to time.Duration) map[st
 }
 
 func (t *totals) finishSummary() *Summary {
-	t.Workload, t.Seed, t.DurationSeconds = t.workload.Name, t.workload.Seed, t.duration.Seconds()
+	t.Workload, t.Seed = t.workload.Name, t.workload.Seed
+	t.FromSeconds, t.DurationSeconds = t.from.Seconds(), (t.duration - t.from).Seconds()
 	t.IncludedSlices, t.TotalSlices = len(t.isSliceIncluded), t.header.Slice.Count
 	if len(t.sliceStarts) > 0 {
 		t.StartSkewSeconds = slices.MaxFunc(t.sliceStarts, time.Time.Compare).Sub(slices.MinFunc(t.sliceStarts, time.Time.Compare)).Round(100 * time.Millisecond).Seconds()
@@ -114,7 +114,7 @@ func (t *totals) finishSummary() *Summary {
 	t.RefusedShare = float64(t.refusedCount) / float64(max(t.outcomeCount, 1))
 	t.LateIndexShare = float64(t.lateIndexCount) / float64(max(t.foregroundReceiptCount, 1))
 	t.LiveShare = float64(t.liveReadCount) / float64(max(t.onlineReadCount, 1))
-	t.Latencies = t.computeLatencies(latencyNames, 0, t.duration)
+	t.Latencies = t.computeLatencies(latencyNames, t.from, t.duration)
 	if offline := computePercentiles(t.samples[ConnectToRead], 0, never); offline.Count > 0 {
 		t.Latencies[ConnectToRead] = offline
 	}
@@ -123,16 +123,19 @@ func (t *totals) finishSummary() *Summary {
 			continue
 		}
 		latencies := t.computeLatencies([]string{SendToRead, SendToReadIsolated, Receipt, Verdict}, max(fault.Time-faultWindow/2, 0), fault.Time+faultWindow/2)
-		t.Faults = append(t.Faults, Fault{AtSeconds: fault.Time.Seconds(), Kind: fault.Kind, Nodes: fault.Nodes, Latencies: latencies})
+		t.Faults = append(t.Faults, Fault{
+			AtSeconds: fault.Time.Seconds(), Kind: fault.Kind, Nodes: fault.Nodes, Latencies: latencies, QueuedUploads: t.measureQueuedUploads(fault.Time),
+		})
 	}
 	t.Timeline = t.computeTimeline()
+	t.Uploads = t.summarizeUploads()
 	t.countRounds()
 	t.PhoneData = t.computePhoneData()
 	for presence, size := range t.trafficBytes {
-		t.ClientBytesPerSecond[presence] = float64(size) / float64(t.Members[presence]) / t.DurationSeconds
+		t.ClientBytesPerSecond[presence] = float64(size) / float64(t.Members[presence]) / t.workload.SumDurations().Seconds()
 	}
 
-	t.XMicroseconds = float64(computePercentiles(t.references, 0, t.duration).P50) / float64(time.Microsecond)
+	t.XMicroseconds = float64(computePercentiles(t.references, t.from, t.duration).P50) / float64(time.Microsecond)
 	if t.IncludedSlices == t.TotalSlices && t.OnionsPerSecond > 0 && t.XMicroseconds > 0 {
 		for role, usage := range t.Roles {
 			if role != history.GeneratorRole {
