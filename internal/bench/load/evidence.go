@@ -5,24 +5,40 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-const evidencePoolSize = 4096
+const (
+	evidencePoolSize = 4096
+	// maxEvidenceAge keeps each report of a long run within its window, so that "expired" is always a wrong verdict.
+	maxEvidenceAge = directory.MessageLifetime / 4
+)
 
 // evidence is the genuine report of a message.
 type evidence struct {
 	messageNumber uint64
 	encoded       []byte
+	readAt        time.Time
 }
 
 // evidencePool holds the genuine reports from which a flood is made.
 type evidencePool struct {
 	mutex sync.Mutex
-	// unreported has not yet been used in a genuine flood report, and reported has.
+	// unreported has not yet been used in a genuine flood report, and reported has. Both are oldest first.
 	unreported, reported []evidence
+}
+
+// removeOldEvidence requires mutex.
+func (p *evidencePool) removeOldEvidence() {
+	for _, list := range []*[]evidence{&p.unreported, &p.reported} {
+		for len(*list) > 0 && time.Since((*list)[0].readAt) > maxEvidenceAge {
+			*list = (*list)[1:]
+		}
+	}
 }
 
 func (p *evidencePool) hasCapacity() bool {
@@ -42,6 +58,7 @@ func (p *evidencePool) addEvidence(added evidence) {
 func (p *evidencePool) takeEvidence(random *rand.Rand, kind string) (source evidence, actualKind string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.removeOldEvidence()
 	needsUnreported := kind == history.ReportGenuine || (kind == history.ReportReplayed && len(p.reported) == 0)
 	switch {
 	case len(p.unreported) > 0 && needsUnreported:

@@ -14,7 +14,7 @@ import (
 	"hushmarket.example/hush/internal/client/session"
 )
 
-// floodBoost outlasts any run: a flooding member always uses the per-member slot limit.
+// floodBoost outlasts any run: a flooding member uses the per-member slot limit until its slot budget is spent.
 const floodBoost = 365 * 24 * time.Hour
 
 func (g *Generator) connectFlooder(ctx context.Context, index int) error {

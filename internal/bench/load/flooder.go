@@ -169,6 +169,9 @@ func (f *flooder) HandleDecision(decision *hushpb.Decision) error {
 }
 
 func (f *flooder) HandleStatus(status session.Status) error {
+	if status.IsBudgetSpent { // The boost ends, and the background schedule has only one slot in 40 s.
+		f.generator.startJob(func() { f.session.SetBackground(false) })
+	}
 	f.recordStatus(connectionStatus{state: status.State.String(), cause: status.Cause, isOverloaded: status.IsOverloaded})
 	return nil
 }

@@ -245,7 +245,7 @@ func (m *member) handleRead(message *client.Message) {
 			if encoded, err := m.client.ExportReport(message.ID); err != nil {
 				m.recordError("export a report", err)
 			} else {
-				g.evidence.addEvidence(evidence{number, encoded})
+				g.evidence.addEvidence(evidence{number, encoded, time.Now()})
 			}
 		}
 	})

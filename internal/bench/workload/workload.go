@@ -159,7 +159,8 @@ type Reports struct {
 }
 
 // Flood describes the reports from additional members, with Rate in reports per second. Each member uses a boost, and
-// sustains about 5 reports per second until its slot budget is spent. The last four fields are weights.
+// sustains about 5 reports per second until its slot budget is spent, after 19 minutes, and then about 1. The last four
+// fields are weights.
 type Flood struct {
 	Members int     `toml:"members"`
 	Rate    float64 `toml:"rate"`
