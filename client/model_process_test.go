@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // A seed determines a run's keys and random choices too. testing/cryptotest seeds a whole process, so each run has its own.
@@ -39,6 +40,10 @@ func (c modelCase) computeDigest(t *testing.T, isMinimized bool) (string, error)
 	encoded, err := json.Marshal(c)
 	expectError(t, err, nil)
 	arguments := []string{os.Args[0], "-test.run=^TestModelProcess$", fmt.Sprint("-model-minimize=", isMinimized)}
+	// A hung run prints its goroutines and exits before this process times out.
+	if deadline, ok := t.Deadline(); ok {
+		arguments = append(arguments, fmt.Sprint("-test.timeout=", max(time.Until(deadline)-10*time.Second, time.Second)))
+	}
 	// These runs use every core in virtual time, beside other packages' tests that have real deadlines.
 	if nicePath, err := exec.LookPath("nice"); err == nil {
 		arguments = append([]string{nicePath, "-n", "19"}, arguments...)
