@@ -64,10 +64,8 @@ func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage 
 	sources := Task{e.operator, stage, partition}.listSources(plan.PartitionCount)
 	e.watchStandbySources(plan, stage, partition)
 	consumer.ConsumePartCount(len(sources))
-	target := &dispatcher{consumer: consumer, acquireCore: func() func() { return e.acquireCore(ctx) }, chunkErrors: make([][]error, len(sources))}
-	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*planStripes(len(sources), getUsualElementCount(ctx)).count, 0)
-	target.extraWorkers.SetLimit(2 * extraCoreCount) // One running and one queued for each.
-	target.tailWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
+	stripes := planStripes(len(sources), getUsualElementCount(ctx))
+	target := newDispatcher(consumer, len(sources), stripes.count, func() func() { return e.acquireCore(ctx) })
 	// Slices are of equal size, and this bounds their sum.
 	maxElementCount := (int(e.store.Network.Parameters.MaxRoundSize) + len(sources) - 1) / len(sources)
 	err := e.fetchParts(ctx, plan, sources, uint32(maxElementCount), func(index int) sink { return dispatcherSink{target, index} })
@@ -94,14 +92,24 @@ func (e *Engine) watchStandbySources(plan *hushpb.RoundPlan, stage hushpb.Stage,
 type dispatcher struct {
 	consumer Consumer
 	// acquireCore precedes each chunk.
-	acquireCore  func() (release func())
+	acquireCore func() (release func())
+	// sharesCores means that there are more stripes than cores.
+	sharesCores  bool
 	extraWorkers errgroup.Group
-	// hasReachedTail is set by any of a long part's last maxStripeCount chunks. Stripes then end one by one, and
-	// tailWorkers use their cores for the chunks of slower stripes.
+	// hasReachedTail is set by any of a long part's last maxStripeCount chunks, or by a short part's last. Stripes
+	// then end one by one, and tailWorkers use their cores for the chunks of slower stripes.
 	hasReachedTail atomic.Bool
 	tailWorkers    errgroup.Group
 	// chunkErrors is indexed by part, and then by chunk.
 	chunkErrors [][]error
+}
+
+func newDispatcher(consumer Consumer, partCount, stripesPerPart int, acquireCore func() (release func())) *dispatcher {
+	extraCoreCount := runtime.GOMAXPROCS(0) - partCount*stripesPerPart
+	d := &dispatcher{consumer: consumer, acquireCore: acquireCore, sharesCores: extraCoreCount < 0, chunkErrors: make([][]error, partCount)}
+	d.extraWorkers.SetLimit(2 * max(extraCoreCount, 0)) // One running and one queued for each.
+	d.tailWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
+	return d
 }
 
 // dispatcherSink receives one part for a dispatcher.
@@ -122,7 +130,7 @@ func (d dispatcherSink) receiveChunk(index int, received *chunk) {
 	if isDelegated := d.extraWorkers.TryGo(task) || d.hasReachedTail.Load() && d.tailWorkers.TryGo(task); !isDelegated {
 		d.consumeChunk(index, received)
 	}
-	if chunkCount := len(d.chunkErrors[d.part]); index >= maxStripeCount && index+maxStripeCount >= chunkCount {
+	if chunkCount := len(d.chunkErrors[d.part]); index+1 == chunkCount || index >= maxStripeCount && index+maxStripeCount >= chunkCount {
 		d.hasReachedTail.Store(true)
 	}
 }
@@ -155,5 +163,10 @@ func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 	}
 	defer releaseFrame(frame)
 	defer d.acquireCore()()
+	if d.sharesCores {
+		// A stripe whose bytes have arrived never blocks, so it would consume its whole part before another read its manifest,
+		// and the input's binding needs every manifest. The other stripes now run, and wait for a core in turn. So do probes.
+		runtime.Gosched()
+	}
 	d.chunkErrors[d.part][index] = d.consumer.ConsumeChunk(InputChunk{d.part, index, received.elements, flat})
 }
