@@ -13,6 +13,12 @@ func (p *Pool) isSiteDown(link *link) bool {
 	return survey != nil && slices.Contains(survey.DownSites, link.detector.Site)
 }
 
+// IsInDownSite reports whether the named node is in another site than this one, of which no node answers.
+func (p *Pool) IsInDownSite(nodeName string) bool {
+	link, err := p.getLink(nodeName)
+	return err == nil && p.isSiteDown(link)
+}
+
 // PreferOwnSite returns nodeNames with those in this node's site first, and otherwise in their order.
 func (p *Pool) PreferOwnSite(nodeNames []string) []string {
 	var near, far []string
