@@ -123,3 +123,41 @@ func TestLostPostWithManyUnansweredAttemptsKeepsItsPosition(t *testing.T) {
 		s.expectTexts(m, id, "question", "answer")
 	}
 }
+
+// The first attempts store nothing, and precede a pause in which the lost rounds begin. Attempts on both sides of it are pruned.
+func TestLostPostIsNotDatedIntoAPauseBetweenItsAttempts(t *testing.T) {
+	t.Parallel()
+	for name, laterRoundCount := range map[string]int{"one later attempt": 0, "many later attempts": 40} {
+		t.Run(name, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+			admin, author := s.members[0], s.members[1]
+			testutil.PanicOnError(admin.SetGroupTimer(id, time.Hour))
+			s.runUntilIdle()
+			post := author.sendText(id, "post")
+			fragment, writeFault := author.outbox.Entries[0].Fragments[0], faultAborted
+			s.chooseFault = func(m *member) fault {
+				return map[bool]fault{true: writeFault}[m == author && fragment.AttemptRound == s.round]
+			}
+			s.runRounds(20)
+			author.isOffline = true
+			s.runRounds(20)
+			backupRound := s.round
+			s.runRounds(100)
+			testutil.PanicOnError(admin.SetGroupTimer(id, 2*time.Hour))
+			s.sendDelivered(admin, id, "earlier")
+			author.isOffline, writeFault = false, faultRepliesLost
+			s.runUntil(func() bool { return len(admin.listTexts(id)) == 2 })
+			s.chooseFault = func(m *member) fault { return map[*member]fault{author: faultRepliesLost}[m] }
+			s.runRounds(laterRoundCount)
+			s.chooseFault = nil
+			s.expectTexts(admin, id, "earlier", "post")
+			expectEqual(t, "the timer before the loss", admin.getMessage(post).TimerSeconds, 7200)
+			s.restoreServers(backupRound)
+			s.runOnly(s.members...)
+			for _, m := range s.members {
+				s.expectTexts(m, id, "earlier", "post")
+				expectEqual(t, "the timer of "+m.env.Profile.Name, m.getMessage(post).TimerSeconds, 7200)
+			}
+		})
+	}
+}

@@ -6,6 +6,9 @@
 
 **Cause.** The outbox keeps only the newest of a fragment's indexed attempts. The author therefore stated an origin that followed the attempt which the others had read, and a reader moves a post only to an earlier round.
 
-**Fix.** A fragment remembers the oldest attempt that it has pruned, in an optional field. The origin is that round, or the first lost one if that is later.
+**Fix.** A fragment keeps up to 16 ranges that cover its pruned attempts, in an optional field. The origin is the first lost round in one of them. Beyond 16, the two closest ranges are joined, so the longest pauses stay uncovered.
 
-**Test.** `client.TestLostPostWithManyUnansweredAttemptsKeepsItsPosition`.
+**What failed.** The first fix kept only the oldest pruned round, and took the first lost round if that was later. A model that read it found that a loss which begins in a pause between attempts then dates the post into that pause, with an earlier position and timer.
+Keeping the newest pruned round too would not help if attempts on both sides of the pause are pruned.
+
+**Tests.** `client.TestLostPostWithManyUnansweredAttemptsKeepsItsPosition`, `client.TestLostPostIsNotDatedIntoAPauseBetweenItsAttempts`.

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/account"
@@ -91,6 +92,9 @@ type OutboxEntry struct {
 
 func (e *OutboxEntry) GetKey() []byte { return TableOutbox.BuildKey(EncodeUint64(e.Number)) }
 
+// maxPrunedRangeCount bounds OutboxFragment.PrunedRounds.
+const maxPrunedRangeCount = 16
+
 type OutboxFragment struct {
 	Fragment channel.Fragment
 	// AttemptRound is the round of the newest attempt, or 0 if every attempt is known to have failed.
@@ -105,8 +109,8 @@ type OutboxFragment struct {
 	StoredRound uint64 `cbor:",omitzero"`
 	// UnansweredRounds holds a text's attempts that were neither acknowledged, refused nor aborted, in ascending order.
 	UnansweredRounds []uint64 `cbor:",omitempty"`
-	// FirstPrunedRound is the oldest attempt that RecordAttempt has dropped from UnansweredRounds, or 0.
-	FirstPrunedRound uint64 `cbor:",omitzero"`
+	// PrunedRounds covers the attempts that RecordAttempt has dropped from UnansweredRounds, in ascending order.
+	PrunedRounds []RoundRange `cbor:",omitempty"`
 	// MayBeRead means that a recipient may hold the fragment although the mailbox lacks it.
 	MayBeRead bool `cbor:",omitzero"`
 	// FirstLostRound is that of the first attempt that the servers may have stored and then lost, or whose record another
@@ -207,10 +211,25 @@ func (e *OutboxEntry) IsStoredPrivately(g *Group) bool {
 // RecordAttempt adds round to UnansweredRounds. Of the rounds up to indexRound it keeps the newest, which a later rollback would include.
 func (f *OutboxFragment) RecordAttempt(round, indexRound uint64) {
 	indexedCount, _ := slices.BinarySearch(f.UnansweredRounds, indexRound+1)
-	if indexedCount > 1 && f.FirstPrunedRound == 0 {
-		f.FirstPrunedRound = f.UnansweredRounds[0]
+	prunedCount := max(indexedCount-1, 0)
+	for _, pruned := range f.UnansweredRounds[:prunedCount] {
+		f.PrunedRounds = group.AppendRound(f.PrunedRounds, pruned, maxPrunedRangeCount)
 	}
-	f.UnansweredRounds = append(slices.Delete(f.UnansweredRounds, 0, max(indexedCount-1, 0)), round)
+	f.UnansweredRounds = append(slices.Delete(f.UnansweredRounds, 0, prunedCount), round)
+}
+
+// FindFirstAttempt returns the first round of rounds in which an attempt can have stored f, or 0.
+func (f *OutboxFragment) FindFirstAttempt(rounds RoundRange) (firstRound uint64) {
+	attempts := append([]uint64{f.StoredRound}, f.UnansweredRounds...)
+	for _, pruned := range f.PrunedRounds {
+		attempts = append(attempts, min(max(pruned.FirstRound, rounds.FirstRound), pruned.LastRound))
+	}
+	for _, round := range attempts {
+		if round != 0 && rounds.ContainsRound(round) {
+			firstRound = min(cmp.Or(firstRound, round), round)
+		}
+	}
+	return firstRound
 }
 
 func (f *OutboxFragment) IsAbsent() bool { return !f.IsStored && f.AttemptRound == 0 }

@@ -46,16 +46,10 @@ func (re *Retransmitter) RecordLostAttempts(lost schema.RoundRange) {
 			continue
 		}
 		for _, fragment := range entry.Fragments {
-			rounds := append([]uint64{fragment.StoredRound}, fragment.UnansweredRounds...)
 			// Readers move a post only to an earlier round, so the origin must not follow any attempt that can have been stored.
-			if fragment.FirstPrunedRound != 0 && slices.Max(rounds) > lost.FirstRound {
-				rounds = append(rounds, max(fragment.FirstPrunedRound, lost.FirstRound))
-			}
-			for _, round := range rounds {
-				if lost.ContainsRound(round) && round < cmp.Or(fragment.FirstLostRound, round+1) {
-					fragment.FirstLostRound = round
-					re.DB.SaveRecord(entry)
-				}
+			if round := fragment.FindFirstAttempt(lost); round != 0 && round < cmp.Or(fragment.FirstLostRound, round+1) {
+				fragment.FirstLostRound = round
+				re.DB.SaveRecord(entry)
 			}
 		}
 	}

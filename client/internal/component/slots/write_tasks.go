@@ -279,7 +279,7 @@ func (s *WriteScheduler) finishOperation(
 
 // acknowledgeFragment checks the trailer exactly when the recipient does, so both reach the same result.
 func (s *WriteScheduler) acknowledgeFragment(entry *schema.OutboxEntry, fragment *schema.OutboxFragment, result *onion.Result) {
-	fragment.UnansweredRounds, fragment.FirstPrunedRound = nil, 0
+	fragment.UnansweredRounds, fragment.PrunedRounds = nil, nil
 	s.DB.SaveRecord(entry)
 	if fragment.Fragment.IsHead && len(entry.Content) > 0 {
 		if _, ok := s.verifier.VerifyTrailer(result.Round, entry.Seed, entry.Content, result.Trailer, s.Profile.MemberKey); !ok {
