@@ -96,11 +96,6 @@ func TestFullDiskRefusesMessagesOnly(t *testing.T) {
 		!status.IsStorageFull || status.IsStalled {
 		t.Errorf("the refused message is %s with status %+v, expected retrying with IsStorageFull only", state, status)
 	}
-	var checkErr error
-	if state := testutil.RequireValue(sender.GetMessage(refused.ID)).State; state != client.MessageDelivered {
-		checkErr = fmt.Errorf("the message is %s after its round committed, expected delivered", state)
-	}
-	testutil.ExpectFailure(t, "a full mailbox shard refuses its part of a committed round", checkErr)
 
 	setReserve(0)
 	if state := testutil.RequireValue(sender.WaitMessage(ctx, refused.ID)).State; state != client.MessageDelivered ||

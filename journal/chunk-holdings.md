@@ -43,4 +43,4 @@ an announcement cannot bring back the files of senders who have left, and downlo
 - Each upload round and each step of a handover waits for one read barrier of the store and one commit of control. Uploads already stopped without control.
 - Each store replica makes one call with two read barriers in each second. It commits nothing unless the record changes.
 - The mailbox groups have version 5 and the chunk store version 2, so the tier is upgraded by stopping all of its nodes, as before.
-- An earlier release's handover left no record and no serial. So [a restore from during it](bugs/restore-of-an-earlier-releases-handover.md) can lose chunks unannounced, whether or not the drained shard is still listed.
+- An earlier release's handover left no record and no serial. So [a restore from during it](bugs/restore-of-an-earlier-releases-handover.md) announces the chunks of all rounds.

@@ -1,4 +1,4 @@
-# A restore from during the fourth release's handover loses files unannounced (open)
+# A restore from during the fourth release's handover lost files unannounced
 
 Found by a model, as an independent tester, with real processes.
 
@@ -13,6 +13,9 @@ Shard 1 lacks the imported chunks. The sender is online and uploads nothing, and
 
 **Cause.** Control learns of a lost handover from the source's [export serial](../chunk-holdings.md#the-record-at-control). The fourth release removed chunks without one.
 
-**Possible fix.** When a state without holdings resumes after a loss, and a shard that has been in use owns no address, announce the chunks of all rounds. It was not tried.
+**Fix.** Control keeps the round of its first record of any chunk store. If an accepted loss precedes that round, and the tier has had several shards, it announces the chunks of all rounds. It checks on resuming and at that first record, because either can come first.
+The first idea, to require a shard without addresses, would have missed the handover to an added shard.
 
-**Test.** `TestRestoreAnnouncesTheHandoverOfAnEarlierRelease` in `internal/role/mailbox` is an expected failure. It covers only control's state machine.
+**Cost.** Senders upload 32 days of files again after such a restore, even if no handover was in progress. That also happens once at the upgrade of a tier with several shards that accepted a loss in the previous 32 days, because the fourth release may have missed the same announcement.
+
+**Test.** `TestRestoreAnnouncesTheHandoverOfAnEarlierRelease` in `internal/role/mailbox`.

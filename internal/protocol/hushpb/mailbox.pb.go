@@ -866,6 +866,148 @@ func (x *ReportRecord) GetOriginShard() uint32 {
 	return 0
 }
 
+// Outage is a long run of rounds of which none could store a report.
+type Outage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstRound    uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound     uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outage) Reset() {
+	*x = Outage{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outage) ProtoMessage() {}
+
+func (x *Outage) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
+func (*Outage) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Outage) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *Outage) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+type ListOutagesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOutagesRequest) Reset() {
+	*x = ListOutagesRequest{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOutagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOutagesRequest) ProtoMessage() {}
+
+func (x *ListOutagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOutagesRequest.ProtoReflect.Descriptor instead.
+func (*ListOutagesRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{15}
+}
+
+type ListOutagesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending. It includes each one that a round up to decided_round has ended.
+	Outages       []*Outage `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
+	DecidedRound  uint64    `protobuf:"varint,2,opt,name=decided_round,json=decidedRound,proto3" json:"decided_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOutagesResponse) Reset() {
+	*x = ListOutagesResponse{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOutagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOutagesResponse) ProtoMessage() {}
+
+func (x *ListOutagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOutagesResponse.ProtoReflect.Descriptor instead.
+func (*ListOutagesResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListOutagesResponse) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+func (x *ListOutagesResponse) GetDecidedRound() uint64 {
+	if x != nil {
+		return x.DecidedRound
+	}
+	return 0
+}
+
 type ListUnusedShardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -874,7 +1016,7 @@ type ListUnusedShardsRequest struct {
 
 func (x *ListUnusedShardsRequest) Reset() {
 	*x = ListUnusedShardsRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1028,7 @@ func (x *ListUnusedShardsRequest) String() string {
 func (*ListUnusedShardsRequest) ProtoMessage() {}
 
 func (x *ListUnusedShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1041,7 @@ func (x *ListUnusedShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnusedShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListUnusedShardsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{17}
 }
 
 type ListUnusedShardsResponse struct {
@@ -913,7 +1055,7 @@ type ListUnusedShardsResponse struct {
 
 func (x *ListUnusedShardsResponse) Reset() {
 	*x = ListUnusedShardsResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1067,7 @@ func (x *ListUnusedShardsResponse) String() string {
 func (*ListUnusedShardsResponse) ProtoMessage() {}
 
 func (x *ListUnusedShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1080,7 @@ func (x *ListUnusedShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnusedShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListUnusedShardsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListUnusedShardsResponse) GetShards() []uint32 {
@@ -965,7 +1107,7 @@ type WriteAnswersRequest struct {
 
 func (x *WriteAnswersRequest) Reset() {
 	*x = WriteAnswersRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1119,7 @@ func (x *WriteAnswersRequest) String() string {
 func (*WriteAnswersRequest) ProtoMessage() {}
 
 func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1132,7 @@ func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersRequest.ProtoReflect.Descriptor instead.
 func (*WriteAnswersRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{16}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteAnswersRequest) GetAnswers() []*AnswerRecord {
@@ -1014,7 +1156,7 @@ type AnswerRecord struct {
 
 func (x *AnswerRecord) Reset() {
 	*x = AnswerRecord{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[17]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1168,7 @@ func (x *AnswerRecord) String() string {
 func (*AnswerRecord) ProtoMessage() {}
 
 func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[17]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1181,7 @@ func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerRecord.ProtoReflect.Descriptor instead.
 func (*AnswerRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{17}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AnswerRecord) GetAddress() []byte {
@@ -1078,7 +1220,7 @@ type WriteAnswersResponse struct {
 
 func (x *WriteAnswersResponse) Reset() {
 	*x = WriteAnswersResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[18]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1232,7 @@ func (x *WriteAnswersResponse) String() string {
 func (*WriteAnswersResponse) ProtoMessage() {}
 
 func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[18]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1245,7 @@ func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersResponse.ProtoReflect.Descriptor instead.
 func (*WriteAnswersResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{18}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{21}
 }
 
 var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
@@ -1174,7 +1316,16 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x16\n" +
 	"\x06bodies\x18\x03 \x03(\fR\x06bodies\x12!\n" +
-	"\forigin_shard\x18\x04 \x01(\rR\voriginShard\"\x19\n" +
+	"\forigin_shard\x18\x04 \x01(\rR\voriginShard\"H\n" +
+	"\x06Outage\x12\x1f\n" +
+	"\vfirst_round\x18\x01 \x01(\x04R\n" +
+	"firstRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\"\x14\n" +
+	"\x12ListOutagesRequest\"e\n" +
+	"\x13ListOutagesResponse\x12)\n" +
+	"\aoutages\x18\x01 \x03(\v2\x0f.hush.v1.OutageR\aoutages\x12#\n" +
+	"\rdecided_round\x18\x02 \x01(\x04R\fdecidedRound\"\x19\n" +
 	"\x17ListUnusedShardsRequest\"W\n" +
 	"\x18ListUnusedShardsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12#\n" +
@@ -1196,10 +1347,11 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"GetIndexes\x12\x1a.hush.v1.GetIndexesRequest\x1a\x1b.hush.v1.GetIndexesResponse\x12]\n" +
 	"\x12GetLastOpenedRound\x12\".hush.v1.GetLastOpenedRoundRequest\x1a#.hush.v1.GetLastOpenedRoundResponse2^\n" +
 	"\rMailboxIntake\x12M\n" +
-	"\fWatchReports\x12\x1c.hush.v1.WatchReportsRequest\x1a\x1d.hush.v1.WatchReportsResponse0\x012\xb6\x01\n" +
+	"\fWatchReports\x12\x1c.hush.v1.WatchReportsRequest\x1a\x1d.hush.v1.WatchReportsResponse0\x012\x80\x02\n" +
 	"\x0eMailboxAnswers\x12K\n" +
 	"\fWriteAnswers\x12\x1c.hush.v1.WriteAnswersRequest\x1a\x1d.hush.v1.WriteAnswersResponse\x12W\n" +
-	"\x10ListUnusedShards\x12 .hush.v1.ListUnusedShardsRequest\x1a!.hush.v1.ListUnusedShardsResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\x10ListUnusedShards\x12 .hush.v1.ListUnusedShardsRequest\x1a!.hush.v1.ListUnusedShardsResponse\x12H\n" +
+	"\vListOutages\x12\x1b.hush.v1.ListOutagesRequest\x1a\x1c.hush.v1.ListOutagesResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_mailbox_proto_rawDescOnce sync.Once
@@ -1213,7 +1365,7 @@ func file_hush_v1_mailbox_proto_rawDescGZIP() []byte {
 	return file_hush_v1_mailbox_proto_rawDescData
 }
 
-var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*Index)(nil),                      // 0: hush.v1.Index
 	(*AcceptedLoss)(nil),               // 1: hush.v1.AcceptedLoss
@@ -1229,42 +1381,48 @@ var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*WatchReportsRequest)(nil),        // 11: hush.v1.WatchReportsRequest
 	(*WatchReportsResponse)(nil),       // 12: hush.v1.WatchReportsResponse
 	(*ReportRecord)(nil),               // 13: hush.v1.ReportRecord
-	(*ListUnusedShardsRequest)(nil),    // 14: hush.v1.ListUnusedShardsRequest
-	(*ListUnusedShardsResponse)(nil),   // 15: hush.v1.ListUnusedShardsResponse
-	(*WriteAnswersRequest)(nil),        // 16: hush.v1.WriteAnswersRequest
-	(*AnswerRecord)(nil),               // 17: hush.v1.AnswerRecord
-	(*WriteAnswersResponse)(nil),       // 18: hush.v1.WriteAnswersResponse
-	(*Signed)(nil),                     // 19: hush.v1.Signed
-	(*RoundIndexSet)(nil),              // 20: hush.v1.RoundIndexSet
+	(*Outage)(nil),                     // 14: hush.v1.Outage
+	(*ListOutagesRequest)(nil),         // 15: hush.v1.ListOutagesRequest
+	(*ListOutagesResponse)(nil),        // 16: hush.v1.ListOutagesResponse
+	(*ListUnusedShardsRequest)(nil),    // 17: hush.v1.ListUnusedShardsRequest
+	(*ListUnusedShardsResponse)(nil),   // 18: hush.v1.ListUnusedShardsResponse
+	(*WriteAnswersRequest)(nil),        // 19: hush.v1.WriteAnswersRequest
+	(*AnswerRecord)(nil),               // 20: hush.v1.AnswerRecord
+	(*WriteAnswersResponse)(nil),       // 21: hush.v1.WriteAnswersResponse
+	(*Signed)(nil),                     // 22: hush.v1.Signed
+	(*RoundIndexSet)(nil),              // 23: hush.v1.RoundIndexSet
 }
 var file_hush_v1_mailbox_proto_depIdxs = []int32{
 	1,  // 0: hush.v1.Index.losses:type_name -> hush.v1.AcceptedLoss
-	19, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
-	19, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
-	19, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
-	20, // 4: hush.v1.WatchDecisionsResponse.round_indexes:type_name -> hush.v1.RoundIndexSet
-	19, // 5: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
+	22, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
+	22, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
+	22, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
+	23, // 4: hush.v1.WatchDecisionsResponse.round_indexes:type_name -> hush.v1.RoundIndexSet
+	22, // 5: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
 	13, // 6: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
-	17, // 7: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
-	2,  // 8: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
-	6,  // 9: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
-	8,  // 10: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
-	4,  // 11: hush.v1.MailboxRounds.GetLastOpenedRound:input_type -> hush.v1.GetLastOpenedRoundRequest
-	11, // 12: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
-	16, // 13: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
-	14, // 14: hush.v1.MailboxAnswers.ListUnusedShards:input_type -> hush.v1.ListUnusedShardsRequest
-	3,  // 15: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
-	7,  // 16: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
-	9,  // 17: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
-	5,  // 18: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
-	12, // 19: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
-	18, // 20: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
-	15, // 21: hush.v1.MailboxAnswers.ListUnusedShards:output_type -> hush.v1.ListUnusedShardsResponse
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 7: hush.v1.ListOutagesResponse.outages:type_name -> hush.v1.Outage
+	20, // 8: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
+	2,  // 9: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
+	6,  // 10: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
+	8,  // 11: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
+	4,  // 12: hush.v1.MailboxRounds.GetLastOpenedRound:input_type -> hush.v1.GetLastOpenedRoundRequest
+	11, // 13: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
+	19, // 14: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
+	17, // 15: hush.v1.MailboxAnswers.ListUnusedShards:input_type -> hush.v1.ListUnusedShardsRequest
+	15, // 16: hush.v1.MailboxAnswers.ListOutages:input_type -> hush.v1.ListOutagesRequest
+	3,  // 17: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
+	7,  // 18: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
+	9,  // 19: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
+	5,  // 20: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
+	12, // 21: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
+	21, // 22: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
+	18, // 23: hush.v1.MailboxAnswers.ListUnusedShards:output_type -> hush.v1.ListUnusedShardsResponse
+	16, // 24: hush.v1.MailboxAnswers.ListOutages:output_type -> hush.v1.ListOutagesResponse
+	17, // [17:25] is the sub-list for method output_type
+	9,  // [9:17] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_proto_init() }
@@ -1280,7 +1438,7 @@ func file_hush_v1_mailbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_proto_rawDesc), len(file_hush_v1_mailbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

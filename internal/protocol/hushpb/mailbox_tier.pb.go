@@ -1441,7 +1441,13 @@ type MailboxControlHead struct {
 	// Absent until digests start.
 	Digests *MailboxControlHead_Digests `protobuf:"bytes,32,opt,name=digests,proto3" json:"digests,omitempty"`
 	// By shard number. A record remains after its shard's removal.
-	Holdings      map[uint32]*HoldingsRecord `protobuf:"bytes,33,rep,name=holdings,proto3" json:"holdings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Holdings map[uint32]*HoldingsRecord `protobuf:"bytes,33,rep,name=holdings,proto3" json:"holdings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The round of the first record in holdings. A handover of chunks before it left no evidence.
+	FirstHoldingsRound uint64 `protobuf:"varint,34,opt,name=first_holdings_round,json=firstHoldingsRound,proto3" json:"first_holdings_round,omitempty"`
+	// The last committed round that could store a report.
+	LastReportRound uint64 `protobuf:"varint,35,opt,name=last_report_round,json=lastReportRound,proto3" json:"last_report_round,omitempty"`
+	// The newest ones, ascending.
+	Outages       []*Outage `protobuf:"bytes,36,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1611,27 @@ func (x *MailboxControlHead) GetDigests() *MailboxControlHead_Digests {
 func (x *MailboxControlHead) GetHoldings() map[uint32]*HoldingsRecord {
 	if x != nil {
 		return x.Holdings
+	}
+	return nil
+}
+
+func (x *MailboxControlHead) GetFirstHoldingsRound() uint64 {
+	if x != nil {
+		return x.FirstHoldingsRound
+	}
+	return 0
+}
+
+func (x *MailboxControlHead) GetLastReportRound() uint64 {
+	if x != nil {
+		return x.LastReportRound
+	}
+	return 0
+}
+
+func (x *MailboxControlHead) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
 	}
 	return nil
 }
@@ -1933,14 +1960,16 @@ type MailboxControlCommand_Open struct {
 	// The size to which each member bucket's index and segment are padded. Release 1 wrote 0: its
 	// rounds have a fixed level and no segments.
 	PaddingLevel uint32 `protobuf:"varint,8,opt,name=padding_level,json=paddingLevel,proto3" json:"padding_level,omitempty"`
-	// By shard.
+	// By shard. Since version 5, all shards have the same limit.
 	WriteLimits map[uint32]WriteLimit `protobuf:"bytes,20,rep,name=write_limits,json=writeLimits,proto3" json:"write_limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=hush.v1.WriteLimit"`
 	// The number of due answers from which the rest wait for later rounds. Versions 1 and 2 wrote 0, for no limit.
 	AnswerLimit uint32 `protobuf:"varint,21,opt,name=answer_limit,json=answerLimit,proto3" json:"answer_limit,omitempty"`
 	// The entry serves digests. They start with the first such round that commits. Versions 1 to 3 did not set this.
-	HasDigests    bool `protobuf:"varint,22,opt,name=has_digests,json=hasDigests,proto3" json:"has_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDigests bool `protobuf:"varint,22,opt,name=has_digests,json=hasDigests,proto3" json:"has_digests,omitempty"`
+	// The number of rounds from which the group lists an outage. Versions 1 to 4 wrote 0, and listed none.
+	MinOutageRounds uint64 `protobuf:"varint,23,opt,name=min_outage_rounds,json=minOutageRounds,proto3" json:"min_outage_rounds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MailboxControlCommand_Open) Reset() {
@@ -2048,6 +2077,13 @@ func (x *MailboxControlCommand_Open) GetHasDigests() bool {
 		return x.HasDigests
 	}
 	return false
+}
+
+func (x *MailboxControlCommand_Open) GetMinOutageRounds() uint64 {
+	if x != nil {
+		return x.MinOutageRounds
+	}
+	return 0
 }
 
 // Resume ends a halt with what the other groups still hold.
@@ -2830,7 +2866,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vnext_owners\x18\x02 \x03(\rR\n" +
 	"nextOwners\x12%\n" +
-	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xa7\t\n" +
+	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xd3\t\n" +
 	"\x15MailboxControlCommand\x129\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenH\x00R\x04open\x12/\n" +
 	"\x06staged\x18\x02 \x01(\v2\x15.hush.v1.StagedReportH\x00R\x06staged\x12!\n" +
@@ -2840,7 +2876,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\bimported\x18\x05 \x01(\v2\x17.hush.v1.ImportedReportH\x00R\bimported\x12/\n" +
 	"\bevidence\x18\x06 \x01(\v2\x11.hush.v1.DecisionH\x00R\bevidence\x12?\n" +
 	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x125\n" +
-	"\bholdings\x18\b \x01(\v2\x17.hush.v1.HoldingsUpdateH\x00R\bholdings\x1a\x9a\x04\n" +
+	"\bholdings\x18\b \x01(\v2\x17.hush.v1.HoldingsUpdateH\x00R\bholdings\x1a\xc6\x04\n" +
 	"\x04Open\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -2855,7 +2891,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\fwrite_limits\x18\x14 \x03(\v24.hush.v1.MailboxControlCommand.Open.WriteLimitsEntryR\vwriteLimits\x12!\n" +
 	"\fanswer_limit\x18\x15 \x01(\rR\vanswerLimit\x12\x1f\n" +
 	"\vhas_digests\x18\x16 \x01(\bR\n" +
-	"hasDigests\x1aS\n" +
+	"hasDigests\x12*\n" +
+	"\x11min_outage_rounds\x18\x17 \x01(\x04R\x0fminOutageRounds\x1aS\n" +
 	"\x10WriteLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x13.hush.v1.WriteLimitR\x05value:\x028\x01\x1a\xbc\x01\n" +
@@ -2865,7 +2902,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12&\n" +
 	"\x0flast_lost_round\x18\x04 \x01(\x04R\rlastLostRoundB\t\n" +
-	"\acommand\"\xca\x10\n" +
+	"\acommand\"\xd3\x11\n" +
 	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
@@ -2887,7 +2924,10 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x06losses\x18\x1e \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x12&\n" +
 	"\x0fnext_answer_key\x18\x1f \x01(\fR\rnextAnswerKey\x12=\n" +
 	"\adigests\x18  \x01(\v2#.hush.v1.MailboxControlHead.DigestsR\adigests\x12E\n" +
-	"\bholdings\x18! \x03(\v2).hush.v1.MailboxControlHead.HoldingsEntryR\bholdings\x1a\x84\x02\n" +
+	"\bholdings\x18! \x03(\v2).hush.v1.MailboxControlHead.HoldingsEntryR\bholdings\x120\n" +
+	"\x14first_holdings_round\x18\" \x01(\x04R\x12firstHoldingsRound\x12*\n" +
+	"\x11last_report_round\x18# \x01(\x04R\x0flastReportRound\x12)\n" +
+	"\aoutages\x18$ \x03(\v2\x0f.hush.v1.OutageR\aoutages\x1a\x84\x02\n" +
 	"\fPendingRound\x127\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenR\x04open\x12,\n" +
 	"\x12first_answer_round\x18\x02 \x01(\x04R\x10firstAnswerRound\x12#\n" +
@@ -3055,7 +3095,8 @@ var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	(*ReportRecord)(nil),               // 43: hush.v1.ReportRecord
 	(*WriteAnswersRequest)(nil),        // 44: hush.v1.WriteAnswersRequest
 	(*HoldingsUpdate)(nil),             // 45: hush.v1.HoldingsUpdate
-	(*HoldingsRecord)(nil),             // 46: hush.v1.HoldingsRecord
+	(*Outage)(nil),                     // 46: hush.v1.Outage
+	(*HoldingsRecord)(nil),             // 47: hush.v1.HoldingsRecord
 }
 var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	0,  // 0: hush.v1.DiskReport.write_limit:type_name -> hush.v1.WriteLimit
@@ -3096,50 +3137,51 @@ var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	42, // 35: hush.v1.MailboxControlHead.losses:type_name -> hush.v1.AcceptedLoss
 	31, // 36: hush.v1.MailboxControlHead.digests:type_name -> hush.v1.MailboxControlHead.Digests
 	32, // 37: hush.v1.MailboxControlHead.holdings:type_name -> hush.v1.MailboxControlHead.HoldingsEntry
-	33, // 38: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
-	34, // 39: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
-	17, // 40: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
-	35, // 41: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
-	36, // 42: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
-	39, // 43: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
-	37, // 44: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	37, // 45: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	17, // 46: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
-	38, // 47: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
-	42, // 48: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
-	42, // 49: hush.v1.MailboxShardHead.losses:type_name -> hush.v1.AcceptedLoss
-	41, // 50: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
-	25, // 51: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
-	39, // 52: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
-	17, // 53: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
-	0,  // 54: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
-	23, // 55: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	29, // 56: hush.v1.MailboxControlHead.Digests.load:type_name -> hush.v1.MailboxControlHead.Load
-	46, // 57: hush.v1.MailboxControlHead.HoldingsEntry.value:type_name -> hush.v1.HoldingsRecord
-	37, // 58: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	39, // 59: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	13, // 60: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	14, // 61: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	15, // 62: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	5,  // 63: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	8,  // 64: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	10, // 65: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	3,  // 66: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
-	1,  // 67: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
-	12, // 68: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	13, // 69: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	6,  // 70: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	9,  // 71: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	11, // 72: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	4,  // 73: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
-	2,  // 74: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
-	22, // 75: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	14, // 76: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	70, // [70:77] is the sub-list for method output_type
-	63, // [63:70] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	46, // 38: hush.v1.MailboxControlHead.outages:type_name -> hush.v1.Outage
+	33, // 39: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
+	34, // 40: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
+	17, // 41: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
+	35, // 42: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
+	36, // 43: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
+	39, // 44: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
+	37, // 45: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	37, // 46: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	17, // 47: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
+	38, // 48: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
+	42, // 49: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
+	42, // 50: hush.v1.MailboxShardHead.losses:type_name -> hush.v1.AcceptedLoss
+	41, // 51: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
+	25, // 52: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
+	39, // 53: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
+	17, // 54: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
+	0,  // 55: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
+	23, // 56: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	29, // 57: hush.v1.MailboxControlHead.Digests.load:type_name -> hush.v1.MailboxControlHead.Load
+	47, // 58: hush.v1.MailboxControlHead.HoldingsEntry.value:type_name -> hush.v1.HoldingsRecord
+	37, // 59: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	39, // 60: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	13, // 61: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	14, // 62: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	15, // 63: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	5,  // 64: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	8,  // 65: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	10, // 66: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	3,  // 67: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
+	1,  // 68: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
+	12, // 69: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	13, // 70: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	6,  // 71: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	9,  // 72: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	11, // 73: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	4,  // 74: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
+	2,  // 75: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
+	22, // 76: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	14, // 77: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	71, // [71:78] is the sub-list for method output_type
+	64, // [64:71] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }

@@ -436,6 +436,7 @@ var MailboxIntake_ServiceDesc = grpc.ServiceDesc{
 const (
 	MailboxAnswers_WriteAnswers_FullMethodName     = "/hush.v1.MailboxAnswers/WriteAnswers"
 	MailboxAnswers_ListUnusedShards_FullMethodName = "/hush.v1.MailboxAnswers/ListUnusedShards"
+	MailboxAnswers_ListOutages_FullMethodName      = "/hush.v1.MailboxAnswers/ListOutages"
 )
 
 // MailboxAnswersClient is the client API for MailboxAnswers service.
@@ -449,6 +450,8 @@ type MailboxAnswersClient interface {
 	WriteAnswers(ctx context.Context, in *WriteAnswersRequest, opts ...grpc.CallOption) (*WriteAnswersResponse, error)
 	// Returns the shards that have no report to answer, whether or not they run. Earlier releases lack it.
 	ListUnusedShards(ctx context.Context, in *ListUnusedShardsRequest, opts ...grpc.CallOption) (*ListUnusedShardsResponse, error)
+	// Returns the outages that have ended. They extend the report window. Earlier releases lack it.
+	ListOutages(ctx context.Context, in *ListOutagesRequest, opts ...grpc.CallOption) (*ListOutagesResponse, error)
 }
 
 type mailboxAnswersClient struct {
@@ -479,6 +482,16 @@ func (c *mailboxAnswersClient) ListUnusedShards(ctx context.Context, in *ListUnu
 	return out, nil
 }
 
+func (c *mailboxAnswersClient) ListOutages(ctx context.Context, in *ListOutagesRequest, opts ...grpc.CallOption) (*ListOutagesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListOutagesResponse)
+	err := c.cc.Invoke(ctx, MailboxAnswers_ListOutages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MailboxAnswersServer is the server API for MailboxAnswers service.
 // All implementations must embed UnimplementedMailboxAnswersServer
 // for forward compatibility.
@@ -490,6 +503,8 @@ type MailboxAnswersServer interface {
 	WriteAnswers(context.Context, *WriteAnswersRequest) (*WriteAnswersResponse, error)
 	// Returns the shards that have no report to answer, whether or not they run. Earlier releases lack it.
 	ListUnusedShards(context.Context, *ListUnusedShardsRequest) (*ListUnusedShardsResponse, error)
+	// Returns the outages that have ended. They extend the report window. Earlier releases lack it.
+	ListOutages(context.Context, *ListOutagesRequest) (*ListOutagesResponse, error)
 	mustEmbedUnimplementedMailboxAnswersServer()
 }
 
@@ -505,6 +520,9 @@ func (UnimplementedMailboxAnswersServer) WriteAnswers(context.Context, *WriteAns
 }
 func (UnimplementedMailboxAnswersServer) ListUnusedShards(context.Context, *ListUnusedShardsRequest) (*ListUnusedShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListUnusedShards not implemented")
+}
+func (UnimplementedMailboxAnswersServer) ListOutages(context.Context, *ListOutagesRequest) (*ListOutagesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOutages not implemented")
 }
 func (UnimplementedMailboxAnswersServer) mustEmbedUnimplementedMailboxAnswersServer() {}
 func (UnimplementedMailboxAnswersServer) testEmbeddedByValue()                        {}
@@ -563,6 +581,24 @@ func _MailboxAnswers_ListUnusedShards_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MailboxAnswers_ListOutages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListOutagesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MailboxAnswersServer).ListOutages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MailboxAnswers_ListOutages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MailboxAnswersServer).ListOutages(ctx, req.(*ListOutagesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MailboxAnswers_ServiceDesc is the grpc.ServiceDesc for MailboxAnswers service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -577,6 +613,10 @@ var MailboxAnswers_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListUnusedShards",
 			Handler:    _MailboxAnswers_ListUnusedShards_Handler,
+		},
+		{
+			MethodName: "ListOutages",
+			Handler:    _MailboxAnswers_ListOutages_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -145,7 +145,8 @@ func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan, hasDige
 		NoiseSeed:       make([]byte, controlstate.NoiseSeedSize),
 		TopologyVersion: topology.Version,
 		ActiveShards:    topology.ListActiveShards(),
-		WriteLimits:     c.disks.collectWriteLimits(),
+		WriteLimits:     spreadWriteLimit(c.disks.collectWriteLimits(), c.group.head.Load().PartitionMap, topology.ListActiveShards()),
+		MinOutageRounds: c.env.Network.CountRounds(controlstate.MinOutage),
 		AnswerLimit:     controlstate.DeriveAnswerLimit(c.env.Network.RoundInterval),
 		Invalid:         lacksChunkHolder(c.group.head.Load(), topology),
 	}

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,8 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushrpc"
 )
 
-// A shard replica whose disk is nearly full tells every control replica. The leader puts the shard's write
-// limit in each round's Open command, so all replicas refuse the same writes, in staging and in live rows.
+// A shard replica whose disk is nearly full tells every control replica. The leader puts one write limit for all
+// shards in each round's Open command, so a round stores all of its messages or none, in staging and in live rows.
 
 const (
 	diskCheckInterval = time.Second
@@ -124,4 +125,24 @@ func (d *diskReports) collectWriteLimits() map[uint32]hushpb.WriteLimit {
 		}
 	}
 	return limits
+}
+
+// spreadWriteLimit gives each shard that can own an address in the next round the strictest of their limits. A drained shard
+// limits nothing.
+func spreadWriteLimit(
+	limits map[uint32]hushpb.WriteLimit, partitionMap *hushpb.PartitionMap, activeShards []uint32,
+) map[uint32]hushpb.WriteLimit {
+	if len(limits) == 0 {
+		return nil
+	}
+	shards := slices.Concat(partitionMap.GetOwners(), partitionMap.GetMigration().GetNextOwners(), activeShards)
+	var strictest hushpb.WriteLimit
+	for _, shard := range shards {
+		strictest = max(strictest, limits[shard])
+	}
+	spread := map[uint32]hushpb.WriteLimit{}
+	for _, shard := range shards {
+		spread[shard] = strictest
+	}
+	return spread
 }

@@ -22,3 +22,19 @@ func TestWriteLimitFollowsTheFreeSpace(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAShardThatCanOwnAddressesLimitsTheOthers(t *testing.T) {
+	limits := map[uint32]hushpb.WriteLimit{2: hushpb.WriteLimit_WRITE_LIMIT_REPORTS_ONLY}
+	for name, test := range map[string]struct {
+		partitionMap *hushpb.PartitionMap
+		expected     hushpb.WriteLimit
+	}{
+		"draining":  {&hushpb.PartitionMap{Owners: []uint32{1, 2}}, 1},
+		"importing": {&hushpb.PartitionMap{Owners: []uint32{1, 1}, Migration: &hushpb.PartitionMigration{NextOwners: []uint32{1, 2}}}, 1},
+		"drained":   {&hushpb.PartitionMap{Owners: []uint32{1, 1}}, 0},
+	} {
+		if actual := spreadWriteLimit(limits, test.partitionMap, []uint32{1})[1]; actual != test.expected {
+			t.Errorf("while the full shard is %s, the other's limit is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}

@@ -50,11 +50,10 @@ func (m *Moderation) backfillAnswers(ctx context.Context, shard uint32) {
 func (m *Moderation) backfillBatch(ctx context.Context, records []*hushpb.ReportRecord) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	verifier, err := m.loadVerifier(ctx)
+	reports, err := m.decideStoredReports(ctx, records)
 	if err != nil {
 		return err
 	}
-	reports := mapChunks(records, func(chunk []*hushpb.ReportRecord) []*decidedReport { return m.decideRecords(verifier, chunk) })
 	command := new(hushpb.ModerationCommand_Deliveries)
 	if err := m.readState(func(view *state.View) {
 		for _, report := range slices.Backward(reports) { // A reporter's first attempt is stored last, and so prevails.

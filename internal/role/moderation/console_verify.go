@@ -50,6 +50,9 @@ func (c *console) decideFile(ctx context.Context, file []byte) (finding, error) 
 		if err != nil {
 			return finding{}, err
 		}
+		if verifier.outages, err = c.fetchOutages(ctx); err != nil {
+			return finding{}, err
+		}
 		written.round = min(committedRound, written.round)
 		found = verifier.decideReport(written)
 	}

@@ -17,7 +17,7 @@ func TestEarlierVerdictNamesItsCaseWithoutKeys(t *testing.T) {
 	store, ratchet := directory.NewStore(network), keyring.GenerateRatchet()
 	sender, _ := frankingtest.NewMember()
 	report := moderationtest.BuildReport(issueDirectory(t, store, 1, ratchet), sender, 1, "text")
-	found := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), 1}.decideReport(writtenReport{encoded: report, round: 1})
+	found := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), 1, nil}.decideReport(writtenReport{encoded: report, round: 1})
 	for name, test := range map[string]struct {
 		signer             directory.Operator
 		verdict            franking.Verdict

@@ -19,14 +19,18 @@ const expiryInterval = time.Second
 // expireState advances the ratchet past the epochs whose report window has closed by all of the
 // agreed clock, the intake cursors and a committed decision that the mailbox operator signed (I9).
 func (m *Moderation) expireState(ctx context.Context) (madeProgress bool, err error) {
-	if command, err := m.planExpiry(math.MaxUint64); command == nil {
+	if command, err := m.planExpiry(math.MaxUint64, nil); command == nil {
 		return false, err
 	}
 	committedRound, err := m.fetchCommittedRound(ctx)
 	if err != nil {
 		return false, err
 	}
-	command, err := m.planExpiry(committedRound)
+	outages, err := m.fetchOutages(ctx) // The list must include those that precede committedRound.
+	if err != nil {
+		return false, err
+	}
+	command, err := m.planExpiry(committedRound, outages)
 	if command == nil {
 		return false, err
 	}
@@ -34,11 +38,11 @@ func (m *Moderation) expireState(ctx context.Context) (madeProgress bool, err er
 }
 
 // planExpiry returns what can be erased given a committed round, or nil if nothing can.
-func (m *Moderation) planExpiry(committedRound uint64) (command *hushpb.ModerationCommand_Expire, err error) {
+func (m *Moderation) planExpiry(committedRound uint64, outages []*hushpb.Outage) (command *hushpb.ModerationCommand_Expire, err error) {
 	network := m.env.Network
 	if err := m.readState(func(view *state.View) {
 		round := min(committedRound, m.findDrainedRound(view))
-		epoch := network.EpochOf(round - min(round, network.CountRounds(directory.ReportWindow)))
+		epoch := network.EpochOf(findFirstReportableRound(network, outages, round))
 		startUnixMs := convertRoundToUnixMs(network, epoch*network.Parameters.EpochRounds)
 		if epoch > view.Totals.FloorEpoch || view.HasCaseClosedBefore(startUnixMs) {
 			command = &hushpb.ModerationCommand_Expire{Epoch: epoch, StartUnixMs: startUnixMs, KeyGeneration: new(view.Totals.KeyGeneration)}

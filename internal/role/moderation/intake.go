@@ -125,11 +125,10 @@ func (f *shardFollower) handleResponse(ctx context.Context, response *hushpb.Wat
 }
 
 func (f *shardFollower) decideBatch(ctx context.Context, records []*hushpb.ReportRecord) error {
-	verifier, err := f.loadVerifier(ctx)
+	reports, err := f.decideStoredReports(ctx, records)
 	if err != nil {
 		return err
 	}
-	reports := mapChunks(records, func(chunk []*hushpb.ReportRecord) []*decidedReport { return f.decideRecords(verifier, chunk) })
 	countedRounds, err := f.mapCountedRounds(records)
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func TestLateKeyImportRebuildsATimelyCase(t *testing.T) {
 	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
 	c.advanceClock(29 * day)
 	c.waitForVerdict(c.submitReport(), franking.VerdictVerified)
-	c.advanceClock(34 * day)
+	c.endReportWindow()
 	c.wipeModeration(2)
 	nodetest.WaitUntil(t, "the empty group has erased epoch 0", func() bool {
 		return testutil.RequireValue(keyring.ParseBackup(testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil)).Code))[0].Epoch > 0
@@ -95,7 +95,7 @@ func TestBackupFromAfterTheErasureRebuildsAnUnresolvedCase(t *testing.T) {
 	c.advanceClock(29 * day)
 	c.waitForVerdict(c.submitReport(), franking.VerdictVerified)
 	expectedSender := c.listCases()[0].Message.Sender
-	c.advanceClock(34 * day)
+	c.endReportWindow()
 	var backup *hushpb.KeyBackup
 	nodetest.WaitUntil(t, "epoch 0 is erased", func() bool {
 		backup = testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))

@@ -79,6 +79,7 @@ type Moderation struct {
 	revocationsRecovered chan struct{}
 	keys                 atomic.Pointer[loadedKeys]
 	unusedShards         atomic.Pointer[unusedShards]
+	outages              atomic.Pointer[hushpb.ListOutagesResponse]
 	merger               listMerger
 	checkpointKey        []byte
 	checkpoints          checkpointQueue

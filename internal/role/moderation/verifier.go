@@ -26,6 +26,8 @@ type verifier struct {
 	store        *directory.Store
 	keys         *keyring.Cache
 	currentRound uint64
+	// outages may lack the newest ones, so an expired verdict needs a current list.
+	outages []*hushpb.Outage
 }
 
 // finding is a decided report. With a verdict that opens no case, only Verdict is set.
@@ -41,7 +43,7 @@ func (m *Moderation) loadVerifier(ctx context.Context) (verifier, error) {
 		return verifier{}, err
 	}
 	keys, err := m.loadKeys()
-	return verifier{m.env.Store, keys, m.env.CurrentRound()}, err
+	return verifier{m.env.Store, keys, m.env.CurrentRound(), m.outages.Load().GetOutages()}, err
 }
 
 // findSealingKeys is a sealbox.KeyFinder. It needs no directory for a past epoch, because a rollback may have lost it.
@@ -132,7 +134,7 @@ func (v verifier) verifyUnderKeys(verifications []*verification, attempt int) bo
 // concludeVerification accounts for the report window, and for missing keys and directories.
 func (v verifier) concludeVerification(verified *verification, written writtenReport) finding {
 	network, report, found, reportRound := v.store.Network, verified.report, verified.best, written.round
-	isExpired := reportRound > report.Round && reportRound-report.Round > network.CountRounds(directory.ReportWindow)
+	isExpired := report.Round < findFirstReportableRound(network, v.outages, reportRound)
 	if len(verified.keys.Envelope) == 0 && slices.ContainsFunc(verified.directories, func(d *directory.Directory) bool {
 		return franking.Verifier{Network: network.ID, HopKeys: d.FrankingKeys}.VerifyChain(report) == nil
 	}) {

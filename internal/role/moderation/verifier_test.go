@@ -67,7 +67,7 @@ func TestDecideReport(t *testing.T) {
 		"every ratchet lost":         {older, nil, round, round, round, franking.VerdictUnavailable},
 	} {
 		report := moderationtest.BuildReport(test.chain, sender, test.messageRound, "text")
-		found := verifier{store, keyring.NewCache(test.ratchets), test.currentRound}.decideReport(writtenReport{encoded: report, round: test.reportRound})
+		found := verifier{store, keyring.NewCache(test.ratchets), test.currentRound, nil}.decideReport(writtenReport{encoded: report, round: test.reportRound})
 		if found.Verdict != test.expected || (found.Sender == memberKey) != (test.expected == franking.VerdictVerified) {
 			t.Errorf("%s: verdict is %v with sender %x, expected %v", name, found.Verdict, found.Sender, test.expected)
 		}
@@ -98,7 +98,7 @@ func TestReportsOfOneBatchDoNotAffectEachOther(t *testing.T) {
 			samples = append(samples, sample{report: moderationtest.BuildReport(&forged, sender, 1, "text"), verdict: franking.VerdictRejected})
 		}
 	}
-	decider := verifier{store, keyring.NewCache(ratchets), 1}
+	decider := verifier{store, keyring.NewCache(ratchets), 1, nil}
 	rapid.Check(t, func(t *rapid.T) {
 		sampleIndexes := rapid.SliceOfN(rapid.IntRange(0, len(samples)-1), 0, chunkSize).Draw(t, "sampleIndexes")
 		var written []writtenReport
@@ -119,7 +119,7 @@ func FuzzDecideReport(f *testing.F) {
 	content, _ := franking.Content{Kind: franking.KindText, Text: "text"}.Encode()
 	trailer := chain.BuildTrailer(moderationtest.DeriveIdentityKey(0), 100, franking.Seed{1}, content)
 	genuine, _ := frankingtest.AssembleReport(100, franking.Seed{1}, content, trailer).Encode()
-	decider := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), 200}
+	decider := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), 200, nil}
 	f.Add(genuine)
 	f.Fuzz(func(t *testing.T, report []byte) {
 		expected := franking.VerdictRejected
@@ -149,7 +149,7 @@ func TestReportStoredBeforeItsMessageIsRejected(t *testing.T) {
 		"stored earlier, with keys": {writtenReport{encoded: report, round: reportRound, keysID: 1}, franking.VerdictUnavailable},
 		"round of the local clock":  {writtenReport{encoded: report, round: reportRound, isRoundLocal: true}, franking.VerdictUnavailable},
 	} {
-		decider := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), reportRound}
+		decider := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), reportRound, nil}
 		if verdict := decider.decideReport(test.written).Verdict; verdict != test.expected {
 			t.Errorf("%s: verdict is %v, expected %v", name, verdict, test.expected)
 		}
@@ -162,7 +162,7 @@ func TestReportWithNamedKeysIsRejectedAfterAnyAlterationOfItsRound(t *testing.T)
 	sender, _ := frankingtest.NewMember()
 	const messageRound, roundOffset = 100, 4
 	keysID := reportwire.ComputeKeysID(store.FindNewestDirectory(messageRound))
-	decider := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), 1 << 21}
+	decider := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), 1 << 21, nil}
 	expectVerdict := func(report []byte, expected franking.Verdict) {
 		if verdict := decider.decideReport(writtenReport{report, decider.currentRound, keysID, true}).Verdict; verdict != expected {
 			t.Errorf("round %x: verdict is %v, expected %v", report[roundOffset:][:8], verdict, expected)

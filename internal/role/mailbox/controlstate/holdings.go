@@ -45,10 +45,19 @@ func (t transaction) updateHoldings(update *hushpb.HoldingsUpdate) {
 		t.announceLoss(loss, announcedRound)
 	}
 	if t.head.Holdings == nil {
-		t.head.Holdings = map[uint32]*hushpb.HoldingsRecord{}
+		t.head.Holdings, t.head.FirstHoldingsRound = map[uint32]*hushpb.HoldingsRecord{}, next.GetRound()
+		t.announceUnrecordedHandovers()
 	}
 	t.head.Holdings[update.Shard] = &hushpb.HoldingsRecord{
 		Revision: record.Revision + 1, Marker: next.GetMarker(), HoldsChunks: next.GetHoldsChunks(), Round: next.GetRound(),
 		ExportSerial: max(record.ExportSerial, next.GetExportSerial(), update.ExportSerial),
+	}
+}
+
+// announceUnrecordedHandovers announces the chunks of all rounds if the accepted loss precedes the first record, and the tier has had
+// several shards. The fourth release handed chunks over without a serial, so nothing shows whether a new owner has lost them.
+func (t transaction) announceUnrecordedHandovers() {
+	if lossRound := t.head.AcceptedLossRound; lossRound != 0 && lossRound <= t.head.FirstHoldingsRound && len(t.head.FirstCommittedRounds) > 1 {
+		t.announceLoss(&hushpb.AcceptedLoss{FirstRound: 1, LastRound: lossRound, IsChunksOnly: true}, GetLastOpenedRound(t.head)+1)
 	}
 }

@@ -101,6 +101,7 @@ func (t transaction) resumeAfterLoss(resume *hushpb.MailboxControlCommand_Resume
 		loss.LastRound, t.head.PartitionMap.IsRecovered = max(resume.LastLostRound, t.head.LastDecision.Round), true
 		t.announceLoss(loss, loss.LastRound+1)
 	}
+	t.announceUnrecordedHandovers()
 }
 
 // findFirstLostRound returns the first round whose hints may be lost. That is unknown, and so 1, if the group has

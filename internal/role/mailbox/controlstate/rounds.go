@@ -109,6 +109,7 @@ func (t transaction) decideRounds() {
 		if decision.Committed {
 			t.storeTokens(decision, pending.Open, tokens)
 			t.storeHints(decision, pending.Open, hints)
+			t.recordOutage(decision, pending.Open)
 			t.finishMigration()
 			t.eraseExpired(decision.Round)
 		}
