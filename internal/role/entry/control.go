@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -42,6 +43,14 @@ type Control struct {
 	governorMutex    sync.Mutex
 	governor         *governor
 	lastSampledRound uint64
+	// recentOpenings is indexed by round, modulo its length.
+	recentOpenings [meteredRoundCount]roundOpening
+}
+
+// roundOpening says how long after its close time a round opened.
+type roundOpening struct {
+	round    uint64
+	lateness time.Duration
 }
 
 // NewControl starts this node's replica of role.RoundsGroup and registers its services.
@@ -74,6 +83,7 @@ func (c *Control) Run(ctx context.Context) error {
 	defer workers.Wait()
 	workers.Go(func() { c.decisions.followDecisions(ctx, false, nil) })
 	workers.Go(func() { c.env.RetryStep(ctx, "check for a rollback", c.fetchOpenedRound) })
+	workers.Go(func() { c.recordOpenings(ctx) })
 	workers.Go(func() {
 		_ = c.decisions.WaitUntil(ctx, func() bool {
 			if !c.group.Status().IsLeader {
@@ -103,6 +113,48 @@ func (c *Control) Run(ctx context.Context) error {
 	return nil
 }
 
+// recordOpenings runs until ctx ends.
+func (c *Control) recordOpenings(ctx context.Context) {
+	_ = c.state.WaitUntil(ctx, func() bool {
+		c.governorMutex.Lock()
+		defer c.governorMutex.Unlock()
+		for _, plan := range c.state.GetState().Undecided {
+			if opening := &c.recentOpenings[plan.Round%meteredRoundCount]; opening.round != plan.Round {
+				lateness := c.env.Clock.Now().Sub(c.env.Network.CloseTime(plan.Round))
+				*opening = roundOpening{plan.Round, min(max(lateness, 0), computeMaxHoldTime(c.env.Network))}
+			}
+		}
+		return false
+	})
+}
+
+// findLateness runs under governorMutex.
+func (c *Control) findLateness(round uint64) time.Duration {
+	if opening := c.recentOpenings[round%meteredRoundCount]; opening.round == round {
+		return opening.lateness
+	}
+	return 0
+}
+
+// GetLoadSignal implements lane.Leader.
+func (c *Control) GetLoadSignal() lane.LoadSignal {
+	c.governorMutex.Lock()
+	defer c.governorMutex.Unlock()
+	var undecidedDelay time.Duration
+	for _, plan := range c.state.GetState().Undecided {
+		if !c.decisions.isSettled(plan.Round) {
+			undecidedDelay = max(undecidedDelay, c.env.Clock.Now().Sub(c.env.Network.CloseTime(plan.Round))-c.findLateness(plan.Round))
+		}
+	}
+	return c.governor.getLoadSignal(undecidedDelay)
+}
+
+func (c *Control) canCatchUp() bool {
+	c.governorMutex.Lock()
+	defer c.governorMutex.Unlock()
+	return c.governor.canCatchUp(c.env.Network.RoundInterval)
+}
+
 // planLimits gives the governor the rounds that have finished, and returns its limits for the next one.
 func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, slotAllowance uint32, needsAllSites bool) {
 	c.governorMutex.Lock()
@@ -115,7 +167,7 @@ func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, 
 			continue
 		}
 		if sample, isFinished := reports.sampleRound(decided.Decision); isFinished {
-			c.governor.observeRound(sample)
+			c.governor.observeRound(sample.excludeLateness(c.findLateness(decided.Round)))
 			c.lastSampledRound = decided.Round
 		}
 	}

@@ -30,11 +30,10 @@ const (
 	rotationCongestion = 0.5
 	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
 	maxFutileRoundCount = 16
-	// The second half of those rounds are probes, of 1/probeDivisor of the capacity.
-	probeDivisor = 4
-	// probeIntervalRounds is the least number of rounds between two series of probes.
-	probeIntervalRounds = 4 * maxFutileRoundCount
-	allowanceStepCount  = 32
+	// Up to unchangedDemandFactor times the size of the rounds that were fast, the demand does not explain a delay. It covers
+	// the members of a lost site, whom their old and new replicas both report for a while.
+	unchangedDemandFactor = 1.5
+	allowanceStepCount    = 32
 	// quotaMargin lets a round exceed the capacity by the rounding of the slot allowance and the variance between shards.
 	quotaMargin = 1.125
 )
@@ -47,12 +46,19 @@ type roundSample struct {
 	isCommitted bool
 }
 
+// excludeLateness removes the time for which the round waited to open, which is the delay of earlier rounds. A part of
+// the delay always remains, because a replica that learns of the opening late overestimates that time.
+func (s roundSample) excludeLateness(lateness time.Duration) roundSample {
+	s.delay = max(s.delay-lateness, s.delay/4)
+	return s
+}
+
 // governor is a delay-based congestion controller for the whole network. A round's congestion is the
 // share of delayBudget by which its delay exceeds baseDelay. The capacity is the round size at which
 // the congestion is 1. journal/entry-overload.md compares the alternatives.
 type governor struct {
 	schedule directory.Schedule
-	// baseDelay is the part of the delay that load does not cause: the least delay observed.
+	// baseDelay is the part of the delay that load does not cause: the least delay observed, or probe.fixedDelay.
 	baseDelay, delayBudget, roundInterval, roundTimeout time.Duration
 	// capacity limits rounds while isThrottling, and burstLimit, unless it is 0, otherwise.
 	capacity, burstLimit health.Estimator[float64]
@@ -62,14 +68,15 @@ type governor struct {
 	lastDemand, sustainedDemand demand
 	// lastSize is the expected size of the last round that was planned.
 	lastSize float64
-	// provenSize is the mean size of recent rounds that met the demand, or the size at which throttling began. futileCount is the number of
-	// consecutive rounds that were slow at half of that size.
-	provenSize  health.Estimator[float64]
-	futileCount int
-	// probeSize is the limit of the last probe. probeWaitCount counts down from probeIntervalRounds after a series.
-	probeSize      float64
-	isProbing      bool
-	probeWaitCount int
+	// provenSize is the mean size of recent rounds that met the demand, or the size at which throttling began.
+	provenSize health.Estimator[float64]
+	// isLimited means that the last plan had a slot allowance.
+	isLimited bool
+	// meanDelay counts a stall as at most getMaxToleratedDelay.
+	meanDelay health.Estimator[time.Duration]
+	delays    delayHistory
+	probe     delayProbe
+	outage    outageDetector
 	// loadScore rises with each round that load has delayed, and falls with each other.
 	loadScore int
 }
@@ -84,12 +91,15 @@ func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.D
 // observeRound takes finished rounds in order.
 func (g *governor) observeRound(sample roundSample) {
 	isTimeout := !sample.isCommitted && sample.delay > g.roundTimeout/2
-	if !sample.isCommitted && !isTimeout {
+	if !sample.isCommitted && !isTimeout || g.outage.observeRound(sample, g.isOversized(sample), g.roundTimeout) {
 		return
 	}
-	g.baseDelay = min(g.baseDelay, max(sample.delay, 0))
+	g.delays.addSample(sample.delay)
+	g.meanDelay.AddSample(min(max(sample.delay, 0), g.getMaxToleratedDelay()), health.Mean(maxFutileRoundCount))
+	g.probe.fixedDelay = min(g.probe.fixedDelay, g.delays.findTypical())
+	g.baseDelay = min(g.baseDelay, max(sample.delay, g.probe.fixedDelay, 0))
 	congestion := max(float64(sample.delay-g.baseDelay)/float64(g.computeDelayBudget()), idleCongestion)
-	if sample.isCommitted && g.isProbeSample(sample) {
+	if sample.isCommitted && g.probe.isProbeSample(sample) {
 		g.detectFixedDelay(sample, congestion)
 		return
 	}
@@ -105,10 +115,12 @@ func (g *governor) observeRound(sample roundSample) {
 		g.deficitCount = 0
 	}
 	// A failover throttles nobody, because the capacity from before it still covers the demand.
-	if !g.isThrottling && g.deficitCount > 0 && g.deficitCount <= failoverRoundCount {
+	if !g.isThrottling && g.deficitCount > 0 && g.deficitCount <= g.countToleratedRounds(sample) {
 		g.capacity.Value = max(g.capacity.Value, estimate)
 	} else {
-		g.capacity.AddSample(estimate, health.Mean(capacityRoundCount))
+		if g.capacity.AddSample(estimate, health.Mean(capacityRoundCount)); !g.isThrottling && g.deficitCount > 0 && g.isDemandUnchanged() {
+			g.capacity.Value = min(g.capacity.Value, estimate) // The tolerated rounds have shown that the old value is obsolete.
+		}
 		g.updateBurstLimit(sample, congestion, estimate)
 	}
 
@@ -117,14 +129,47 @@ func (g *governor) observeRound(sample roundSample) {
 		g.capacity.Value, g.isThrottling = min(g.capacity.Value, estimate), true
 	case congestion == idleCongestion:
 		g.isThrottling = false
-	case !g.isThrottling && quotaMargin*g.capacity.Value < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
-		g.isThrottling = true
+	case !g.isThrottling && quotaMargin*g.capacity.Value < g.sustainedDemand.slotCount && (congestion > 1 && !g.isDemandUnchanged() || g.deficitCount > g.countToleratedRounds(sample)):
+		if g.isThrottling = true; g.isDemandUnchanged() {
+			g.probe.startSeries()
+		}
 		// The delay may have risen with the demand, so that no round of this size was fast. Halving it must still show a gain.
 		g.provenSize.Value = max(g.provenSize.Value, min(sample.onionCount, quotaMargin*g.capacity.Value))
 		g.capacity.Value *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
 	}
+	if !g.isThrottling && g.deficitCount == 0 {
+		g.provenSize.AddSample(sample.onionCount, health.Mean(maxFutileRoundCount))
+	}
 	g.detectFixedDelay(sample, congestion)
 	g.updateLoadScore(sample, congestion)
+}
+
+// isDemandUnchanged reports whether rounds of about the present demand were fast.
+func (g *governor) isDemandUnchanged() bool {
+	return g.sustainedDemand.slotCount <= unchangedDemandFactor*g.provenSize.Value
+}
+
+// isOversized reports whether a round was large enough to explain its timeout. That is unknown before the first commit.
+func (g *governor) isOversized(sample roundSample) bool {
+	usualSize := g.provenSize.Value
+	if g.isThrottling {
+		usualSize = g.capacity.Value
+	}
+	return g.meanDelay.Value > 0 && sample.onionCount > burstFactor*max(usualSize, minCapacity)
+}
+
+// getMaxToleratedDelay returns the delay at which every second round is skipped.
+func (g *governor) getMaxToleratedDelay() time.Duration {
+	return 2 * directory.MaxUndecidedRounds * g.roundInterval
+}
+
+// countToleratedRounds returns how many consecutive slow rounds, up to sample, throttle nobody. Without a rise of the
+// demand, their cause is a failure or a slow machine. MaxUndecidedRounds then sheds load in proportion to the delay.
+func (g *governor) countToleratedRounds(sample roundSample) int {
+	if g.isDemandUnchanged() && sample.delay <= g.getMaxToleratedDelay() {
+		return maxFutileRoundCount
+	}
+	return failoverRoundCount
 }
 
 // updateLoadScore starts a rotation of sites only at a delay at which rounds are skipped anyway, because the rotation
@@ -179,29 +224,6 @@ func (g *governor) updateBurstLimit(sample roundSample, congestion, estimate flo
 	}
 }
 
-// detectFixedDelay raises baseDelay if halving the rounds has not halved their congestion. A loss of throughput
-// looks the same, until the probes show that the delay still falls with the size.
-func (g *governor) detectFixedDelay(sample roundSample, congestion float64) {
-	if !g.isThrottling && g.deficitCount == 0 {
-		g.provenSize.AddSample(sample.onionCount, health.Mean(maxFutileRoundCount))
-	}
-	g.probeWaitCount = max(g.probeWaitCount-1, 0)
-	if g.futileCount++; g.probeWaitCount > 0 || !sample.isCommitted || congestion < 0.5 || sample.onionCount > max(g.provenSize.Value/2, quotaMargin*minCapacity) {
-		g.futileCount = 0
-	} else if g.futileCount == maxFutileRoundCount {
-		g.baseDelay, g.futileCount = min(sample.delay, g.roundTimeout/3), 0
-	}
-	if g.isProbing && g.futileCount == 0 {
-		g.isProbing, g.probeWaitCount, g.provenSize.Value = false, probeIntervalRounds, g.capacity.Value
-	}
-}
-
-// isProbeSample also recognizes the probes that were in flight when their series ended. Members apply
-// an allowance one round late, so the round after the last probe is about as small.
-func (g *governor) isProbeSample(sample roundSample) bool {
-	return (g.isProbing || g.probeWaitCount > probeIntervalRounds-2*failoverRoundCount) && sample.onionCount <= 2*g.probeSize
-}
-
 // planRound returns the limits of the next round. maxCapacity is the configured capacity.
 func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllowance uint32) {
 	// During a failover, one round's demand may be incomplete or counted twice.
@@ -211,18 +233,20 @@ func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllo
 	}
 	g.lastDemand, g.sustainedDemand = newest, lower
 
-	if g.isThrottling = g.isThrottling && g.capacity.Value < min(higher.slotCount, limit); g.isThrottling {
+	if g.isThrottling && g.capacity.Value >= min(higher.slotCount, limit) {
+		g.isThrottling, g.deficitCount = false, 0
+	}
+	if g.isThrottling {
 		limit = min(limit, max(g.capacity.Value, minCapacity))
-		if g.futileCount >= maxFutileRoundCount/2 && lower.slotCount > minCapacity {
-			limit /= probeDivisor
-			g.isProbing, g.probeSize = true, limit
+		if lower.slotCount > minCapacity {
+			limit = g.probe.limitRound(limit)
 		}
 	} else if g.burstLimit.Value > 0 {
-		limit = min(limit, max(g.burstLimit.Value, g.capacity.Value, minCapacity))
+		limit = min(limit, max(g.burstLimit.Value, g.capacity.Value, unchangedDemandFactor*g.provenSize.Value, minCapacity))
 	}
-	quota = uint32(min(quotaMargin*limit, float64(maxCapacity)))
-	g.lastSize = min(float64(quota), newest.slotCount)
-	return quota, computeAllowance(g.schedule, lower, limit)
+	quota, slotAllowance = uint32(min(quotaMargin*limit, float64(maxCapacity))), computeAllowance(g.schedule, lower, limit)
+	g.lastSize, g.isLimited = min(float64(quota), newest.slotCount), slotAllowance < directory.MaxSlotAllowance
+	return g.outage.limitQuota(quota), slotAllowance
 }
 
 // needsAllSites reports whether load has delayed more rounds than a failover does.

@@ -43,11 +43,40 @@ func TestFailoverNeedsNoOtherSite(t *testing.T) {
 	}
 }
 
-func TestTimeoutThrottlesAtOnce(t *testing.T) {
-	g := newSteadyGovernor(100 * time.Millisecond)
-	g.observeRound(roundSample{10_000, modelTimeout, false})
-	if quota, allowance := g.planRound(modelMaxCapacity, demand{10_000, 10_000}); quota > 2000 || allowance == directory.MaxSlotAllowance {
-		t.Errorf("quota is %d and allowance %d, expected at most 2000 and a reduced one", quota, allowance)
+func TestTimeoutThrottlesAtOnceIfLoadIsItsCause(t *testing.T) {
+	for name, samples := range map[string][]roundSample{
+		"a larger round":      {{20_000, modelTimeout, false}},
+		"after a slow commit": {{10_000, modelTimeout * 3 / 4, true}, {10_000, modelTimeout, false}},
+		"after a probe":       {{10_000, modelTimeout, false}, {minCapacity, time.Second, true}, {10_000, modelTimeout, false}},
+	} {
+		g := newSteadyGovernor(100 * time.Millisecond)
+		for _, sample := range samples {
+			g.observeRound(sample)
+		}
+		size := samples[len(samples)-1].onionCount
+		if quota, allowance := g.planRound(modelMaxCapacity, demand{size, size}); float64(quota) > size/5 || allowance == directory.MaxSlotAllowance {
+			t.Errorf("%s: quota is %d and allowance %d, expected at most %v and a reduced one", name, quota, allowance, size/5)
+		}
+	}
+}
+
+func TestOutageLimitsOnlyItsProbes(t *testing.T) {
+	for name, g := range map[string]*governor{
+		"steady": newSteadyGovernor(100 * time.Millisecond), "restarted": newGovernor(modelSchedule, modelInterval, modelTimeout),
+	} {
+		var probeIndexes []int
+		for index := range 10 {
+			g.observeRound(roundSample{10_000, modelTimeout, false})
+			quota, allowance := g.planRound(modelMaxCapacity, demand{10_000, 10_000})
+			if allowance != directory.MaxSlotAllowance || g.getLoadSignal(0).IsOverloaded {
+				t.Fatalf("%s: after %d timeouts, the allowance is %d, expected no limit", name, index+1, allowance)
+			} else if quota < 10_000 {
+				probeIndexes = append(probeIndexes, index)
+			}
+		}
+		if expected := []int{3, 6, 9}; !slices.Equal(probeIndexes, expected) {
+			t.Errorf("%s: the quota limits rounds %v, expected %v", name, probeIndexes, expected)
+		}
 	}
 }
 
@@ -103,7 +132,7 @@ func TestSitesRotateForThrottlingAndNotForSmallRounds(t *testing.T) {
 	if observeRounds(g, 10, roundSample{minCapacity - 1, 1500 * time.Millisecond, true}, 1); g.needsAllSites() {
 		t.Error("slow rounds below minCapacity made the sites rotate")
 	}
-	if observeRounds(g, 1, roundSample{10_000, modelTimeout, false}, 10_000); !g.needsAllSites() {
+	if observeRounds(g, 1, roundSample{20_000, modelTimeout, false}, 20_000); !g.needsAllSites() {
 		t.Error("a throttled network keeps its rounds in one site")
 	}
 }

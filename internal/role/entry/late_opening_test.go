@@ -31,9 +31,30 @@ func TestRoundOpensShortlyAfterItsCloseUnlessThrottled(t *testing.T) {
 	}
 }
 
+func TestHeldRoundsOpenInOrderIfTheyCanCatchUp(t *testing.T) {
+	network := newUnstartedShard(t).env.Network
+	for _, test := range []struct {
+		lastRound     uint64
+		slotAllowance uint32
+		canCatchUp    bool
+		expected      uint64
+	}{
+		{10, directory.MaxSlotAllowance, true, 11},
+		{5, directory.MaxSlotAllowance, true, 6},
+		{4, directory.MaxSlotAllowance, true, 10},
+		{5, directory.MaxSlotAllowance, false, 10},
+		{5, directory.MaxSlotAllowance / 2, true, 11},
+	} {
+		state := &hushpb.EntryControlState{LastRound: test.lastRound, SlotAllowance: test.slotAllowance}
+		if actual := selectHeldRound(network, state, network.CloseTime(10).Add(300*time.Millisecond), 0, test.canCatchUp); actual != test.expected {
+			t.Errorf("%+v: selected round %d", test, actual)
+		}
+	}
+}
+
 func TestHeldSubmissionEntersARoundThatOpensLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const round, lateness = 1, 400 * time.Millisecond
+		const round, lateness = 1, 2400 * time.Millisecond
 		s, sent := newUnstartedShard(t), time.Now()
 		s.admitter.receiveSubmission(t.Context(), newPipeConnection(t), &hushpb.Submission{Round: round, FirstAttempt: true, Slots: make([]byte, s.log.slotSize)})
 		time.Sleep(lateness - s.log.measureAge(round))

@@ -22,6 +22,9 @@ import (
 // round 1, because after_round 0 means the newest.
 const firstRound = 2
 
+// maxHoldRounds bounds the round intervals for which submissions wait for their round to open. See journal/late-rounds.md.
+const maxHoldRounds = 5
+
 // opener opens rounds for one leadership term.
 type opener struct {
 	*Control
@@ -31,13 +34,15 @@ type opener struct {
 	openings openingMeter
 }
 
-// openRounds tries to open each round from its open time for as long as selectRound allows. Then that number is skipped.
+// openRounds tries to open each round from its open time for as long as selectHeldRound allows. Then that number is skipped.
 func (o *opener) openRounds(ctx context.Context) {
 	for ctx.Err() == nil {
 		decided := o.decisions.Changed()
 		o.observeDecisions()
 		now := o.env.Clock.Now()
-		round, currentRound := selectRound(o.env.Network, o.state.GetState(), now, o.openings.computeExcessDelay(o.env.Network)), o.env.Network.RoundAt(now)
+		state, currentRound := o.state.GetState(), o.env.Network.RoundAt(now)
+		canCatchUp := o.canCatchUp() && o.uptime.coversRound(state.LastRound+1)
+		round := selectHeldRound(o.env.Network, state, now, o.openings.computeExcessDelay(o.env.Network), canCatchUp)
 		if err := o.openRound(ctx, round); err != nil && ctx.Err() == nil {
 			o.env.Logger.Warn("cannot open round", "round", round, "error", err)
 		}
@@ -61,6 +66,17 @@ func selectRound(network *directory.Network, state *hushpb.EntryControlState, no
 		return lateRound
 	}
 	return currentRound
+}
+
+// selectHeldRound returns the round after the last opened one, if the shards still hold its submissions and the rounds can
+// catch up. Otherwise it is selectRound. An onion is bound to its round, so the submissions to a skipped round are refused.
+func selectHeldRound(network *directory.Network, state *hushpb.EntryControlState, now time.Time, excessDelay time.Duration, canCatchUp bool) uint64 {
+	round, nextRound := selectRound(network, state, now, excessDelay), state.LastRound+1
+	maxLateness := computeMaxHoldTime(network) - network.RoundInterval/3 - excessDelay
+	if canCatchUp && state.SlotAllowance == directory.MaxSlotAllowance && now.Sub(network.CloseTime(nextRound)) < maxLateness {
+		return min(round, nextRound)
+	}
+	return round
 }
 
 func (o *opener) observeDecisions() {

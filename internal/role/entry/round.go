@@ -76,7 +76,11 @@ func (r *roundRunner) closeRound(ctx context.Context, round *liveRound) {
 			r.sealSignal.Broadcast()
 			// The reply pass lets the hops release the round, so it runs for an empty lane too,
 			// unless this replica is catching up.
-			if r.env.Clock.Now().Sub(closeTime) < lateFetchWindow+r.timer.openings.computeExcessDelay(r.env.Network) {
+			window := lateFetchWindow + r.timer.openings.computeExcessDelay(r.env.Network)
+			if !r.decisions.isSettled(number) {
+				window += lateness
+			}
+			if r.log.measureAge(number) < window {
 				r.startReplyPass(ctx, round, r.log.getLane())
 			}
 			return

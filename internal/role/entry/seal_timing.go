@@ -132,7 +132,12 @@ func (t *sealTimer) getMaxLateness() time.Duration {
 	if t.isThrottled() {
 		return t.openings.computeExcessDelay(t.env.Network)
 	}
-	return t.env.Network.RoundInterval + t.openings.computeExcessDelay(t.env.Network)
+	return computeMaxHoldTime(t.env.Network) + t.openings.computeExcessDelay(t.env.Network)
+}
+
+// computeMaxHoldTime returns how long after its close a round of an unthrottled network may open. It covers a failover.
+func computeMaxHoldTime(network *directory.Network) time.Duration {
+	return max(min(maxHoldRounds*network.RoundInterval, network.RoundTimeout/4), network.RoundInterval)
 }
 
 // computeMaxExtension returns how long a seal may wait for admissions.

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -23,64 +24,69 @@ const (
 	// maxRecoveryGrowth applies instead for recoveryRounds after an overload.
 	maxRecoveryGrowth = 1.125
 	recoveryRounds    = 32
-	// A failover or a stall skips consecutive write rounds once. An overload skips again within maxSkipGapRounds.
-	maxSkipGapRounds = 8
 	// A stall delays at most maxStalledRounds consecutive passes. So they cut only a capacity that they had filled.
 	maxStalledRounds = directory.MaxUndecidedRounds
-	// Skipped write rounds leave protectedPageFactor pages for each submission, so they cap only the catch-ups. The
+	// A new leader starts with adoptionFactor times the lanes' last sizes, which covers the lanes of a lost site.
+	adoptionFactor = 1.5
+	// Reads yield to the writes down to protectedPageFactor pages for each submission, which caps only the catch-ups. The
 	// excess over 1 covers a lane with twice the mean count. journal/alert.md describes the collapse without this bound.
 	protectedPageFactor = 1.5
+	// Uploads yield down to one chunk for congestedWritesPerChunk writes, which is half of the writes' bytes. Once the
+	// writes are limited too, overloadedWritesPerChunk applies.
+	congestedWritesPerChunk  = 32
+	overloadedWritesPerChunk = 128
 )
 
-// roundLoad describes the round that is being planned.
-type roundLoad struct {
-	round uint64
-	// samples has each lane's sample, or nil.
-	samples         []*hushpb.LaneSample
-	submissionCount uint64
-	// isWriteSkipped means that the entry has skipped the write round of that number.
-	isWriteSkipped bool
-	// writeLag is the time from the close of the newest committed write round to this one's.
-	writeLag time.Duration
+// RoundLoad describes the round that is being planned.
+type RoundLoad struct {
+	Round uint64
+	// Samples has each lane's sample, or nil.
+	Samples         []*hushpb.LaneSample
+	SubmissionCount uint64
+	Signal          LoadSignal
 }
 
-// capacityController limits the size of one class's rounds, as a congestion window does. It reads no clock.
-type capacityController struct {
-	// maxDuration is the longest pass that does not count as overload.
+// CapacityController limits the size of one class's rounds. It reads no clock.
+type CapacityController struct {
+	class onion.Class
+	// maxDuration is the longest pass that does not count as overload, unless the write rounds are as slow.
 	maxDuration time.Duration
-	// capacity is at least floor.
+	// capacity follows the class's own passes, as a congestion window does. It is at least floor.
 	capacity, floor uint64
+	// yieldLimit follows the LoadSignal. It is 0 unless it is below capacity.
+	yieldLimit uint64
 	// loweredRound is the first round that had the last lowered capacity, or 0.
 	loweredRound uint64
-	// skippedRound is the last skipped write round, or 0.
-	skippedRound uint64
+	// plannedRound is the last planned round, or 0.
+	plannedRound uint64
 	// firstSlowRound is the first of the consecutive rounds whose passes were too long, or 0.
 	firstSlowRound uint64
 	// recentLoads is indexed by round, modulo its length, which covers a sample's pass.
 	recentLoads [maxRunningRounds + 1]loadTotals
 }
 
-// loadTotals summarizes a roundLoad.
+// loadTotals summarizes a RoundLoad.
 type loadTotals struct {
 	round, onionCount uint64
-	writeLag          time.Duration
+	writeDelay        time.Duration
 }
 
 // recordLoad returns the greatest totals of the recent plans. One plan omits the lanes that are at maxRunningRounds,
-// and its writeLag may follow the stall that its samples show.
-func (c *capacityController) recordLoad(newest loadTotals) (peak loadTotals) {
+// and its writeDelay may follow the stall that its samples show.
+func (c *CapacityController) recordLoad(newest loadTotals) (peak loadTotals) {
 	roundCount := uint64(len(c.recentLoads))
 	c.recentLoads[newest.round%roundCount] = newest
 	for _, recent := range c.recentLoads {
 		if recent.round+roundCount > newest.round {
-			peak.onionCount, peak.writeLag = max(peak.onionCount, recent.onionCount), max(peak.writeLag, recent.writeLag)
+			peak.onionCount, peak.writeDelay = max(peak.onionCount, recent.onionCount), max(peak.writeDelay, recent.writeDelay)
 		}
 	}
 	return peak
 }
 
-func newCapacityController(class onion.Class, maxDuration time.Duration) *capacityController {
-	c := &capacityController{maxDuration: maxDuration, capacity: initialCapacity, floor: minCapacity}
+// NewCapacityController returns the controller of a class that has had no round.
+func NewCapacityController(class onion.Class, maxDuration time.Duration) *CapacityController {
+	c := &CapacityController{class: class, maxDuration: maxDuration, capacity: initialCapacity, floor: minCapacity}
 	if class == onion.ClassUpload {
 		c.capacity, c.floor = c.capacity/uploadCapacityDivisor, c.floor/uploadCapacityDivisor
 	}
@@ -88,39 +94,36 @@ func newCapacityController(class onion.Class, maxDuration time.Duration) *capaci
 }
 
 // isRecovering reports whether an overload lowered the capacity shortly before round.
-func (c *capacityController) isRecovering(round uint64) bool {
+func (c *CapacityController) isRecovering(round uint64) bool {
 	return c.loweredRound != 0 && round < c.loweredRound+recoveryRounds
 }
 
-// observeWriteRound reports whether load's write round starts a further series of skipped rounds, soon after the last.
-func (c *capacityController) observeWriteRound(load roundLoad) (isWriteBehind bool) {
-	if !load.isWriteSkipped {
-		return false
-	}
-	isWriteBehind = c.skippedRound != 0 && c.skippedRound+1 < load.round && load.round <= c.skippedRound+maxSkipGapRounds
-	c.skippedRound = load.round
-	return isWriteBehind
+// PlanCapacity returns the most onions of a round.
+func (c *CapacityController) PlanCapacity(load RoundLoad, limit uint32) uint32 {
+	c.updateCapacity(load)
+	c.updateYieldLimit(load)
+	c.plannedRound = load.Round
+	return uint32(min(cmp.Or(c.yieldLimit, c.capacity), uint64(limit)))
 }
 
-// planCapacity returns the most onions of a round. It uses the lanes' median duration, so that one slow replica limits nobody.
-func (c *capacityController) planCapacity(load roundLoad, limit uint32) uint32 {
+// updateCapacity responds to a load that only this class feels, because the write rounds have priority over it. It uses
+// the lanes' median duration, so that one slow replica limits nobody.
+func (c *CapacityController) updateCapacity(load RoundLoad) {
 	var onionCount, reachedCapacity uint64
-	for _, sample := range load.samples {
+	for _, sample := range load.Samples {
 		onionCount, reachedCapacity = onionCount+uint64(sample.GetOnionCount()), max(reachedCapacity, uint64(sample.GetReachedCapacity()))
 	}
-	byDuration := slices.SortedFunc(slices.Values(load.samples), func(a, b *hushpb.LaneSample) int {
+	if c.plannedRound == 0 || load.Round > c.plannedRound+maxSampleAge { // The samples are of another leader's plans.
+		c.capacity = max(c.capacity, uint64(adoptionFactor*float64(onionCount)))
+	}
+	byDuration := slices.SortedFunc(slices.Values(load.Samples), func(a, b *hushpb.LaneSample) int {
 		return cmp.Compare(a.GetDurationNs(), b.GetDurationNs())
 	})
-	median, isWriteBehind := byDuration[len(byDuration)/2], c.observeWriteRound(load)
-	peak := c.recordLoad(loadTotals{load.round, onionCount, load.writeLag})
-	lowerCapacity := func(floor uint64) {
-		if onionCount > c.floor {
-			c.capacity, c.loweredRound = max(min(c.capacity, peak.onionCount)*3/4, min(c.capacity, floor), c.floor), load.round
-		}
-	}
-	// A slow machine delays the passes of every class, and a smaller round would be no faster.
-	maxStallDuration := c.maxDuration * 3 / 2
-	maxDuration, duration := min(max(2*peak.writeLag, c.maxDuration), maxStallDuration), time.Duration(median.GetDurationNs())
+	median := byDuration[len(byDuration)/2]
+	peak := c.recordLoad(loadTotals{load.Round, onionCount, load.Signal.PeakDelay})
+	// A slow machine or an outage delays the passes of every class, and a smaller round would be no faster.
+	maxDuration, duration := max(peak.writeDelay+min(peak.writeDelay, c.maxDuration), c.maxDuration), time.Duration(median.GetDurationNs())
+	maxStallDuration := max(maxDuration, c.maxDuration*3/2)
 	if duration > maxDuration {
 		c.firstSlowRound = cmp.Or(c.firstSlowRound, median.Round)
 	} else if !median.GetRunning() {
@@ -129,17 +132,39 @@ func (c *capacityController) planCapacity(load roundLoad, limit uint32) uint32 {
 	switch {
 	case duration <= 0 || median.Round < c.loweredRound: // An earlier round says nothing about the lowered capacity.
 	case duration > maxStallDuration, duration > maxDuration && (median.ReachedCapacity > 0 || median.Round >= c.firstSlowRound+maxStalledRounds):
-		lowerCapacity(0)
-	case isWriteBehind:
-		lowerCapacity(uint64(protectedPageFactor * float64(load.submissionCount)))
+		if onionCount > c.floor {
+			c.capacity, c.loweredRound = max(min(c.capacity, peak.onionCount)*3/4, c.floor), load.Round
+		}
 	case !median.Running:
-		growth := min(float64(maxDuration)*3/4/float64(duration), maxGrowth)
-		if c.isRecovering(load.round) {
+		growth := min(float64(maxDuration)*3/4/float64(duration), maxGrowth, load.Signal.Headroom)
+		if c.isRecovering(load.Round) {
 			growth = min(growth, maxRecoveryGrowth)
 		}
 		c.capacity = max(c.capacity, uint64(growth*float64(max(onionCount, reachedCapacity))))
 	}
-	return uint32(min(c.capacity, uint64(limit)))
+}
+
+// updateYieldLimit makes room for the writes at once, and takes it back at the rate that their headroom allows.
+func (c *CapacityController) updateYieldLimit(load RoundLoad) {
+	share := uint64(protectedPageFactor * float64(load.SubmissionCount))
+	if c.class == onion.ClassUpload {
+		if share = load.Signal.WriteCount / congestedWritesPerChunk; load.Signal.IsOverloaded {
+			share = load.Signal.WriteCount / overloadedWritesPerChunk
+		}
+	}
+	switch share = max(share, c.floor); {
+	case load.Signal.IsOverloaded || load.Signal.Headroom < 1:
+		c.yieldLimit = share
+	case load.Round > c.plannedRound+recoveryRounds:
+		c.yieldLimit = 0
+	case c.yieldLimit > 0:
+		// The write rounds show the effect of a step about MaxUndecidedRounds later.
+		growth := math.Pow(min(load.Signal.Headroom, maxGrowth), 1.0/directory.MaxUndecidedRounds)
+		c.yieldLimit = max(uint64(growth*float64(c.yieldLimit)), share)
+	}
+	if c.yieldLimit >= c.capacity {
+		c.yieldLimit = 0
+	}
 }
 
 // divideCapacity returns each lane's quota. Half of capacity follows the lanes' submission counts, which makes

@@ -71,13 +71,15 @@ const (
 	stallPeriod, stalledRoundCount = 20, 3
 )
 
+var idleSignal = LoadSignal{Headroom: maxGrowth}
+
 // chainModel offers demand onions in each round, from half as many members, to a queue that serves throughput onions in each.
 type chainModel struct {
 	demand, throughput int
 	// stragglerDelay lengthens the forward pass of every class, whatever its size.
 	stragglerDelay time.Duration
-	// skipPeriod, if not 0, is the number of rounds from one skipped write round to the next.
-	skipPeriod int
+	// overloadPeriod, if not 0, is the number of rounds from one throttled write round to the next.
+	overloadPeriod int
 	// stallDelay lengthens the passes of the first stalledRoundCount rounds in every stallPeriod.
 	stallDelay time.Duration
 }
@@ -87,7 +89,7 @@ type chainModel struct {
 func simulateChain(roundCount int, model chainModel) (samples []*hushpb.LaneSample) {
 	const firstRound = 100
 	demand, throughput, fixedDelay := model.demand, model.throughput, 400*time.Millisecond+model.stragglerDelay
-	controller, backlog := newCapacityController(onion.ClassRead, modelMaxDuration), 0
+	controller, backlog := NewCapacityController(onion.ClassRead, modelMaxDuration), 0
 	for index := range roundCount {
 		var seen *hushpb.LaneSample
 		runningCount := 0
@@ -106,10 +108,9 @@ func simulateChain(roundCount int, model chainModel) (samples []*hushpb.LaneSamp
 			backlog, samples = max(backlog-throughput, 0), append(samples, sample)
 			continue
 		}
-		capacity := controller.planCapacity(roundLoad{
-			round: sample.Round, samples: []*hushpb.LaneSample{seen}, submissionCount: uint64(demand / 2),
-			isWriteSkipped: model.skipPeriod > 0 && index%model.skipPeriod == 0,
-			writeLag:       fixedDelay.Truncate(modelInterval) + modelInterval,
+		capacity := controller.PlanCapacity(RoundLoad{
+			Round: sample.Round, Samples: []*hushpb.LaneSample{seen}, SubmissionCount: uint64(demand / 2),
+			Signal: LoadSignal{IsOverloaded: model.overloadPeriod > 0 && index%model.overloadPeriod == 0, Headroom: maxGrowth, PeakDelay: fixedDelay},
 		}, directory.RoundSizeLimit)
 		if sample.OnionCount = min(uint32(demand), capacity); sample.OnionCount == capacity {
 			sample.ReachedCapacity = capacity
@@ -145,11 +146,11 @@ func TestCapacityFollowsTheThroughputUnderOverload(t *testing.T) {
 
 func TestSlowMachineLeavesEveryMemberItsPage(t *testing.T) {
 	const demand = 48_000
-	for skipPeriod, expected := range map[int]uint32{0: demand, 12: demand, 6: demand / 2} {
-		model := chainModel{demand: demand, throughput: 100_000, stragglerDelay: 800 * time.Millisecond, skipPeriod: skipPeriod}
+	for overloadPeriod, expected := range map[int]uint32{0: demand, 1: demand / 2, 6: demand / 2} {
+		model := chainModel{demand: demand, throughput: 100_000, stragglerDelay: 800 * time.Millisecond, overloadPeriod: overloadPeriod}
 		for _, sample := range simulateChain(400, model)[200:] {
 			if sample.OnionCount < expected {
-				t.Fatalf("with skipPeriod %d, round %d has %d onions, expected at least %d", skipPeriod, sample.Round, sample.OnionCount, expected)
+				t.Fatalf("with overloadPeriod %d, round %d has %d onions, expected at least %d", overloadPeriod, sample.Round, sample.OnionCount, expected)
 			}
 		}
 	}
@@ -177,19 +178,19 @@ func TestDemandJustAboveTheThroughputStaysWithinTheTimeout(t *testing.T) {
 
 // A lane with maxRunningRounds does not join, so the first plan of an overload may have only an almost empty lane's sample.
 func TestCutStartsFromTheSizeOfAllLanes(t *testing.T) {
-	controller, sample := newCapacityController(onion.ClassRead, modelMaxDuration), &hushpb.LaneSample{Round: 8, OnionCount: 2000, DurationNs: int64(modelInterval)}
-	controller.planCapacity(roundLoad{round: 10, samples: slices.Repeat([]*hushpb.LaneSample{sample}, 12)}, 1<<20)
+	controller, sample := NewCapacityController(onion.ClassRead, modelMaxDuration), &hushpb.LaneSample{Round: 8, OnionCount: 2000, DurationNs: int64(modelInterval)}
+	controller.PlanCapacity(RoundLoad{Round: 10, Samples: slices.Repeat([]*hushpb.LaneSample{sample}, 12), Signal: idleSignal}, 1<<20)
 	slow := &hushpb.LaneSample{Round: 9, OnionCount: 2000, DurationNs: int64(2 * modelMaxDuration)}
-	if actual := controller.planCapacity(roundLoad{round: 11, samples: []*hushpb.LaneSample{slow}}, 1<<20); actual != 18_000 {
+	if actual := controller.PlanCapacity(RoundLoad{Round: 11, Samples: []*hushpb.LaneSample{slow}, Signal: idleSignal}, 1<<20); actual != 18_000 {
 		t.Errorf("capacity is %d, expected 18000: three quarters of 12 lanes of 2000 onions", actual)
 	}
 }
 
 func TestPassIsComparedWithTheWriteRoundsOfItsTime(t *testing.T) {
-	controller := newCapacityController(onion.ClassRead, modelMaxDuration)
-	controller.planCapacity(roundLoad{round: 12, samples: []*hushpb.LaneSample{nil}, writeLag: 3 * modelInterval}, 1<<20)
+	controller := NewCapacityController(onion.ClassRead, modelMaxDuration)
+	controller.PlanCapacity(RoundLoad{Round: 12, Samples: []*hushpb.LaneSample{nil}, Signal: LoadSignal{Headroom: 1, PeakDelay: 3 * modelInterval}}, 1<<20)
 	slow := &hushpb.LaneSample{Round: 10, OnionCount: initialCapacity, ReachedCapacity: initialCapacity, DurationNs: int64(5 * modelInterval)}
-	if actual := controller.planCapacity(roundLoad{round: 15, samples: []*hushpb.LaneSample{slow}, writeLag: modelInterval}, 1<<20); actual != initialCapacity {
+	if actual := controller.PlanCapacity(RoundLoad{Round: 15, Samples: []*hushpb.LaneSample{slow}, Signal: LoadSignal{Headroom: 1, PeakDelay: modelInterval}}, 1<<20); actual != initialCapacity {
 		t.Errorf("capacity is %d, expected %d, because the write rounds were as slow as round 10", actual, initialCapacity)
 	}
 }
@@ -199,22 +200,21 @@ func TestOnlyALargeRoundCountsAsOverload(t *testing.T) {
 		return &hushpb.LaneSample{Round: 9, OnionCount: onionCount, DurationNs: int64(duration)}
 	}
 	fast, slow := buildSample(1000, modelInterval), buildSample(1000, 2*modelMaxDuration)
-	allFast := []*hushpb.LaneSample{fast, fast, fast}
+	allFast, allSlow := []*hushpb.LaneSample{fast, fast, fast}, []*hushpb.LaneSample{slow, slow, slow}
 	for name, test := range map[string]struct {
-		load         roundLoad
-		skippedRound uint64
-		expected     uint32
+		load     RoundLoad
+		expected uint32
 	}{
-		"outage at low load":    {roundLoad{samples: []*hushpb.LaneSample{slow}, isWriteSkipped: true}, 7, initialCapacity},
-		"one slow lane":         {roundLoad{samples: []*hushpb.LaneSample{fast, fast, slow}}, 0, initialCapacity},
-		"slow lanes":            {roundLoad{samples: []*hushpb.LaneSample{fast, slow, slow}, submissionCount: 3000}, 0, 2250},
-		"failover":              {roundLoad{samples: allFast, isWriteSkipped: true}, 9, initialCapacity},
-		"repeated skips":        {roundLoad{samples: allFast, isWriteSkipped: true}, 7, 2250},
-		"skips and no catch-up": {roundLoad{samples: allFast, isWriteSkipped: true, submissionCount: 3000}, 7, 4500},
+		"slow pass at low load": {RoundLoad{Samples: []*hushpb.LaneSample{slow}, Signal: idleSignal}, initialCapacity},
+		"one slow lane":         {RoundLoad{Samples: []*hushpb.LaneSample{fast, fast, slow}, Signal: idleSignal}, initialCapacity},
+		"slow lanes":            {RoundLoad{Samples: []*hushpb.LaneSample{fast, slow, slow}, SubmissionCount: 3000, Signal: idleSignal}, 2250},
+		"outage":                {RoundLoad{Samples: allSlow, Signal: LoadSignal{Headroom: 1, PeakDelay: 3 * time.Second}}, initialCapacity},
+		"overloaded writes":     {RoundLoad{Samples: allFast, Signal: LoadSignal{Headroom: 1, IsOverloaded: true}}, minCapacity},
+		"congested writes":      {RoundLoad{Samples: allFast, SubmissionCount: 3000, Signal: LoadSignal{Headroom: 0.9}}, 4500},
+		"a new leader":          {RoundLoad{Samples: slices.Repeat(allSlow, 10), Signal: LoadSignal{Headroom: 1, PeakDelay: 3 * time.Second}}, 45_000},
 	} {
-		controller := newCapacityController(onion.ClassRead, modelMaxDuration)
-		controller.skippedRound, test.load.round = test.skippedRound, 10
-		if actual := controller.planCapacity(test.load, 1<<20); actual != test.expected {
+		test.load.Round = 10
+		if actual := NewCapacityController(onion.ClassRead, modelMaxDuration).PlanCapacity(test.load, 1<<20); actual != test.expected {
 			t.Errorf("%s: capacity is %d, expected %d", name, actual, test.expected)
 		}
 	}

@@ -27,8 +27,9 @@ const joinDelay = 15 * time.Millisecond
 // Leader is the leader of the rounds group, for one term.
 type Leader interface {
 	// DraftPlan returns a plan that has round's directory and workers, and the newest committed write round as as_of.
-	// plan is nil if round has no directory. isWriteBehind means that the write round of that number was skipped.
+	// It returns nil if round has no directory.
 	DraftPlan(round uint64) (plan *hushpb.RoundPlan, isWriteBehind bool)
+	GetLoadSignal() LoadSignal
 }
 
 // Planner plans each round of a class once, for the lanes that have joined it by its close. It stores nothing:
@@ -47,7 +48,7 @@ type Planner struct {
 type classPlanner struct {
 	// rounds holds the rounds that may still be joined.
 	rounds        map[uint64]*joinedRound
-	controller    *capacityController
+	controller    *CapacityController
 	asOf          uint64
 	capacityGauge prometheus.Gauge
 }
@@ -57,9 +58,8 @@ type joinedRound struct {
 	joins map[string]join
 	// planTime is by the agreed clock.
 	planTime time.Time
-	// plan stays nil if the round is skipped. isShed means that overload is the cause.
-	plan   *hushpb.RoundPlan
-	isShed bool
+	// plan stays nil if the round is skipped.
+	plan *hushpb.RoundPlan
 }
 
 type join struct {
@@ -74,7 +74,7 @@ func NewPlanner(env *role.Environment) *Planner {
 	for class := onion.ClassWrite + 1; class < onion.ClassCount; class++ {
 		p.classes[uint32(class)] = &classPlanner{
 			rounds:     map[uint64]*joinedRound{},
-			controller: newCapacityController(class, max(4*env.Network.RoundInterval, env.Network.RoundTimeout/5)),
+			controller: NewCapacityController(class, max(4*env.Network.RoundInterval, env.Network.RoundTimeout/5)),
 			capacityGauge: promauto.With(env.Metrics).NewGauge(prometheus.GaugeOpts{
 				Name: dataflow.FormatMetricName(class, "round_capacity"), Help: "Onion limit of the last round that this replica planned.",
 			}),
@@ -102,8 +102,8 @@ func (p *Planner) JoinRound(ctx context.Context, request *hushpb.JoinRoundReques
 	if err := p.env.Clock.WaitUntil(ctx, round.planTime); err != nil {
 		return nil, err
 	}
-	plan, isShed := p.getPlan(request, round)
-	if !isShed && dataflow.FindLane(plan, nodeName) < 0 {
+	plan := p.getPlan(request, round)
+	if dataflow.FindLane(plan, nodeName) < 0 {
 		return nil, status.Errorf(codes.FailedPrecondition, "round %d was skipped, or planned without node %s", request.Round, nodeName)
 	}
 	return &hushpb.JoinRoundResponse{Plan: plan}, nil
@@ -133,45 +133,41 @@ func (p *Planner) addJoin(nodeName string, added join) (*joinedRound, error) {
 }
 
 // getPlan plans round in the first call.
-func (p *Planner) getPlan(request *hushpb.JoinRoundRequest, round *joinedRound) (_ *hushpb.RoundPlan, isShed bool) {
+func (p *Planner) getPlan(request *hushpb.JoinRoundRequest, round *joinedRound) *hushpb.RoundPlan {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	maps.DeleteFunc(round.joins, func(_ string, joined join) bool { return joined.callContext.Err() != nil })
 	if len(round.joins) > 0 && p.leader != nil {
-		round.plan, round.isShed = p.buildPlan(request.TrafficClass, request.Round, round.joins)
+		round.plan = p.buildPlan(request.TrafficClass, request.Round, round.joins)
 	}
 	round.joins = nil
-	return round.plan, round.isShed
+	return round.plan
 }
 
 // buildPlan returns nil without a directory or a recent committed write round. Hops erase their bindings only while rounds are decided.
-func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]join) (_ *hushpb.RoundPlan, isShed bool) {
-	plan, isWriteBehind := p.leader.DraftPlan(round)
+func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]join) *hushpb.RoundPlan {
+	plan, _ := p.leader.DraftPlan(round)
 	if plan == nil {
-		return nil, false
-	}
-	if classNumber == uint32(onion.ClassUpload) && (isWriteBehind || p.classes[uint32(onion.ClassRead)].controller.isRecovering(round)) {
-		return nil, true
+		return nil
 	}
 	class, network, nodeNames := p.classes[classNumber], p.env.Network, slices.Sorted(maps.Keys(joins))
 	class.asOf = max(class.asOf, plan.AsOf)
-	load := roundLoad{round: round, isWriteSkipped: isWriteBehind}
+	load := RoundLoad{Round: round, Signal: p.leader.GetLoadSignal()}
 	var submissionCounts []uint32
 	for _, name := range nodeNames {
 		class.asOf = max(class.asOf, joins[name].CommittedRound)
-		load.samples, submissionCounts = append(load.samples, joins[name].Sample), append(submissionCounts, joins[name].SubmissionCount)
-		load.submissionCount += uint64(joins[name].SubmissionCount)
+		load.Samples, submissionCounts = append(load.Samples, joins[name].Sample), append(submissionCounts, joins[name].SubmissionCount)
+		load.SubmissionCount += uint64(joins[name].SubmissionCount)
 	}
 	if class.asOf == 0 || class.asOf > round || round-class.asOf > network.CountRounds(network.RoundTimeout) {
-		return nil, false
+		return nil
 	}
 	limit := min(cmp.Or(p.env.Topology().RoundCapacity, network.Parameters.MaxRoundSize), network.Parameters.MaxRoundSize)
-	load.writeLag = time.Duration(round-class.asOf) * network.RoundInterval
-	capacity := class.controller.planCapacity(load, limit)
+	capacity := class.controller.PlanCapacity(load, limit)
 	class.capacityGauge.Set(float64(capacity))
 	plan.TrafficClass, plan.AsOf = classNumber, class.asOf
 	for index, quota := range divideCapacity(capacity, submissionCounts) {
 		plan.Lanes = append(plan.Lanes, &hushpb.RoundPlan_Lane{NodeName: nodeNames[index], Quota: quota})
 	}
-	return plan, false
+	return plan
 }
