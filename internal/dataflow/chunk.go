@@ -69,6 +69,9 @@ func (p Part) countElements() int {
 
 // getChunk returns an empty chunk for an index past the end.
 func (p Part) getChunk(index int, allocateFrame func(size int) []byte) (*chunk, error) {
+	if index < len(p.hashedChunks) {
+		return p.hashedChunks[index], nil
+	}
 	first, end := index*ChunkSize, min((index+1)*ChunkSize, p.countElements())
 	if p.Generator == nil || first >= end {
 		return &chunk{elements: SliceChunk(p.Elements, index)}, nil

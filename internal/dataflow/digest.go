@@ -38,7 +38,8 @@ func (h PartHasher) ComputeDigest() []byte {
 	return digest[:]
 }
 
-func (p Part) computeDigest() ([]byte, error) {
+// computeDigest keeps the chunks that it generates for the fetch to which p belongs.
+func (p *Part) computeDigest() ([]byte, error) {
 	hasher := NewPartHasher(p.countElements())
 	for index := range CountChunks(p.countElements()) {
 		next, err := p.getChunk(index, acquireFrame)
@@ -46,7 +47,7 @@ func (p Part) computeDigest() ([]byte, error) {
 			return nil, err
 		}
 		hasher.AddChunk(index, next.elements)
-		releaseFrame(next.frame)
+		p.hashedChunks = append(p.hashedChunks, next)
 	}
 	return hasher.ComputeDigest(), nil
 }

@@ -75,7 +75,7 @@ func (c *collector) receiveChunk(index int, received *chunk) {
 	copy(SliceChunk(c.Elements, index), received.elements)
 }
 
-// frameBuffers holds buffers that one goroutine fills, processes and releases. No Part ever refers to
+// frameBuffers holds buffers that one fetch fills, processes and releases. No task's output ever refers to
 // them, so neither a hedged copy nor a slow reader can see a recycled buffer.
 var frameBuffers bytepool.Pool
 

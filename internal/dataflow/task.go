@@ -79,6 +79,8 @@ type Part struct {
 	Elements [][]byte
 	// Generator, if not nil, replaces Elements in a task's output. A fetched part always has Elements.
 	Generator *Generator
+	// hashedChunks is set only in one fetch's copy of a part. That fetch takes each chunk once, and then owns its frame.
+	hashedChunks []*chunk
 }
 
 // Generator computes a part's elements as they are sent, so that they are never stored.
