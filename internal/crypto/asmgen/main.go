@@ -26,7 +26,7 @@ var targets = map[string]struct {
 	"aes-avx512":    {64, func() { generateAESKernels("AVX512") }},
 	"aes-aesni":     {16, func() { generateAESKernels("AESNI") }},
 	"xorpir-gfni":   {64, generateMultiplyTileGFNI},
-	"xorpir-avx2":   {32, generateSumTileAVX2},
+	"xorpir-avx2":   {32, func() { generateSumTileAVX2(); generateAddParitiesAVX2(); generateTransposeSumsAVX2() }},
 }
 
 // avx512Pattern matches what avo emits without warning although only AVX-512 has it:

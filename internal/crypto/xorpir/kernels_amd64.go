@@ -23,6 +23,10 @@ const nibbleWordCount = 4
 
 // multiplyWithKernel visits each tile of the table once for each block of vectors, while the tile is in the cache.
 func (p *pass) multiplyWithKernel(w *workspace) {
+	if activeBackend == avx2Backend && p.vectorCount >= minParityVectorCount {
+		p.multiplyWithParities(w)
+		return
+	}
 	// The kernels take groups in pairs. A group past the end has selectors of zero.
 	w.groups = w.groups[:0]
 	for index := range len(p.table) + len(p.table)%2 {

@@ -25,7 +25,17 @@ func (p *pass) multiplyPortably(w *workspace) {
 
 // fillParities sets bit v of parities[g][x] to the parity of x AND the byte of vector firstVector+v for group firstGroup+g.
 func (p *pass) fillParities(parities *[8][256]uint64, firstVector, firstGroup int) {
-	var rowBits [8][8]uint64
+	for group, words := range p.loadRowBits(firstVector, firstGroup) {
+		for row, bits := range words {
+			for lower := range 1 << row {
+				parities[group][1<<row+lower] = parities[group][lower] ^ bits
+			}
+		}
+	}
+}
+
+// loadRowBits sets bit v of rowBits[g][r] if vector firstVector+v selects row r of group firstGroup+g.
+func (p *pass) loadRowBits(firstVector, firstGroup int) (rowBits [8][8]uint64) {
 	for octet := range wordVectorCount / 8 {
 		for group, selectors := range p.loadSelectors(firstVector+8*octet, firstGroup) {
 			rowBits[group][octet] = transposeBits(selectors)
@@ -33,12 +43,8 @@ func (p *pass) fillParities(parities *[8][256]uint64, firstVector, firstGroup in
 	}
 	for group := range rowBits {
 		transposeBytes(&rowBits[group])
-		for row, bits := range rowBits[group] {
-			for lower := range 1 << row {
-				parities[group][1<<row+lower] = parities[group][lower] ^ bits
-			}
-		}
 	}
+	return rowBits
 }
 
 func addParities(sums []uint64, parities *[4][256]uint64, a, b, c, d Group) {

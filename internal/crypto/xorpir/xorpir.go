@@ -121,9 +121,9 @@ func (p *pass) loadSelectors(firstVector, firstGroup int) (words [8]uint64) {
 }
 
 type workspace struct {
-	selectors, sums []uint64
-	groups          []*byte
-	parities        [8][256]uint64
+	selectors, sums, wideParities []uint64
+	groups                        []*byte
+	parities                      [8][256]uint64
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
