@@ -194,7 +194,8 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	env.Replicas.Register(env.Server.AllowCallers(n.operator))
 	env.Outlier = outlier.NewDetector(outlier.Config{
 		Operator: n.operator, ListNodes: func() []string { return role.ListSimilarNodes(env.Topology(), config.Name) },
-		Store: env.Store, Server: env.Server, Pool: env.Pool, Replicas: env.Replicas, Logger: config.Logger, Metrics: metrics,
+		FindReferenceNode: func() string { return role.FindReferenceNode(env.Topology(), config.Name) },
+		Store:             env.Store, Server: env.Server, Pool: env.Pool, Replicas: env.Replicas, Logger: config.Logger, Metrics: metrics,
 	})
 	documents := gossip.New(env)
 	sharedRoles := []role.Role{documents, env.Dataflow, env.Outlier}

@@ -27,6 +27,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
 )
 
 const (
@@ -137,6 +138,20 @@ func (c *cluster) countReadOnions(names []string) (count float64) {
 		}
 	}
 	return count
+}
+
+// measureSteps returns the latest end, from its round's close, of the steps called stepName on the named nodes, in the
+// rounds of class that closed after start. It also returns the number of those rounds in which such a step has ended.
+func (c *cluster) measureSteps(names []string, class onion.Class, stepName string, start time.Time) (latestEnd time.Duration, roundCount int) {
+	rounds := map[uint64]bool{}
+	for _, name := range names {
+		for _, record := range c.nodes[name].ListSteps(0) {
+			if record.Class == class.String() && record.Name == stepName && c.store.Network.CloseTime(record.Round).After(start) {
+				latestEnd, rounds[record.Round] = max(latestEnd, record.End), true
+			}
+		}
+	}
+	return latestEnd, len(rounds)
 }
 
 func (c *cluster) listSiteNodes(site string) (names []string) {

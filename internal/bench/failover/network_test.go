@@ -28,6 +28,8 @@ type network struct {
 	routeTimes sync.Map
 	// addedDelay is the time.Duration by which all bytes arrive later, and uplinkDelay applies to those from members.
 	addedDelay, uplinkDelay atomic.Int64
+	// hostDelays maps a host to the time.Duration by which the bytes to and from it arrive later.
+	hostDelays sync.Map
 
 	mutex     sync.Mutex
 	listeners map[string]*listener
@@ -174,6 +176,11 @@ func (c *conn) sendSegment(data []byte) {
 	delay := c.delay + time.Duration(c.network.addedDelay.Load())
 	if c.hosts[0] == memberHost && c.isDialed {
 		delay += time.Duration(c.network.uplinkDelay.Load())
+	}
+	for _, host := range c.hosts {
+		if hostDelay, isSlow := c.network.hostDelays.Load(host); isSlow {
+			delay += hostDelay.(time.Duration)
+		}
 	}
 	sent := segment{data, time.Now().Add(delay), c.network.findPartition(c.hosts[0], c.hosts[1], len(data))}
 	c.peer.update(func() { c.peer.incoming = append(c.peer.incoming, sent) })

@@ -53,12 +53,14 @@ type Config struct {
 	Operator directory.Operator
 	// ListNodes returns the nodes that have the same work as this one, and includes it.
 	ListNodes func() []string
-	Store     *directory.Store
-	Server    *transport.Server
-	Pool      *transport.Pool
-	Replicas  *replica.Host
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// FindReferenceNode returns a node of another shard that has the same work, or "".
+	FindReferenceNode func() string
+	Store             *directory.Store
+	Server            *transport.Server
+	Pool              *transport.Pool
+	Replicas          *replica.Host
+	Logger            *slog.Logger
+	Metrics           prometheus.Registerer
 }
 
 // Detector keeps one node's Level.
@@ -72,16 +74,20 @@ type Detector struct {
 	// isPeerLagging requests a sample in the next interval.
 	isPeerLagging atomic.Bool
 	// peerReports holds each peer's last answer, or nil.
-	peerReports [peerCount]atomic.Pointer[peerReport]
+	peerReports     [peerCount]atomic.Pointer[peerReport]
+	referenceReport atomic.Pointer[peerReport]
 }
 
 type peerReport struct {
 	*hushpb.NodeProgress
 	nodeName string
 	received time.Time
-	// minRoundTrip is the least duration of any call to nodeName.
-	minRoundTrip time.Duration
+	// roundTrip is the duration of this call, and minRoundTrip the least of any call to nodeName.
+	roundTrip, minRoundTrip time.Duration
 }
+
+// isFresh accepts a nil report.
+func (r *peerReport) isFresh() bool { return r != nil && time.Since(r.received) <= peerTimeout }
 
 // NewDetector returns a detector, and registers its service with config.Server.
 func NewDetector(config Config) *Detector {
@@ -141,9 +147,9 @@ func (d *Detector) Run(ctx context.Context) error {
 
 // sampler is the state of Run.
 type sampler struct {
-	response, apply, link health.Classifier
-	recovery              *health.Recovery
-	lastSample            time.Time
+	response, apply, link, reference health.Classifier
+	recovery                         *health.Recovery
+	lastSample                       time.Time
 	// leaderLossTime is the first of the consecutive samples at which a replica had an unreachable leader, or zero.
 	leaderLossTime       time.Time
 	isLagging, isAvoided bool
@@ -151,14 +157,22 @@ type sampler struct {
 }
 
 func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) {
-	responseSample, applySample := d.measureLags(ctx, start, &hushpb.GetProgressRequest{IsLagging: s.isLagging})
+	request := &hushpb.GetProgressRequest{IsLagging: s.isLagging}
+	referenceLags := d.askReference(ctx, start, request)
+	responseSample, applySample := d.measureLags(ctx, start, request)
+	select {
+	case lag := <-referenceLags:
+		responseSample = min(responseSample, lag)
+	default:
+	}
 	now, reports := time.Now(), d.listFreshReports()
 	wasPaused, isCurrent := now.Sub(s.lastSample) > maxSampleGap, d.isCurrent(applySample, reports)
 	s.lastSample = now
 	isIsolated := d.checkIsolation(now, reports, s)
 	s.recovery.AddSample(now, isIsolated || wasPaused, isCurrent)
 	if d.isBehind.Store(s.recovery.IsBehind); s.recovery.IsBehind {
-		s.response, s.apply = health.Classifier{}, health.Classifier{} // Their hold would outlast that of the site's other nodes.
+		// Their hold would outlast that of the site's other nodes.
+		s.response, s.apply, s.reference = health.Classifier{}, health.Classifier{}, health.Classifier{}
 	}
 
 	// A node without a replica only moves bursts of data. Its speed at that is health.Ranking's to judge.
@@ -170,6 +184,7 @@ func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) 
 		level = min(level, health.LevelAvoided) // Without a label, a replica that is merely far from both peers has a link lag too.
 	}
 	level = max(level, s.response.AddSample(now, responseSample, peerResponseLag), s.apply.AddSample(now, applySample, peerApplyLag))
+	level = max(level, d.compareWithReference(now, responseSample, &s.reference))
 	s.isLagging = max(applySample, s.apply.ComputeLag()) > health.MinOutlierLag || level == health.LevelEjected || !s.recovery.MayLead(start)
 	d.responseLag.Store(int64(s.response.ComputeLag()))
 	d.applyLag.Store(int64(s.apply.ComputeLag()))
@@ -232,11 +247,7 @@ func (d *Detector) measureLags(ctx context.Context, start time.Time, request *hu
 			timeout = max(timeout, previous.minRoundTrip+health.MaxLag)
 		}
 		d.calls.Go(func() {
-			if report, err := d.fetchReport(ctx, name, request); err == nil {
-				if previous := lastReport.Load(); previous != nil && previous.nodeName == name {
-					report.minRoundTrip = min(report.minRoundTrip, previous.minRoundTrip)
-				}
-				lastReport.Store(report)
+			if report := d.updateReport(ctx, lastReport, name, request); report != nil {
 				reports <- report
 			}
 		})
@@ -260,6 +271,19 @@ func (d *Detector) waitUntilApplied(commitIndexes map[string]uint64, deadline ti
 	}
 }
 
+// updateReport stores the answer of nodeName in lastReport, and returns it. It returns nil after an error.
+func (d *Detector) updateReport(ctx context.Context, lastReport *atomic.Pointer[peerReport], nodeName string, request *hushpb.GetProgressRequest) *peerReport {
+	report, err := d.fetchReport(ctx, nodeName, request)
+	if err != nil {
+		return nil
+	}
+	if previous := lastReport.Load(); previous != nil && previous.nodeName == nodeName {
+		report.minRoundTrip = min(report.minRoundTrip, previous.minRoundTrip)
+	}
+	lastReport.Store(report)
+	return report
+}
+
 func (d *Detector) fetchReport(ctx context.Context, nodeName string, request *hushpb.GetProgressRequest) (*peerReport, error) {
 	connection, err := d.config.Pool.Dial(nodeName)
 	if err != nil {
@@ -269,13 +293,13 @@ func (d *Detector) fetchReport(ctx context.Context, nodeName string, request *hu
 	defer cancel()
 	start := time.Now()
 	progress, err := hushrpc.NewOutlierClient(connection).GetProgress(ctx, request)
-	return &peerReport{progress, nodeName, time.Now(), time.Since(start)}, err
+	return &peerReport{progress, nodeName, time.Now(), time.Since(start), time.Since(start)}, err
 }
 
 // listFreshReports returns the last answer of each peer that is reachable.
 func (d *Detector) listFreshReports() (reports []*peerReport) {
 	for index := range d.peerReports {
-		if report := d.peerReports[index].Load(); report != nil && time.Since(report.received) <= peerTimeout {
+		if report := d.peerReports[index].Load(); report.isFresh() {
 			reports = append(reports, report)
 		}
 	}
