@@ -48,6 +48,8 @@ type Engine struct {
 	// nextSlowHedgeRound is the first round in which an overdue task may be copied.
 	nextSlowHedgeRound         atomic.Uint64
 	forwardLinks, forwardCores forwardActivity
+	// decidedRound is the newest that the node knows. Only the engine of the write class has it.
+	decidedRound atomic.Uint64
 	// steps is shared by the engines of all classes.
 	steps *steptrace.Recorder
 
@@ -222,7 +224,7 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 	}
 	started := newExecution()
 	started.stage, started.deadline, started.usualElementCount = task.Stage, round.deadline, e.usualElementCounts[task.Stage].Value
-	round.executions[task] = started
+	started.round, round.executions[task] = plan.Round, started
 	round.runningCount++
 	e.workers.Go(func() {
 		defer close(started.done)

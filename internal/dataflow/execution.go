@@ -17,6 +17,7 @@ type execution struct {
 	done   chan struct{}
 	output Output
 	err    error
+	round  uint64
 	stage  hushpb.Stage
 	// deadline is that of the round.
 	deadline time.Time

@@ -122,6 +122,7 @@ func (e *Engine) fetchPart(ctx context.Context, placed placement, source source,
 		}
 		request := &hushpb.FetchRequest{
 			Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: source.selector, StripeCount: uint32(stripes.count), TimeoutMs: getTimeoutMs(ctx),
+			DecidedRound: e.decidedRound.Load(),
 		}
 		if attempt.NodeName != nodeNames[0] {
 			request.SuspectedNodes = e.pool.ListSuspectedNodes(nodeNames)

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hushmarket.example/hush/internal/base/parallel"
 	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -135,15 +134,11 @@ func (d dispatcherSink) receiveChunk(index int, received *chunk) {
 	}
 }
 
-// chunkCores limits the chunks in computation, of all tasks together. Each further runnable goroutine would delay
-// every step of an answer to a probe by a time slice, until peers suspect the node and copy its tasks.
-var chunkCores = parallel.NewCoreLimiter()
-
 // acquireCore precedes the computation of a chunk by the task that runs under ctx.
 func (e *Engine) acquireCore(ctx context.Context) (release func()) {
 	e.yieldCores(ctx)
 	endWait := steptrace.StartActivity(ctx, steptrace.WaitForCore)
-	releaseCore := chunkCores.AcquireCore()
+	releaseCore := chunkCores.acquireCore(e.rankChunk(ctx))
 	endCompute := steptrace.StartActivity(ctx, steptrace.Compute)
 	endWait()
 	return func() {

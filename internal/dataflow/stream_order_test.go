@@ -27,7 +27,7 @@ func TestManifestsPrecedeMostChunksOnOneCore(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	observer := &manifestObserver{blockingConsumer: blockingConsumer{unblock: make(chan struct{})}}
 	close(observer.unblock)
-	target := newDispatcher(observer, partCount, 1, chunkCores.AcquireCore)
+	target := newDispatcher(observer, partCount, 1, acquireChunkCore)
 	var stripes sync.WaitGroup
 	for part := range partCount {
 		stripes.Go(func() {

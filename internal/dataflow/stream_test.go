@@ -36,7 +36,7 @@ func TestAllTasksTogetherComputeOneChunkPerCore(t *testing.T) {
 		var tasks sync.WaitGroup
 		for range taskCount {
 			tasks.Go(func() {
-				target := dispatcherSink{dispatcher: &dispatcher{acquireCore: chunkCores.AcquireCore, consumer: consumer, chunkErrors: make([][]error, 1)}}
+				target := dispatcherSink{dispatcher: &dispatcher{acquireCore: acquireChunkCore, consumer: consumer, chunkErrors: make([][]error, 1)}}
 				target.receiveManifest(&hushpb.Manifest{ElementCount: 1})
 				target.receiveChunk(0, &chunk{elements: [][]byte{{1}}})
 				testutil.PanicOnError(target.extraWorkers.Wait())
@@ -57,7 +57,7 @@ func TestAllTasksTogetherComputeOneChunkPerCore(t *testing.T) {
 func TestChunkDoesNotWaitForOtherParts(t *testing.T) {
 	consumer := &blockingConsumer{unblock: make(chan struct{})}
 	close(consumer.unblock)
-	target := dispatcherSink{dispatcher: &dispatcher{acquireCore: chunkCores.AcquireCore, consumer: consumer, chunkErrors: make([][]error, 2)}, part: 1}
+	target := dispatcherSink{dispatcher: &dispatcher{acquireCore: acquireChunkCore, consumer: consumer, chunkErrors: make([][]error, 2)}, part: 1}
 	target.receiveManifest(&hushpb.Manifest{ElementCount: 1})
 	target.receiveChunk(0, &chunk{elements: [][]byte{{1}}})
 	testutil.RequireNoError(t, target.extraWorkers.Wait())
@@ -65,3 +65,5 @@ func TestChunkDoesNotWaitForOtherParts(t *testing.T) {
 		t.Errorf("callCount is %d before the manifest of part 0, expected 1", callCount)
 	}
 }
+
+func acquireChunkCore() (release func()) { return chunkCores.acquireCore(0) }

@@ -34,6 +34,7 @@ func (e *Environment) FollowDecisions(ctx context.Context, subscription Decision
 			if err != nil {
 				return err
 			}
+			e.Dataflow.ObserveDecidedRound(decision.Round)
 			return subscription.Handle(decision, response)
 		},
 		IdleTimeout: subscription.IdleTimeout,

@@ -324,8 +324,10 @@ type FetchRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The task's other candidates that the caller suspects. A node that replaces one often needs its output too.
 	SuspectedNodes []string `protobuf:"bytes,8,rep,name=suspected_nodes,json=suspectedNodes,proto3" json:"suspected_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the write class, the newest decided round that the caller knows, or 0. It affects no output.
+	DecidedRound  uint64 `protobuf:"varint,15,opt,name=decided_round,json=decidedRound,proto3" json:"decided_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
@@ -412,6 +414,13 @@ func (x *FetchRequest) GetSuspectedNodes() []string {
 		return x.SuspectedNodes
 	}
 	return nil
+}
+
+func (x *FetchRequest) GetDecidedRound() uint64 {
+	if x != nil {
+		return x.DecidedRound
+	}
+	return 0
 }
 
 // Selector picks one part of a task's output.
@@ -717,7 +726,7 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\bR\tcommitted\x12%\n" +
-	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\xac\x02\n" +
+	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\xd1\x02\n" +
 	"\fFetchRequest\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12$\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x0e.hush.v1.StageR\x05stage\x12\x1c\n" +
@@ -727,7 +736,8 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\fstripe_count\x18\x06 \x01(\rR\vstripeCount\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\x12'\n" +
-	"\x0fsuspected_nodes\x18\b \x03(\tR\x0esuspectedNodes\"e\n" +
+	"\x0fsuspected_nodes\x18\b \x03(\tR\x0esuspectedNodes\x12#\n" +
+	"\rdecided_round\x18\x0f \x01(\x04R\fdecidedRound\"e\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12\x14\n" +
