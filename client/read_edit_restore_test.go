@@ -10,7 +10,7 @@ import (
 
 func TestRestoreReturnsNoExpiredTextWhoseEditWasRead(t *testing.T) {
 	testutil.RequireNoError(t, checkRestoreAfterReadEdit(t, false))
-	testutil.ExpectFailure(t, "a restore returns an expired text if its edit was read after the backup", checkRestoreAfterReadEdit(t, true))
+	testutil.RequireNoError(t, checkRestoreAfterReadEdit(t, true))
 }
 
 // checkRestoreAfterReadEdit restores a backup after the reader has read an edit, and the text has expired.
@@ -35,4 +35,20 @@ func checkRestoreAfterReadEdit(t *testing.T, isEditUnreadInBackup bool) error {
 		return fmt.Errorf("the restored history is %q, expected no text", texts)
 	}
 	return nil
+}
+
+func TestRestoreKeepsAnUnreadEditAfterOneThatWasRead(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.agreeOnTimer(id, time.Minute, alice, bob)
+	text := s.sendDelivered(alice, id, "at 7")
+	for _, edited := range []string{"at 8", "at 9"} {
+		s.runUntilIdle()
+		testutil.PanicOnError(bob.MarkRead(id, ""))
+		alice.editText(text, edited)
+	}
+	s.runUntilIdle()
+	backup := bob.takeBackup()
+	s.skipTime(time.Hour)
+	s.runUntilIdle()
+	s.expectTexts(s.replaceProfile(bob, backup), id, "at 9")
 }

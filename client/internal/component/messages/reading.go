@@ -12,7 +12,7 @@ import (
 )
 
 // A backlog arrives newest first, so a position in a history does not tell which texts the member has seen. A timer starts only
-// for a text that was shown, and the log names exactly those.
+// for a text that was shown, and the log names exactly those. It names an edit that made its text unread again in the same way.
 
 // A register of account.ReadTexts takes further texts while it fits in one record, and up to maxReadTextCount of one call
 // or after an unread text.
@@ -28,6 +28,7 @@ func (t *Table) MarkTextsRead(texts []*schema.Message) {
 		if text.HasUnreadEdit && text.ExpiryMs != 0 {
 			text.FirstExpiryMs = 0
 			t.ExtendTimer(text)
+			disappearing = append(disappearing, &schema.Message{ID: text.GetEditID(), ConversationID: text.ConversationID, Round: text.Round})
 		} else if t.StartTimer(text); text.TimerSeconds != 0 {
 			disappearing = append(disappearing, text)
 		}

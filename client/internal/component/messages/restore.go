@@ -97,12 +97,21 @@ func (t *Table) DeleteDisappearedTexts(conversation *schema.Conversation) {
 		}
 	}
 	for _, message := range t.ListReferencedMessages(SelectUnread(conversation.ID), math.MaxInt) {
-		if message.ExpiryMs == 0 && t.hasDisappeared(conversation, message, message.TimerSeconds) { // An edited one has a running timer.
+		if t.hasUnreadVersionDisappeared(conversation, message) {
 			t.DeleteMessage(message)
 		} else {
 			t.noteReturnedText(conversation, message, message.TimerSeconds)
 		}
 	}
+}
+
+// hasUnreadVersionDisappeared is hasDisappeared for a stored unread text. If its timer runs, only its edit is unread.
+func (t *Table) hasUnreadVersionDisappeared(conversation *schema.Conversation, text *schema.Message) bool {
+	if text.ExpiryMs == 0 {
+		return t.hasDisappeared(conversation, text, text.TimerSeconds)
+	}
+	edit := t.FindMessage(text.GetEditID())
+	return edit != nil && t.mayTimerHaveEnded(edit, text.TimerSeconds) && t.Account.WasTextRead(conversation.ID, edit.ID)
 }
 
 // RecordSentMark logs a mark under the ID of a delivered text with IsUnsentInBackup, which no contact returns.
