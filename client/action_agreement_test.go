@@ -171,20 +171,6 @@ func TestNewMemberCannotListTheEditOfAnEarlierPost(t *testing.T) {
 	expectError(t, getError(newcomer.ListMessageVersions(edit.ID)), ErrNotFound)
 }
 
-func TestAbsentMemberIsToldOfALostVote(t *testing.T) {
-	t.Parallel()
-	s, alice, bob, carol, poll := newPollGroup(t)
-	backupRound := s.round
-	bob.castVote(poll, 2)
-	s.runOnly(alice, bob)
-	s.restoreServers(backupRound)
-	s.runOnly(alice, carol)
-	s.expectTotals(poll, "Yes=0 No=1", alice)
-	shown := carol.getMessage(poll)
-	expectGroupIssue(t, "totals differ until the author of a lost action is online",
-		shown.LacksResponses || shown.Poll.Options[1].VoteCount == 1, true)
-}
-
 func TestContactCannotBackdateAChangeOfItsTimer(t *testing.T) {
 	t.Parallel()
 	s, alice, bob, id := newTimedContactPair(t)

@@ -103,6 +103,8 @@ func (v *conversationViews) presentConversation(stored *schema.Conversation) Con
 	conversation.LacksResponses = v.presenter.lacksResponses(stored)
 	if stored.State == ConversationPending && stored.Group != nil && stored.Group.HasWithdrawn() {
 		conversation.State = v.findFormerState(stored)
+	} else if stored.State == ConversationPending && stored.Group != nil && stored.Group.AreRequestsOverdue {
+		conversation.State = ConversationReturned
 	}
 	conversation.IsMuted = v.conversations.IsMuted(stored)
 	conversation.UnreadMentionCount = v.messages.CountUnreadMentions(stored)

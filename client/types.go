@@ -65,7 +65,8 @@ const (
 	ConversationActive    ConversationState = "active"
 	ConversationLeft      ConversationState = "left"
 	ConversationRemoved   ConversationState = "removed"
-	// ConversationReturned means that the admin whom this member asked can no longer add it. Another link is needed.
+	// ConversationReturned means that the admin whom this member asked can no longer add it, or that no answer has arrived in
+	// 30 days. Another link is needed. In the second case, a late approval still makes the group active.
 	ConversationReturned ConversationState = "returned"
 )
 

@@ -45,7 +45,7 @@ const (
 	NoticeRemoved NoticeKind = "removed"
 	// NoticeChangeFailed means that a change to the group did not take effect. See [Client.ListGroupChanges].
 	NoticeChangeFailed NoticeKind = "change_failed"
-	// NoticeRequestReturned means that an admin can no longer answer this member's request to join the group.
+	// NoticeRequestReturned means that an admin can no longer answer this member's request to join the group, or has not in 30 days.
 	NoticeRequestReturned NoticeKind = "request_returned"
 	// NoticeRequestUnproven means that the first release made this unanswered request, which an upgraded member ignores.
 	// It ends with an answer, or when the member asks again.

@@ -39,4 +39,4 @@ The alternative was to keep a lost deletion for its witnesses. It would never sh
 | An admin relays the totals | A relayed edit is not reportable against its author |
 | **Mark each message from before the end of the missed time** | Chosen. It needs one round for each conversation, and the history already has the round of a return |
 
-A member who was offline during a loss still lacks a lost action, unmarked, until its author is online or is removed. It cannot tell that loss from an outage.
+A member who was offline during a loss cannot tell it from an outage, so [a witness names the lost actions](bugs/absent-member-misses-lost-action.md).

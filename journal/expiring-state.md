@@ -13,13 +13,13 @@ Two parts are requested instead, because renewing them would cost too much. No o
 | --- | --- | --- |
 | Pins and names | The returning member asks the authors | It needs a new payload, tells the whole group of the return, and waits for each author |
 | A welcome | The admin renews it until the member posts | Members of a group of over 64 need never post, so that is up to 1,000 records in 15 days, ahead of the admin's texts |
-| A welcome | The requester becomes `returned` after an expiry | The admin may not have answered yet, and can still accept |
+| A welcome | The requester stops waiting after an expiry | The admin may not have answered yet, and can still accept. It is now [shown as `returned`](bugs/expired-request-or-refusal.md), and keeps reading |
 | A contact's name | Renew it for each contact | That shows every contact a sign of life in each period. The request is sent only after an absence, and a contact could already ask for the state |
 | A proof | Put it in every text | It has 96 bytes, so about a quarter of the lengths of a text would take another record each time |
 | A proof | Only store the post until the next proof | The author may never post again |
 | A restored author's pin | Readers refuse a copy with an earlier edit | New members would still get it, and a dishonest author could show them a text that no admin sees |
 | A restored author's pin | The author sends no copy after an old restore | Pins that were never edited would be `waiting` for good |
-| A departure | The leaver renews it | It never learns of its removal, so it would show the group its presence for good |
+| A departure | The leaver always renews it | It would show the group its presence for good. It now [renews only if nobody else has](bugs/expired-departure.md#if-no-remaining-member-is-online) |
 
 ## What failed
 

@@ -8,6 +8,6 @@
 
 **Fix.** An admin whose records have expired unread no longer lists the shared requests of that time.
 
-**Cost.** If every admin was away for over 30 days, such a request stays `pending` until its member asks again.
+**Cost.** If every admin was away for over 30 days, such a request is [`returned`](expired-request-or-refusal.md), and its member must ask again.
 
 **Test.** `TestDeclineOfAnAbsentAdminEndsTheRequestOfAReturningOne`.

@@ -10,4 +10,14 @@
 
 **Cost.** One retransmission for each renewer and such departure in 15 days.
 
-**Test.** `TestReturningAdminRemovesAMemberWhoseDepartureExpired` in `client`. A departure that no remaining member reads in 30 days is still lost: `TestDepartureThatNoMemberReadsInTimeTakesEffect` is an expected failure.
+**Test.** `TestReturningAdminRemovesAMemberWhoseDepartureExpired` in `client`.
+
+## If no remaining member is online
+
+The departure then expired unread. Every 20 days, for up to a year, the former member now probes the fork channel, and writes its own statement there unless a member has renewed the departure or a change. It keeps no further key for that.
+
+The first version also kept a deleted chat's statement for that year. An existing test showed that this delayed the chat's erasure, so a deleted chat renews only within its 32 days, and so covers an absence of about 50.
+
+**Cost.** About five probes for each departure. A member who still reads that channel sees the former member online once in 20 days, until some member has renewed. The hidden record of a left group stays until then.
+
+**Tests.** `TestDepartureThatNoMemberReadsInTimeTakesEffect` and `TestFormerMemberWritesNothingAfterAMemberHasReadItsDeparture` in `client`.

@@ -10,4 +10,7 @@
 
 **Cost.** An admin watches a link's withdrawals for up to a year while a member who used it has not posted.
 
-**Test.** `TestRequesterWhoseWelcomeExpiredGetsAnAnswer` in `client`. An admin who has left answers nothing: `TestRequesterGetsAnExpiredWelcomeOfAnAdminWhoHasLeft` is an expected failure.
+**Test.** `TestRequesterWhoseWelcomeExpiredGetsAnAnswer` in `client`.
+
+**An admin who has left** answers nothing, because it has erased the group's keys. No other admin can answer either: the requester trusts only its link's owner, so it could not tell that welcome from a former member's forgery.
+The requester is then [`returned`](expired-request-or-refusal.md), and any admin's link admits it without an approval. `TestRequesterWhoseAdminLeftAfterAnExpiredWelcomeNeedsOnlyALink` replaces the expected failure, which required `active` without a link.

@@ -1,9 +1,13 @@
-# Open: a lost action, a backdated timer, and expired requests
+# Open: a contact backdates the end of a timer
 
-**Found by** models, as independent testers. None is fixed.
+**Found by** a model, as an independent tester.
 
-| Symptom | Cause | Why it is open | Expected failure |
-| --- | --- | --- | --- |
-| A member who was offline during a loss lacks a lost action, and is not told | Only the action's author can repeat it | That member cannot tell the loss from an outage, so a mark would follow every outage. It ends when the author is online, or loses its role | `TestAbsentMemberIsToldOfALostVote` |
-| A contact removes the timers of the member's own recent texts | It dates the end of the timer back to its previous payload | An honest change that was made offline has the same bytes. Keeping the timer would erase one side of a text that the other keeps | `TestContactCannotBackdateAChangeOfItsTimer` |
-| A request stays `pending` if it, or its refusal, expires unread | Each is written once | It was found late, and no fix was tried. The member can ask again | `TestRequestThatExpiredUnreadIsListedOrReturned`, `TestRequesterWhoseRefusalExpiredIsReturned` |
+**Symptom.** A contact removes the timers of the member's own recent texts, by dating the end of the timer back to its previous payload.
+
+**Attempt.** The end was given the round that stored it. That closed the hole, and failed three tests of honest contacts: `TestTimerChangeCrossesText`, `TestOvertakenWithdrawalCancelsTheTimersOfItsInterval` and `TestWithdrawalThatOvertakesAnAgreementShowsBothEvents`.
+In the first two, a sender's copy disappeared while it showed a timer that its recipient did not apply.
+
+**Why no fix exists.** A contact who ends the timer offline keeps the texts that are stored before its change is. That change has the same bytes and rounds as a backdated one, because no server sees an offline action, so a sender must treat both alike.
+The only other consistent rule applies a change from its stored round on both sides, and so erases texts after their recipient has withdrawn its consent. A dishonest contact can keep any text anyway, so a copy without a timer is the true state.
+
+**Test.** `client.TestContactCannotBackdateAChangeOfItsTimer` is an expected failure.

@@ -17,6 +17,8 @@ const (
 	ChannelApproval
 	ChannelWithdrawal
 	ChannelResponse
+	// ChannelDeparture is a fork channel, which a former member probes before it renews its departure.
+	ChannelDeparture
 )
 
 // Watch names a channel to read.
@@ -31,7 +33,7 @@ type Watch struct {
 
 func (w Watch) IsBroadcast() bool {
 	return w.Kind == ChannelSnapshot || w.Kind == ChannelGroup || w.Kind == ChannelCheck || w.Kind == ChannelFork ||
-		w.Kind == ChannelChange || w.Kind == ChannelApproval || w.Kind == ChannelResponse || w.IsShared
+		w.Kind == ChannelChange || w.Kind == ChannelApproval || w.Kind == ChannelResponse || w.Kind == ChannelDeparture || w.IsShared
 }
 
 func (w Watch) HasTexts() bool { return w.Kind == ChannelContact || w.Kind == ChannelGroup }

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"hushmarket.example/hush/client/internal/account"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 )
 
@@ -26,7 +27,7 @@ type Conversation struct {
 	OpenedRound uint64 `cbor:",omitzero"`
 	// MissedActionRound is the newest round whose actions this member may never get, or 0.
 	MissedActionRound uint64 `cbor:",omitzero"`
-	// RefusedActions holds the actions that arrived too late to be reported, until their authors have repeated or replaced them.
+	// RefusedActions holds the actions that were lost, or came too late to be reported, until their authors have repeated or replaced them.
 	RefusedActions []RefusedAction `cbor:",omitempty"`
 	// Exactly one of Contact and Group is set.
 	Contact *Contact
@@ -92,4 +93,6 @@ type RefusedAction struct {
 	Kind            franking.ContentKind
 	TargetID        ID
 	Sequence, Round uint64
+	// RequiredRole is set if a witness has named the action as lost. Its author needs that role to repeat it.
+	RequiredRole group.Role `cbor:",omitzero"`
 }

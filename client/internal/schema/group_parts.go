@@ -3,6 +3,7 @@ package schema
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 )
 
@@ -75,6 +76,8 @@ type Departure struct {
 	SuccessionRound uint64 `cbor:",omitzero"`
 	// UnexplainedRemovals holds the removals that a change has attributed to departures which may be among the unread posts.
 	UnexplainedRemovals []HistoryEvent `cbor:",omitempty"`
+	// ProbedForkKeys holds the channels on which this former member is looking for a confirmation of its departure.
+	ProbedForkKeys []channel.Key `cbor:",omitempty"`
 	// IsDeleted hides a group that this member deleted while its departure was incomplete, or could still be lost.
 	IsDeleted bool `cbor:",omitzero"`
 }
@@ -110,6 +113,8 @@ type openRequestRecord struct {
 	OpenRequests []*Joining `cbor:",omitempty"`
 	// RequestStoredRound completed this member's newest request. That can be long after Joining.RequestRound, which queued it.
 	RequestStoredRound uint64 `cbor:",omitzero"`
+	// AreRequestsOverdue means that each request of a pending group has expired without an answer. An admin may still accept one.
+	AreRequestsOverdue bool `cbor:",omitzero"`
 	// LastVersionRound created the last version of the previous membership, or is 0. EndRound is when this member last closed the group.
 	LastVersionRound, EndRound uint64 `cbor:",omitzero"`
 	// SettingKeySuffix distinguishes this membership from the earlier ones with its author key.

@@ -124,6 +124,10 @@ type Payload struct {
 	PinEditRound uint64 `protobuf:"varint,94,opt,name=pin_edit_round,json=pinEditRound,proto3" json:"pin_edit_round,omitempty"`
 	// Alone, or with resent_post: the origins of posts that the author writes again.
 	Origins []*PostOrigin `protobuf:"bytes,95,rep,name=origins,proto3" json:"origins,omitempty"`
+	// Alone: other members' actions that the author had read, and the servers then lost. Newest first.
+	LostActions []*LostAction `protobuf:"bytes,96,rep,name=lost_actions,json=lostActions,proto3" json:"lost_actions,omitempty"`
+	// lost_actions omits some.
+	HasMoreLostActions bool `protobuf:"varint,97,opt,name=has_more_lost_actions,json=hasMoreLostActions,proto3" json:"has_more_lost_actions,omitempty"`
 	// Types that are valid to be assigned to Control:
 	//
 	//	*Payload_ContactRequest
@@ -323,6 +327,20 @@ func (x *Payload) GetOrigins() []*PostOrigin {
 		return x.Origins
 	}
 	return nil
+}
+
+func (x *Payload) GetLostActions() []*LostAction {
+	if x != nil {
+		return x.LostActions
+	}
+	return nil
+}
+
+func (x *Payload) GetHasMoreLostActions() bool {
+	if x != nil {
+		return x.HasMoreLostActions
+	}
+	return false
 }
 
 func (x *Payload) GetControl() isPayload_Control {
@@ -663,6 +681,92 @@ func (x *PostOrigin) GetTimerSeconds() uint32 {
 	return 0
 }
 
+// LostAction names an edit, a deletion, a reaction or a vote. Only its author can write it again.
+type LostAction struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Author []byte                 `protobuf:"bytes,1,opt,name=author,proto3" json:"author,omitempty"`
+	// Its franking.ContentKind.
+	Kind          uint32 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	TargetId      []byte `protobuf:"bytes,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Round         uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	TargetAuthor  []byte `protobuf:"bytes,6,opt,name=target_author,json=targetAuthor,proto3" json:"target_author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostAction) Reset() {
+	*x = LostAction{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostAction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostAction) ProtoMessage() {}
+
+func (x *LostAction) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostAction.ProtoReflect.Descriptor instead.
+func (*LostAction) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LostAction) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+func (x *LostAction) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *LostAction) GetTargetId() []byte {
+	if x != nil {
+		return x.TargetId
+	}
+	return nil
+}
+
+func (x *LostAction) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *LostAction) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *LostAction) GetTargetAuthor() []byte {
+	if x != nil {
+		return x.TargetAuthor
+	}
+	return nil
+}
+
 // MissedPosts asks a group's members for renewals of their texts.
 type MissedPosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -676,7 +780,7 @@ type MissedPosts struct {
 
 func (x *MissedPosts) Reset() {
 	*x = MissedPosts{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +792,7 @@ func (x *MissedPosts) String() string {
 func (*MissedPosts) ProtoMessage() {}
 
 func (x *MissedPosts) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +805,7 @@ func (x *MissedPosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPosts.ProtoReflect.Descriptor instead.
 func (*MissedPosts) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MissedPosts) GetLastRound() uint64 {
@@ -733,7 +837,7 @@ type ContactRequest struct {
 
 func (x *ContactRequest) Reset() {
 	*x = ContactRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +849,7 @@ func (x *ContactRequest) String() string {
 func (*ContactRequest) ProtoMessage() {}
 
 func (x *ContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +862,7 @@ func (x *ContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactRequest.ProtoReflect.Descriptor instead.
 func (*ContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ContactRequest) GetMemberKey() []byte {
@@ -807,7 +911,7 @@ type ContactState struct {
 
 func (x *ContactState) Reset() {
 	*x = ContactState{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +923,7 @@ func (x *ContactState) String() string {
 func (*ContactState) ProtoMessage() {}
 
 func (x *ContactState) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +936,7 @@ func (x *ContactState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactState.ProtoReflect.Descriptor instead.
 func (*ContactState) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ContactState) GetTimerSeconds() uint32 {
@@ -893,7 +997,7 @@ type GroupRequest struct {
 
 func (x *GroupRequest) Reset() {
 	*x = GroupRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1009,7 @@ func (x *GroupRequest) String() string {
 func (*GroupRequest) ProtoMessage() {}
 
 func (x *GroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1022,7 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
 func (*GroupRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupRequest) GetMemberKey() []byte {
@@ -1004,7 +1108,7 @@ type GroupWelcome struct {
 
 func (x *GroupWelcome) Reset() {
 	*x = GroupWelcome{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1120,7 @@ func (x *GroupWelcome) String() string {
 func (*GroupWelcome) ProtoMessage() {}
 
 func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1133,7 @@ func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupWelcome.ProtoReflect.Descriptor instead.
 func (*GroupWelcome) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupWelcome) GetSnapshotKey() []byte {
@@ -1082,7 +1186,7 @@ type GroupApprovals struct {
 
 func (x *GroupApprovals) Reset() {
 	*x = GroupApprovals{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1198,7 @@ func (x *GroupApprovals) String() string {
 func (*GroupApprovals) ProtoMessage() {}
 
 func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1211,7 @@ func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupApprovals.ProtoReflect.Descriptor instead.
 func (*GroupApprovals) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupApprovals) GetRound() uint64 {
@@ -1163,7 +1267,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1279,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1292,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupSnapshot) GetVersion() uint64 {
@@ -1292,7 +1396,7 @@ type SharedLinks struct {
 
 func (x *SharedLinks) Reset() {
 	*x = SharedLinks{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1408,7 @@ func (x *SharedLinks) String() string {
 func (*SharedLinks) ProtoMessage() {}
 
 func (x *SharedLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[9]
+	mi := &file_hush_v1_conversation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1421,7 @@ func (x *SharedLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLinks.ProtoReflect.Descriptor instead.
 func (*SharedLinks) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SharedLinks) GetLinks() []*SharedLink {
@@ -1342,7 +1446,7 @@ type SharedLink struct {
 
 func (x *SharedLink) Reset() {
 	*x = SharedLink{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[10]
+	mi := &file_hush_v1_conversation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1458,7 @@ func (x *SharedLink) String() string {
 func (*SharedLink) ProtoMessage() {}
 
 func (x *SharedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[10]
+	mi := &file_hush_v1_conversation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1471,7 @@ func (x *SharedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLink.ProtoReflect.Descriptor instead.
 func (*SharedLink) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SharedLink) GetSeeds() []byte {
@@ -1421,7 +1525,7 @@ type Subgroup struct {
 
 func (x *Subgroup) Reset() {
 	*x = Subgroup{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[11]
+	mi := &file_hush_v1_conversation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1537,7 @@ func (x *Subgroup) String() string {
 func (*Subgroup) ProtoMessage() {}
 
 func (x *Subgroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[11]
+	mi := &file_hush_v1_conversation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1550,7 @@ func (x *Subgroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subgroup.ProtoReflect.Descriptor instead.
 func (*Subgroup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subgroup) GetPublicKey() []byte {
@@ -1514,7 +1618,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[12]
+	mi := &file_hush_v1_conversation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1630,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[12]
+	mi := &file_hush_v1_conversation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1643,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -1658,7 +1762,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xeb\v\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xd6\f\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12)\n" +
 	"\x10deflated_content\x18< \x01(\fR\x0fdeflatedContent\x12\x1a\n" +
@@ -1683,7 +1787,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\ranswering_key\x18[ \x01(\fR\fansweringKey\x12\x1b\n" +
 	"\tpin_round\x18] \x01(\x04R\bpinRound\x12$\n" +
 	"\x0epin_edit_round\x18^ \x01(\x04R\fpinEditRound\x12-\n" +
-	"\aorigins\x18_ \x03(\v2\x13.hush.v1.PostOriginR\aorigins\x12B\n" +
+	"\aorigins\x18_ \x03(\v2\x13.hush.v1.PostOriginR\aorigins\x126\n" +
+	"\flost_actions\x18` \x03(\v2\x13.hush.v1.LostActionR\vlostActions\x121\n" +
+	"\x15has_more_lost_actions\x18a \x01(\bR\x12hasMoreLostActions\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
 	"\rtimer_seconds\x18\x06 \x01(\rH\x00R\ftimerSeconds\x12<\n" +
 	"\rgroup_request\x18\a \x01(\v2\x15.hush.v1.GroupRequestH\x00R\fgroupRequest\x12<\n" +
@@ -1709,7 +1815,15 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"PostOrigin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12#\n" +
-	"\rtimer_seconds\x18\x03 \x01(\rR\ftimerSeconds\"W\n" +
+	"\rtimer_seconds\x18\x03 \x01(\rR\ftimerSeconds\"\xac\x01\n" +
+	"\n" +
+	"LostAction\x12\x16\n" +
+	"\x06author\x18\x01 \x01(\fR\x06author\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x1b\n" +
+	"\ttarget_id\x18\x03 \x01(\fR\btargetId\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\x12#\n" +
+	"\rtarget_author\x18\x06 \x01(\fR\ftargetAuthor\"W\n" +
 	"\vMissedPosts\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12#\n" +
@@ -1831,40 +1945,42 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
 	(*Payload)(nil),        // 1: hush.v1.Payload
 	(*PostOrigin)(nil),     // 2: hush.v1.PostOrigin
-	(*MissedPosts)(nil),    // 3: hush.v1.MissedPosts
-	(*ContactRequest)(nil), // 4: hush.v1.ContactRequest
-	(*ContactState)(nil),   // 5: hush.v1.ContactState
-	(*GroupRequest)(nil),   // 6: hush.v1.GroupRequest
-	(*GroupWelcome)(nil),   // 7: hush.v1.GroupWelcome
-	(*GroupApprovals)(nil), // 8: hush.v1.GroupApprovals
-	(*GroupSnapshot)(nil),  // 9: hush.v1.GroupSnapshot
-	(*SharedLinks)(nil),    // 10: hush.v1.SharedLinks
-	(*SharedLink)(nil),     // 11: hush.v1.SharedLink
-	(*Subgroup)(nil),       // 12: hush.v1.Subgroup
-	(*GroupChange)(nil),    // 13: hush.v1.GroupChange
+	(*LostAction)(nil),     // 3: hush.v1.LostAction
+	(*MissedPosts)(nil),    // 4: hush.v1.MissedPosts
+	(*ContactRequest)(nil), // 5: hush.v1.ContactRequest
+	(*ContactState)(nil),   // 6: hush.v1.ContactState
+	(*GroupRequest)(nil),   // 7: hush.v1.GroupRequest
+	(*GroupWelcome)(nil),   // 8: hush.v1.GroupWelcome
+	(*GroupApprovals)(nil), // 9: hush.v1.GroupApprovals
+	(*GroupSnapshot)(nil),  // 10: hush.v1.GroupSnapshot
+	(*SharedLinks)(nil),    // 11: hush.v1.SharedLinks
+	(*SharedLink)(nil),     // 12: hush.v1.SharedLink
+	(*Subgroup)(nil),       // 13: hush.v1.Subgroup
+	(*GroupChange)(nil),    // 14: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
 	2,  // 0: hush.v1.Payload.origins:type_name -> hush.v1.PostOrigin
-	4,  // 1: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
-	6,  // 2: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
-	7,  // 3: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	13, // 4: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
-	5,  // 5: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
-	0,  // 6: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
-	3,  // 7: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
-	12, // 8: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
-	11, // 9: hush.v1.SharedLinks.links:type_name -> hush.v1.SharedLink
-	12, // 10: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 1: hush.v1.Payload.lost_actions:type_name -> hush.v1.LostAction
+	5,  // 2: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
+	7,  // 3: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
+	8,  // 4: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
+	14, // 5: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	6,  // 6: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
+	0,  // 7: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
+	4,  // 8: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
+	13, // 9: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
+	12, // 10: hush.v1.SharedLinks.links:type_name -> hush.v1.SharedLink
+	13, // 11: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -1891,14 +2007,14 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_MissedPosts)(nil),
 		(*Payload_PinId)(nil),
 	}
-	file_hush_v1_conversation_proto_msgTypes[12].OneofWrappers = []any{}
+	file_hush_v1_conversation_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,6 +91,7 @@ func (c *Checks) RecoverGroups(lost schema.RoundRange) {
 	for _, conversation := range schema.ScanByID(c.conversations.ByID) {
 		if g := conversation.Group; g != nil && g.State != nil {
 			c.changes.reviseLostActions(conversation)
+			c.changes.stateLostActions(conversation, lost)
 		}
 	}
 }
@@ -160,13 +161,20 @@ func (c *Checks) checkVersion(conversation *schema.Conversation) {
 // MaintainGroups takes the steps that wait for the index or for reads.
 func (c *Checks) MaintainGroups() {
 	conversations := make([]*schema.Conversation, 0, 8)
+	var keyless []*schema.Conversation
 	for _, r := range c.readers.Broadcast.List {
-		if r.Kind != schema.ChannelGroup {
-			continue
+		switch r.Kind {
+		case schema.ChannelGroup:
+			if conversation := c.conversations.ByID[r.OwnerID]; conversation.Group.State.Key == r.Key {
+				conversations = append(conversations, conversation)
+			}
+		case schema.ChannelApproval, schema.ChannelSnapshot, schema.ChannelDeparture:
+			keyless = append(keyless, c.conversations.ByID[r.OwnerID])
 		}
-		if conversation := c.conversations.ByID[r.OwnerID]; conversation.Group.State.Key == r.Key {
-			conversations = append(conversations, conversation)
-		}
+	}
+	for _, conversation := range keyless {
+		c.markOverdueRequests(conversation)
+		c.renewOwnDeparture(conversation)
 	}
 	for _, conversation := range conversations {
 		conversation.Group.Resolution = nil

@@ -120,8 +120,8 @@ func (p *Posts) receivePost(conversation *schema.Conversation, key channel.Key, 
 		// If its author has left, it stays delivered.
 		p.timeline.PutGap(conversation, schema.Gap{Kind: schema.GapRestored, FirstRound: round, LastRound: round})
 	}
-	if len(payload.Origins) > 0 && len(payload.Content) == 0 && post.role != group.RoleNone && isAuthenticated {
-		p.receiveOrigins(conversation, post)
+	if len(payload.Content) == 0 && post.role != group.RoleNone && isAuthenticated {
+		p.changes.receiveStatements(conversation, post)
 	}
 	switch {
 	case payload.GetResentPost() != nil:

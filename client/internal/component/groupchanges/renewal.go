@@ -25,6 +25,7 @@ func (c *Checks) RenewChanges() {
 			continue
 		}
 		c.renewDeclines(conversation, round)
+		c.probeOwnDeparture(conversation, round)
 		isRenewer := c.isRenewer(conversation)
 		if c.changes.pins.RenewRelayedPosts(conversation, isRenewer); !isRenewer {
 			continue

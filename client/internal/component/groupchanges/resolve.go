@@ -57,6 +57,11 @@ func (c *Changes) ReceiveForkRecord(conversation *schema.Conversation, key chann
 		c.applyDeparture(conversation, receivedPost{
 			ReceivedEnvelope: &original, payload: payload, author: author, forkKey: key, originalRound: claimedRound, precedesChange: true,
 		})
+	} else if len(payload.Origins) > 0 && len(payload.Content) == 0 {
+		isCurrentAuthor := g.State == nil || g.State.FindRole(author) != group.RoleNone
+		if isCurrentAuthor && c.authors.HasProvenKey(conversation, author) {
+			c.receiveOrigins(conversation, receivedPost{ReceivedEnvelope: envelope, payload: payload, author: author})
+		}
 	} else if author.MemberKey == c.Profile.MemberKey && g.State != nil {
 		c.pins.ReceiveRelayedPost(conversation, schema.DeriveID(retransmission.Envelope), payload)
 	}

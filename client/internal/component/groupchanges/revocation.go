@@ -59,6 +59,7 @@ func (c *Changes) reviseActions(conversation *schema.Conversation, firstRound ui
 
 // reviseLostActions follows a loss, the end of a role, or a switch of branches.
 func (c *Changes) reviseLostActions(conversation *schema.Conversation) {
+	c.clearRevokedMarks(conversation)
 	for _, lost := range grouphistory.LoadLosses(c.Environment) {
 		lost.LastRound += c.Network.CountRoundsCeil(schema.MaxGroupLag) // An edit can begin in a loss, and end after it.
 		c.reviseRounds(conversation, lost)

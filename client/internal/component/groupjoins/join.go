@@ -89,7 +89,7 @@ func (j *Joins) JoinGroup(link, localName, note string) (*schema.Conversation, e
 	}
 	conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name)
 	if g.State == nil {
-		conversation.State, g.IsDeleted = schema.ConversationPending, false
+		conversation.State, g.IsDeleted, g.AreRequestsOverdue = schema.ConversationPending, false, false
 	}
 	j.notices.RemoveNotice(schema.NoticeRequestReturned, conversation.ID)
 	j.readers.AddConversation(conversation)
@@ -132,7 +132,7 @@ func (j *Joins) ReceiveWelcome(conversation *schema.Conversation, key channel.Ke
 	}
 	if conversation.State == schema.ConversationPending && !joining.IsCheck() {
 		conversation.DisplayName, conversation.DisplayNameID = "", schema.ID{} // A name from an earlier membership may be outdated.
-		conversation.Group.NameRound = 0
+		conversation.Group.NameRound, conversation.Group.AreRequestsOverdue = 0, false
 	}
 	switch {
 	case name == nil:

@@ -3,6 +3,7 @@ package messages
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -30,19 +31,40 @@ func (t *Table) LacksActions(conversation *schema.Conversation, text *schema.Mes
 func (t *Table) RecordRefusedAction(conversation *schema.Conversation, author [32]byte, payload *hushpb.Payload, round uint64) {
 	content, _ := franking.ParseContent(payload.Content)
 	action := &schema.Message{Author: author, Content: content, Sequence: payload.Sequence}
-	if !action.IsAction() || !action.ParseAction(payload) {
-		return
+	if action.IsAction() && action.ParseAction(payload) {
+		t.recordMissingAction(conversation, action, round, group.RoleNone)
 	}
+}
+
+// RecordLostAction takes an action of round that a witness has named, and reports whether this member lacks it.
+func (t *Table) RecordLostAction(conversation *schema.Conversation, action *schema.Message, round uint64) bool {
+	return t.recordMissingAction(conversation, action, round, action.FindRequiredRole())
+}
+
+func (t *Table) recordMissingAction(conversation *schema.Conversation, action *schema.Message, round uint64, requiredRole group.Role) bool {
 	if last := t.OpenLog(conversation.ID).FindLastAction(action.BuildActionUpdate()); last != nil && last.Sequence >= action.Sequence {
-		return
+		return false
 	}
 	if t.clearRefusedActions(conversation, action); len(conversation.RefusedActions) == maxRefusedActionCount {
 		t.conversations.RecordMissedActions(conversation, conversation.RefusedActions[0].Round)
 	}
 	conversation.RefusedActions = schema.AppendBounded(conversation.RefusedActions, schema.RefusedAction{
-		Author: author, Kind: content.Kind, TargetID: action.Target.ID, Sequence: action.Sequence, Round: round,
+		Author: action.Author, Kind: action.Content.Kind, TargetID: action.Target.ID, Sequence: action.Sequence, Round: round,
+		RequiredRole: requiredRole,
 	}, maxRefusedActionCount)
 	t.conversations.SaveConversation(conversation)
+	if target := t.FindMessage(action.Target.ID); target != nil && target.ConversationID == conversation.ID && target.IsInHistory() {
+		t.EmitMessage(schema.EventMessageChanged, target)
+	}
+	return true
+}
+
+// ListCountedActions returns the other members' actions of rounds that are neither revoked nor replaced, oldest first.
+func (t *Table) ListCountedActions(conversation *schema.Conversation, rounds schema.RoundRange) []*schema.Message {
+	return slices.DeleteFunc(t.listActionsOfRounds(conversation, rounds), func(action *schema.Message) bool {
+		last := t.OpenLog(conversation.ID).FindLastAction(action.BuildActionUpdate())
+		return action.IsRevoked || last == nil || last.Sequence != action.Sequence
+	})
 }
 
 // clearRefusedActions deletes the RefusedActions that action repeats or replaces.

@@ -13,17 +13,21 @@ import (
 
 // ReviseActions sets IsRevoked on each of the other members' actions of rounds to the result of isRevoked.
 func (t *Table) ReviseActions(conversation *schema.Conversation, rounds schema.RoundRange, isRevoked func(*schema.Message) bool) {
-	span := store.Span{
-		Start: schema.TableActions.BuildKey(conversation.ID[:], schema.EncodeUint64(max(rounds.FirstRound, 1))),
-		End:   schema.TableActions.BuildKey(conversation.ID[:], schema.EncodeUint64(rounds.LastRound+1)),
-	}
-	for _, action := range slices.Collect(database.ScanValues[schema.Message](&t.DB, span)) {
+	for _, action := range t.listActionsOfRounds(conversation, rounds) {
 		if isRevoked(action) != action.IsRevoked {
 			action.IsRevoked = !action.IsRevoked
 			t.DB.PutValue(action.BuildKey(), action)
 			t.storeAction(action)
 		}
 	}
+}
+
+func (t *Table) listActionsOfRounds(conversation *schema.Conversation, rounds schema.RoundRange) []*schema.Message {
+	span := store.Span{
+		Start: schema.TableActions.BuildKey(conversation.ID[:], schema.EncodeUint64(max(rounds.FirstRound, 1))),
+		End:   schema.TableActions.BuildKey(conversation.ID[:], schema.EncodeUint64(rounds.LastRound+1)),
+	}
+	return slices.Collect(database.ScanValues[schema.Message](&t.DB, span))
 }
 
 // IsActionLost reports whether the servers may have lost the transmission of action that this member has read.

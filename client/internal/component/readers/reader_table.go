@@ -137,6 +137,9 @@ func (t *Table) ListGroupWatches(conversation *schema.Conversation) (watches []s
 		watches = append(watches, schema.Watch{Kind: schema.ChannelGroup, Key: retired.Key}, schema.NewResponseWatch(retired.Key))
 	}
 	watches = append(watches, g.ListRetainedWatches()...)
+	for _, key := range g.ProbedForkKeys {
+		watches = append(watches, schema.Watch{Kind: schema.ChannelDeparture, Key: key})
+	}
 	if t.Profile.IsAdmin(conversation) {
 		watches = append(watches, schema.Watch{Kind: schema.ChannelCheck, Key: schema.DeriveCheckLink(conversation).DeriveChannelKey()})
 	}

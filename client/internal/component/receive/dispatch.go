@@ -44,6 +44,9 @@ func (d *envelopeDispatcher) receiveEnvelope(r *readers.Reader, envelope *schema
 	case schema.ChannelFork:
 		d.changes.ReceiveForkRecord(conversation, r.Key, envelope)
 		return false // A member who adopts that version again must read the record again.
+	case schema.ChannelDeparture:
+		d.changes.ReceiveDepartureProbe(conversation, envelope)
+		return false
 	case schema.ChannelWithdrawal:
 		return d.admissions.ReceiveWithdrawal(conversation, envelope)
 	case schema.ChannelResponse:

@@ -64,7 +64,7 @@ func (d *ExpiryDetector) DetectExpiredRecords(round uint64) {
 // reportExpiredRecords takes a reader whose horizon has expired by round.
 func (d *ExpiryDetector) reportExpiredRecords(r *readers.Reader, round uint64) {
 	switch r.Kind {
-	case schema.ChannelCheck, schema.ChannelWithdrawal, schema.ChannelFork: // None of these holds a message, or leads to one.
+	case schema.ChannelCheck, schema.ChannelWithdrawal, schema.ChannelFork, schema.ChannelDeparture: // None holds a message, or leads to one.
 	default:
 		d.addNotice(d.Clock.GetFirstLiveRound(round))
 	}
@@ -102,7 +102,8 @@ func (d *ExpiryDetector) detectExpiredHints(index session.Index) {
 // recordGroupGaps tells the groups that the member was away after BroadcastRound, until lastRound or the time that it came online.
 func (d *ExpiryDetector) recordGroupGaps(lastRound uint64) {
 	firstRound, lastRound := d.Clock.BroadcastRound+1, max(lastRound, d.Connection.Status.SyncRound)
-	if firstLiveRound := d.Clock.GetFirstLiveRound(lastRound); firstRound < firstLiveRound && len(d.readers.Broadcast.List) > 0 {
+	hasGroup := slices.ContainsFunc(d.readers.Broadcast.List, func(r *readers.Reader) bool { return r.Kind != schema.ChannelDeparture })
+	if firstLiveRound := d.Clock.GetFirstLiveRound(lastRound); firstRound < firstLiveRound && hasGroup {
 		d.addNotice(firstLiveRound) // A run with its conversations paused has advanced only IndexRound.
 	}
 	for _, r := range slices.Clone(d.readers.Broadcast.List) { // RecordGap can change the table.

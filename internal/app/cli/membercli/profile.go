@@ -21,9 +21,10 @@ import (
 const backupPassphraseVariable = "HUSH_BACKUP_PASSPHRASE"
 
 var noticeTexts = map[client.NoticeKind]string{
-	client.NoticeRemoved:           "An admin removed you from a group. 'hush chat list' shows which.",
-	client.NoticeChangeFailed:      "A change that you made to a group did not take effect. 'hush group log' says why.",
-	client.NoticeRequestReturned:   "The admin whom you asked can no longer add you to a group. Ask another admin for a link.",
+	client.NoticeRemoved:      "An admin removed you from a group. 'hush chat list' shows which.",
+	client.NoticeChangeFailed: "A change that you made to a group did not take effect. 'hush group log' says why.",
+	client.NoticeRequestReturned: "The admin whom you asked can no longer add you to a group, or no answer has arrived in 30 days. " +
+		"Ask another admin for a link.",
 	client.NoticeRequestUnproven:   "An earlier version of Hush made a request that upgraded members ignore. 'hush chat list' shows it as pending. Ask again with the link.",
 	client.NoticeResynchronized:    "You had missed a change of a group's key, and have it now. Posts may be missing, and your latest ones did not reach the group. 'hush read' marks where.",
 	client.NoticeRemovalDelayed:    "A removal from a group reached you late. Until then, that member could read your posts, and you may see theirs.",

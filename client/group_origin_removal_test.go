@@ -1,7 +1,6 @@
 package client
 
 import (
-	"strings"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
@@ -25,6 +24,7 @@ func TestMemberWhoIsRemovedBeforeAnOriginHasTheSameOrder(t *testing.T) {
 	s.runOnly(admin, reader)
 	s.runOnly(s.members...)
 	expectEqual(t, "the reader's post count", len(reader.listTexts(id)), 2)
-	expectGroupIssue(t, "a member who is removed just after an outage shows a post at another position",
-		strings.Join(reader.listTexts(id), ","), strings.Join(admin.listTexts(id), ","))
+	for _, m := range s.members {
+		s.expectTexts(m, id, "post", "earlier")
+	}
 }
