@@ -33,9 +33,8 @@ func (p *presenter) presentAttachment(message *schema.Message) *Attachment {
 	case upload != nil && !upload.IsComplete() && (upload.IsImmediate || !message.State.IsFinal()):
 		fraction, timeLeft := p.uploads.MeasureProgress(file)
 		attachment.State, attachment.TransferredSize = AttachmentUploading, int(fraction*float64(state.Size))
-		if attachment.SecondsLeft, attachment.Problem = int(math.Ceil(timeLeft.Seconds())), upload.Problem; upload.Problem != "" {
-			attachment.RetryAt = p.Network.OpenTime(upload.RetryRound)
-		}
+		attachment.SecondsLeft = int(math.Ceil(timeLeft.Seconds()))
+		attachment.Problem, attachment.RetryAt = p.uploads.FindProblem(file)
 	case state.State == schema.RenditionHeld:
 		attachment.TransferredSize = state.Size
 	case state.State == schema.RenditionRequested && p.Connection.IsBackground:

@@ -84,6 +84,10 @@ const (
 	// ProblemQuota and ProblemStorageFull delay an upload until [Attachment.RetryAt].
 	ProblemQuota       TransferProblem = "quota"
 	ProblemStorageFull TransferProblem = "storage_full"
+	// ProblemUnavailable delays an upload until the network is reachable and takes files. It has no RetryAt.
+	ProblemUnavailable TransferProblem = "unavailable"
+	// ProblemSlowLink delays an upload until the uplink has about 2 kbit/s to spare. It has no RetryAt.
+	ProblemSlowLink TransferProblem = "slow_link"
 	// ProblemBackground delays a download: the background schedule has read slots only in its first minutes online.
 	ProblemBackground TransferProblem = "background"
 	// ProblemDownloadBudget makes a photo or a voice note await [Client.RequestFile]. The profile holds 512 MiB of files that it has

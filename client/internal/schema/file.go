@@ -160,6 +160,12 @@ const (
 	ProblemStorageFull TransferProblem = "storage_full"
 )
 
+// The problems of a running upload, which are not stored.
+const (
+	ProblemUnavailable TransferProblem = "unavailable"
+	ProblemSlowLink    TransferProblem = "slow_link"
+)
+
 // GetAttachmentKind returns a value of client.AttachmentKind, or "" for the zero attachment.
 func GetAttachmentKind(attachment franking.Attachment) string {
 	switch {

@@ -207,15 +207,23 @@ func (c *connector) serveConnection(ctx context.Context, connection *connection)
 	})
 }
 
-func (c *connector) sendHello(connection *connection) error {
+func (c *connector) buildHelloFrame(connection *connection) (*hushpb.ClientFrame, error) {
 	hello, err := connection.link.BuildHello(c.member.network, c.member.privateKey, c.member.certificate)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hello.Standby = connection.isStandby
 	hello.TopologyVersion = c.member.store.Topology(directory.Entry).Version
 	hello.DirectorySerials = c.member.store.Summarize().DirectorySerials
-	frames := []proto.Message{&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}}
+	return &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}, nil
+}
+
+func (c *connector) sendHello(connection *connection) error {
+	hello, err := c.buildHelloFrame(connection)
+	if err != nil {
+		return err
+	}
+	frames := []proto.Message{hello}
 	if !connection.isStandby { // The digests then come with the Welcome.
 		c.mutex.Lock()
 		request := c.uplink.feed.updateSubscription(connection)

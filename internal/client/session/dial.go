@@ -29,6 +29,8 @@ type dialer struct {
 	homeAddress string
 	// isLive selects the protocol of live reads.
 	isLive bool
+	// extraHedgeDelay postpones the attempt at each further address.
+	extraHedgeDelay time.Duration
 }
 
 // orderAddresses returns addresses in random order, with homeAddress first, and above all lastAddress last.
@@ -57,7 +59,7 @@ func (d *dialer) dialAny(ctx context.Context, addresses []string) (*connection, 
 		if startedCount < len(addresses) {
 			go d.offerConnection(ctx, addresses[startedCount], opened, failed)
 			startedCount++
-			hedge.Reset(minSuspicionTimeout)
+			hedge.Reset(minSuspicionTimeout + d.extraHedgeDelay)
 		}
 	}
 	startNext()

@@ -61,7 +61,9 @@ type received[M any] struct {
 }
 
 // startFakeEntry starts a network that is 40 days old, so that early rounds are out of retention.
-func startFakeEntry(t testing.TB) *fakeEntry {
+func startFakeEntry(t testing.TB) *fakeEntry { return startFakeEntryWithInterval(t, 200) }
+
+func startFakeEntryWithInterval(t testing.TB, roundIntervalMs uint32) *fakeEntry {
 	entry := &fakeEntry{
 		t:             t,
 		identityKeys:  map[directory.Operator]ed25519.PrivateKey{},
@@ -76,7 +78,7 @@ func startFakeEntry(t testing.TB) *fakeEntry {
 		publicKeys, entry.identityKeys[operator] = append(publicKeys, publicKey), privateKey
 	}
 	parameters := directory.NewDefaultParameters()
-	parameters.RoundIntervalMs, parameters.EpochRounds, parameters.OnionKeyRounds = 200, 1<<32, 1<<32
+	parameters.RoundIntervalMs, parameters.EpochRounds, parameters.OnionKeyRounds = roundIntervalMs, 1<<32, 1<<32
 	var err error
 	entry.network, err = directory.NewNetwork(time.Now().Add(-40*24*time.Hour), publicKeys, parameters)
 	testutil.RequireNoError(t, err)

@@ -19,8 +19,6 @@ const (
 	maxCoverGap = 16
 	// maxCoverLag is how long a due cover upload waits for the foreground, in which most files leave. Data saver has no foreground.
 	maxCoverLag = 24 * time.Hour
-	// maxUploadDuration ends a cover upload that makes no progress, as a member would end a file's.
-	maxUploadDuration = 2 * time.Minute
 )
 
 // CoverSchedule holds the state of a member's cover uploads, which must outlast its sessions.
@@ -37,7 +35,8 @@ type CoverSchedule struct {
 }
 
 // SendCoverUploads sends uploads that store nothing until ctx ends or SaveDueTime fails. Their times depend only on
-// randomness, and on when the session is online, and in which schedule (I10). A failed one is not repeated.
+// randomness, and on when the session is online, and in which schedule (I10). Each outlasts an outage or a slow
+// link as a file does, and a refused one is not repeated.
 func (s *Session) SendCoverUploads(ctx context.Context, schedule CoverSchedule) error {
 	for notify.Sleep(ctx, drawExponential(cmp.Or(schedule.meanDelay, meanCoverDelay))) == nil {
 		now, interval, isBackground, isActive := s.findCoverInterval()
@@ -82,8 +81,6 @@ func (s *Session) sendCoverUpload(ctx context.Context, schedule CoverSchedule) {
 			upload = replacement
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxUploadDuration)
-	defer cancel()
 	_, _ = s.UploadChunks(ctx, upload) // Nothing depends on a cover upload.
 }
 

@@ -5,64 +5,58 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/onion"
 )
 
 const (
-	// maxUploadQueueDelay is about the longest time for which one round's chunks occupy the uplink, which the write slots share.
-	maxUploadQueueDelay = 150 * time.Millisecond
-	// minUploadSuspicionTimeout is long because a Ping waits behind the chunks.
+	// minUploadSuspicionTimeout is long because a Ping waits behind the chunks. Until the uplink is measured, the bytes in flight add
+	// their time at assumedSlowRate, up to maxAssumedQueueDelay.
 	minUploadSuspicionTimeout = 2 * time.Second
-	// An attempt costs an overloaded entry a handshake and a chunk, and refused uploads accumulate. So their backoff is longer.
-	minOverloadBackoff = 2 * time.Second
-	maxOverloadBackoff = time.Minute
+	assumedSlowRate           = 4000
+	maxAssumedQueueDelay      = 4 * time.Second
+	// The wait for a permit is a problem after permitProblemDelay. After permitTimeout, the upload tries another replica.
+	permitProblemDelay = 5 * time.Second
+	permitTimeout      = 2 * time.Minute
+	// maxFailedAttempts consecutive attempts without an acknowledgement end a connection. The last has one slot.
+	maxFailedAttempts = 3
 )
 
-var errUploadOverloaded = errors.New("the network is overloaded, and refuses files first")
+var (
+	errSlowUplink       = errors.New("the uplink is too slow for chunks")
+	errAttemptsFailed   = errors.New("consecutive upload rounds have failed")
+	errPermitTimeout    = errors.New("the entry has not permitted the upload")
+	errChunksUnanswered = errors.New("the entry has not answered a submission of chunks")
+)
 
-// uploadPacer sizes and times the submissions. It follows only the link's speed and the entry's refusals, and never what a slot holds.
-type uploadPacer struct {
-	// slotDelay is by how much one slot has lengthened a round trip. It is 0 before the first submission.
-	slotDelay time.Duration
-	lastRound uint64
-	// admittedLimit follows the number of slots that an overloaded entry admits. It is 0 until the entry refuses one.
-	admittedLimit int
-}
-
-func (p *uploadPacer) countSlots(limit int) int {
-	return min(max(int(maxUploadQueueDelay/max(p.slotDelay, 1)), 1), cmp.Or(p.admittedLimit, limit), limit)
-}
-
-// recordAdmission takes the number of a submission's slots that entered their round.
-func (p *uploadPacer) recordAdmission(sentCount, admittedCount int) {
-	if admittedCount < sentCount {
-		p.admittedLimit = max(admittedCount, 1)
-	} else if p.admittedLimit > 0 {
-		p.admittedLimit = max(p.admittedLimit, 2*sentCount)
-	}
-}
-
-// uploadTransfer is the part of an upload that uses one connection. It sends a submission, and a Ping behind it.
-// The Pong measures the link, and permits the next submission. The acknowledgements follow when the round ends.
+// uploadTransfer is the part of an upload that uses one connection. It asks for a permit, and sends each submission in fragments,
+// at the pacer's rate. The acknowledgements follow when the round ends.
 type uploadTransfer struct {
 	*uploader
 	upload     *Upload
 	connection *connection
 
 	clock entryClock
-	// pending holds the submissions without an answer, oldest first. inTransit, if not nil, has no Pong yet.
-	pending   []*chunkSubmission
-	inTransit *chunkSubmission
-	// failedCount counts the consecutive submissions without an acknowledgement.
+	// permittedCount is the number of slots that may be submitted. If isRequesting, more were requested at requestedAt.
+	permittedCount int
+	isRequesting   bool
+	requestedAt    instant
+	// sending is nil, or has bytes that have not left. pending holds the other submissions without an answer, and
+	// arriving those whose last fragment has no Pong.
+	sending           *chunkSubmission
+	pending, arriving []*chunkSubmission
+	// failedCount counts the consecutive attempts without an acknowledgement. The submissions that began before failedAt are one attempt.
 	failedCount int
-	hasProgress bool
-	// closeCause, if not nil, ends the connection once the pending submissions have their answers.
-	closeCause error
+	failedAt    instant
+	// isLate means that the newest submission has missed its round.
+	isLate                    bool
+	hasSubmitted, hasProgress bool
 	// failure ends the upload. Any other error ends only the connection.
 	failure error
 }
@@ -70,20 +64,32 @@ type uploadTransfer struct {
 type chunkSubmission struct {
 	round  uint64
 	layout onion.Layout
-	sentAt instant
 	// indexes are those in Upload.Operations.
 	indexes   []int
 	replyKeys []onion.ReplyKeys
+	// message has the onions from offset on. It is nil once they have left, at sentAt.
+	message           *hushpb.LaneSubmission
+	offset            int
+	startedAt, sentAt instant
+	// predictedArrival has no slack. isFromStartup means that it assumes an uplink that has delayed no fragment.
+	predictedArrival time.Time
+	isFromStartup    bool
 }
 
 // sendChunks returns nil once the upload is finished.
 func (t *uploadTransfer) sendChunks(ctx context.Context) error {
 	defer t.connection.closeWithContext(ctx)()
-	helloSentAt := readMonotonic()
-	t.connection.expectAnswer(maxReceiptProbeDelay, minUploadSuspicionTimeout+4*t.connection.minRoundTrip)
-	if err := t.connector.sendHello(t.connection); err != nil {
+	hello, err := t.connector.buildHelloFrame(t.connection)
+	if err != nil {
 		return err
 	}
+	// The probe needs a TLS record of its own, so that the entry reads the Hello earlier.
+	helloSentAt := readMonotonic()
+	t.connection.sendFrames(hello)
+	t.requestPermit(len(t.listUnsent()))
+	t.pacer.startConnection(helloSentAt)
+	t.sendProbe()
+
 	frames, stopped := make(chan *hushpb.ServerFrame), make(chan struct{})
 	defer close(stopped)
 	var readError error
@@ -106,13 +112,11 @@ func (t *uploadTransfer) sendChunks(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		t.updateFailureDetector()
 		select {
 		case <-time.After(delay):
 		case frame, isOpen := <-frames:
 			if !isOpen {
-				if t.inTransit != nil && errors.Is(readError, errUnresponsive) {
-					t.recordTransit() // The link may only be slow.
-				}
 				return readError
 			}
 			if err := t.handleFrame(frame, helloSentAt); err != nil {
@@ -121,6 +125,22 @@ func (t *uploadTransfer) sendChunks(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// updateFailureDetector pings less often the longer a permit takes.
+func (t *uploadTransfer) updateFailureDetector() {
+	probeDelay, queueDelay := maxReceiptProbeDelay, t.pacer.computeDuration(2*t.pacer.inFlightSize)
+	if t.awaitsPermit() {
+		probeDelay = max(probeDelay, (instant(t.connection.socket.activity.Load())-t.requestedAt)/4)
+	}
+	if t.pacer.delayCount == 0 {
+		queueDelay = min(time.Duration(t.pacer.inFlightSize)*time.Second/assumedSlowRate, maxAssumedQueueDelay)
+	}
+	t.connection.expectAnswer(probeDelay, minUploadSuspicionTimeout+4*t.connection.minRoundTrip+queueDelay+t.pacer.arrivalMargin)
+}
+
+func (t *uploadTransfer) awaitsPermit() bool {
+	return t.isRequesting && t.permittedCount == 0 && t.sending == nil && len(t.pending) == 0
 }
 
 func (t *uploadTransfer) handleFrame(frame *hushpb.ServerFrame, helloSentAt instant) error {
@@ -140,9 +160,13 @@ func (t *uploadTransfer) handleFrame(frame *hushpb.ServerFrame, helloSentAt inst
 		if err != nil {
 			return err
 		}
-		if t.clock.addSample(frame.Pong.UnixNs, sentAt, readMonotonic()); t.inTransit != nil && sentAt >= t.inTransit.sentAt {
-			t.recordTransit()
+		t.handlePong(sentAt, time.Unix(0, frame.Pong.UnixNs))
+	}
+	if frame.PermittedChunkCount != 0 {
+		if t.awaitsPermit() && readMonotonic()-t.requestedAt > permitProblemDelay {
+			t.setProblem(UploadProblemNone)
 		}
+		t.permittedCount, t.isRequesting = t.permittedCount+int(min(frame.PermittedChunkCount, memberlink.MaxPermittedChunks)), false
 	}
 	if frame.ChunkReplies != nil {
 		return t.handleReplies(frame.ChunkReplies)
@@ -150,46 +174,161 @@ func (t *uploadTransfer) handleFrame(frame *hushpb.ServerFrame, helloSentAt inst
 	return nil
 }
 
-func (t *uploadTransfer) recordTransit() {
-	delay := max(readMonotonic()-t.inTransit.sentAt-t.clock.estimateRoundTrip(), 0)
-	t.pacer.slotDelay, t.inTransit = min(delay/time.Duration(len(t.inTransit.indexes)), ioTimeout), nil
+// predictArrival returns the entry's time at which the shortest frame arrives if it leaves at sentAt.
+func (t *uploadTransfer) predictArrival(sentAt instant) time.Time {
+	return time.Unix(0, int64(sentAt+t.clock.maxOffset))
+}
+
+// handlePong takes the entry's time at the arrival of the Ping that left at sentAt.
+func (t *uploadTransfer) handlePong(sentAt instant, arrival time.Time) {
+	t.clock.addSample(arrival.UnixNano(), sentAt, readMonotonic())
+	if len(t.pacer.inFlight) > 0 && sentAt >= t.pacer.inFlight[0].sentAt {
+		t.pacer.recordDelivery(arrival.Sub(t.predictArrival(sentAt)))
+	}
+	if len(t.arriving) > 0 && sentAt >= t.arriving[0].sentAt {
+		t.pacer.recordLateness(arrival.Sub(t.arriving[0].predictedArrival))
+		t.isLate, t.arriving = arrival.After(t.member.network.CloseTime(t.arriving[0].round)), t.arriving[1:]
+	}
 }
 
 // submitIfDue returns the longest time until its next call.
 func (t *uploadTransfer) submitIfDue() (delay time.Duration, _ error) {
 	network, now := t.member.network, readMonotonic()
-	entryTime := t.clock.estimateTime(now)
-	if len(t.pending) > 0 && entryTime.After(network.CloseTime(t.pending[0].round).Add(network.RoundTimeout)) {
-		return 0, fmt.Errorf("the entry has not answered the chunks of round %d", t.pending[0].round)
+	if err := t.checkTimeouts(now); err != nil {
+		return 0, err
 	}
-	if t.closeCause != nil && len(t.pending) == 0 {
-		return 0, t.closeCause
-	}
-	unsent, current := t.listUnsent(), t.member.store.FindNewestDirectory(network.RoundAt(entryTime))
-	if !t.clock.isKnown || t.inTransit != nil || t.closeCause != nil || len(unsent) == 0 || current == nil {
+	if t.pacer.needsProbe() {
+		if len(t.pacer.inFlight) == 0 {
+			t.sendProbe()
+		}
 		return network.RoundInterval, nil
 	}
-	slotCount := t.pacer.countSlots(min(len(unsent), current.GetClass(onion.ClassUpload).MaxRoundSlots))
-	transitTime := t.clock.estimateRoundTrip() + time.Duration(slotCount)*t.pacer.slotDelay
-	if !t.hasSent() {
-		transitTime += 2 * t.clock.estimateRoundTrip() // For TCP's slow start.
+	if t.sending == nil {
+		if t.failedCount >= maxFailedAttempts || t.pacer.isTooSlow() {
+			return network.RoundInterval, t.findCloseCause()
+		}
+		if delay, t.failure = t.startSubmission(now); t.sending == nil {
+			return delay, t.failure
+		}
 	}
+	return t.continueSubmission(), nil
+}
+
+func (t *uploadTransfer) checkTimeouts(now instant) error {
+	network, roundTrip := t.member.network, t.clock.estimateRoundTrip()
+	isOverdue := func(sent *chunkSubmission) bool {
+		return t.clock.estimateTime(now).Sub(network.CloseTime(sent.round)) > network.RoundTimeout+roundTrip
+	}
+	switch waitDuration := now - t.requestedAt - t.connection.minRoundTrip; {
+	case len(t.arriving) == 0 && slices.ContainsFunc(t.pending, isOverdue):
+		return errChunksUnanswered
+	case t.awaitsPermit() && waitDuration > permitTimeout:
+		return errPermitTimeout
+	case t.awaitsPermit() && waitDuration > permitProblemDelay:
+		t.setProblem(UploadProblemUnavailable)
+	}
+	return nil
+}
+
+// findCloseCause returns nil until the submissions have their answers.
+func (t *uploadTransfer) findCloseCause() error {
+	switch {
+	case len(t.pending)+len(t.arriving) > 0:
+		return nil
+	case t.isLate || t.pacer.isTooSlow():
+		return errSlowUplink
+	}
+	return errAttemptsFailed
+}
+
+// requestPermit keeps the permitted slots one submission ahead.
+func (t *uploadTransfer) requestPermit(unsentCount int) {
+	count := min(unsentCount-t.permittedCount, memberlink.MaxPermittedChunks)
+	if t.failedCount >= maxFailedAttempts-1 {
+		count = min(count, 1-t.permittedCount-len(t.pending))
+	}
+	if count > 0 && !t.isRequesting && t.permittedCount <= memberlink.MaxPermittedChunks/2 {
+		t.isRequesting, t.requestedAt = true, readMonotonic()
+		t.connection.sendFrames(&hushpb.ClientFrame{RequestedChunkCount: uint32(count)})
+	}
+}
+
+// startSubmission sets sending, or else returns the longest time until its next call.
+func (t *uploadTransfer) startSubmission(now instant) (delay time.Duration, _ error) {
+	network, unsent, roundTrip := t.member.network, t.listUnsent(), t.clock.estimateRoundTrip()
+	t.requestPermit(len(unsent))
+	current := t.member.store.FindNewestDirectory(network.RoundAt(t.clock.estimateTime(now)))
+	if min(len(unsent), t.permittedCount) == 0 || len(t.pending) >= memberlink.MaxPendingChunkSubmissions || current == nil {
+		return network.RoundInterval, nil
+	}
+	class := current.GetClass(onion.ClassUpload)
+	onionSize := class.Layout.OnionSize(int(directory.Entry))
+	slotCount := min(int(math.Ceil(t.pacer.rate*network.RoundInterval.Seconds()/float64(onionSize))), len(unsent), t.permittedCount, class.MaxRoundSlots)
+	if size, dueAt := t.pacer.planFragment(slotCount*onionSize, roundTrip); size == 0 {
+		return network.RoundInterval, nil
+	} else if dueAt > now {
+		return dueAt - now, nil
+	}
+	transit, slack := t.pacer.predictTransit(slotCount*onionSize, roundTrip)
 	// The lane joins the round a quarter of an interval before its close.
-	round := network.RoundAt(entryTime.Add(transitTime + min(transitTime/4, network.RoundInterval) + network.RoundInterval/4))
-	if lastRound := t.pacer.lastRound; round <= lastRound && lastRound < round+network.CountRounds(ioTimeout) {
+	round := network.RoundAt(t.predictArrival(now).Add(min(transit+slack, memberlink.MaxChunkLead) + network.RoundInterval/4))
+	if round == t.lastRound || slices.ContainsFunc(t.pending, func(sent *chunkSubmission) bool { return sent.round == round }) {
 		return network.RoundInterval / 16, nil
 	}
 	keys := t.member.store.FindNewestDirectory(round)
 	if keys == nil {
 		return network.RoundInterval, nil
 	}
-	t.connection.expectAnswer(maxReceiptProbeDelay, minUploadSuspicionTimeout+2*transitTime)
-	t.failure = t.submitSlots(keys, round, unsent[:slotCount], len(unsent)-slotCount)
-	return network.RoundInterval, t.failure
+	started, err := t.buildSubmission(keys, round, unsent[:slotCount], len(unsent)-slotCount)
+	if err != nil {
+		return 0, err
+	}
+	started.startedAt, started.predictedArrival, started.isFromStartup = now, t.predictArrival(now).Add(transit), t.pacer.delayCount == 0
+	t.sending, t.lastRound, t.permittedCount, t.hasSubmitted = started, round, t.permittedCount-slotCount, true
+	t.requestPermit(len(unsent) - slotCount)
+	return 0, nil
 }
 
-func (t *uploadTransfer) hasSent() bool {
-	return len(t.pending) > 0 || t.hasProgress || t.failedCount > 0
+// continueSubmission sends the next fragment of sending, or abandons a submission that cannot reach its round.
+// It returns the longest time until its next call.
+func (t *uploadTransfer) continueSubmission() time.Duration {
+	sending, now := t.sending, readMonotonic()
+	onions := sending.message.Onions
+	// The rate may still rise.
+	if arrival := t.predictArrival(now).Add(t.pacer.computeDuration(len(onions)) / 2); arrival.After(t.member.network.CloseTime(sending.round)) {
+		if !sending.isFromStartup { // Otherwise the new rate explains the lateness.
+			t.pacer.recordLateness(arrival.Sub(sending.predictedArrival))
+		}
+		t.sending, t.isLate, t.permittedCount = nil, true, t.permittedCount+len(sending.indexes)
+		t.recordFailure(sending)
+		return 0
+	}
+	size, dueAt := t.pacer.planFragment(len(onions), t.clock.estimateRoundTrip())
+	switch {
+	case size == 0:
+		return t.member.network.RoundInterval
+	case dueAt > now:
+		return dueAt - now
+	case size < len(onions):
+		t.sendFragment(&hushpb.ClientFrame{ChunkFragment: onions[:size], ChunkOffset: uint32(sending.offset)}, size)
+		sending.message.Onions, sending.offset = onions[size:], sending.offset+size
+	default:
+		t.sendFragment(&hushpb.ClientFrame{Chunks: sending.message, ChunkOffset: uint32(sending.offset)}, size)
+		sending.message, sending.sentAt = nil, t.pacer.lastSent.sentAt
+		t.sending, t.pending, t.arriving = nil, append(t.pending, sending), append(t.arriving, sending)
+	}
+	return 0
+}
+
+// sendProbe sends a fragment that the next submission discards.
+func (t *uploadTransfer) sendProbe() {
+	size := t.pacer.getProbeSize()
+	t.sendFragment(&hushpb.ClientFrame{ChunkFragment: make([]byte, size)}, size)
+}
+
+func (t *uploadTransfer) sendFragment(frame *hushpb.ClientFrame, size int) {
+	t.pacer.recordSend(readMonotonic(), size)
+	t.connection.sendFrames(frame, t.connection.startPing())
 }
 
 // listUnsent returns the indexes of the operations that are not acknowledged, refused or pending.
@@ -203,27 +342,25 @@ func (t *uploadTransfer) listUnsent() (indexes []int) {
 	return indexes
 }
 
-func (t *uploadTransfer) submitSlots(keys *directory.Directory, round uint64, indexes []int, laterCount int) error {
-	sent := &chunkSubmission{
+func (t *uploadTransfer) buildSubmission(keys *directory.Directory, round uint64, indexes []int, laterCount int) (*chunkSubmission, error) {
+	built := &chunkSubmission{
 		round: round, layout: keys.GetLayout(onion.ClassUpload), indexes: indexes, replyKeys: make([]onion.ReplyKeys, len(indexes)),
 	}
 	requests := make([]onion.Request, len(indexes))
 	for position, index := range indexes {
 		requests[position] = onion.Request{
 			Class: onion.ClassUpload, Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round),
-			Operation: t.upload.Operations[index],
+			Operation: t.upload.getOperation(index),
 		}
 	}
-	message := &hushpb.LaneSubmission{
+	built.message = &hushpb.LaneSubmission{
 		Round: round, DirectorySerial: keys.Serial, LaterSlotCount: uint32(laterCount),
-		Onions: make([]byte, len(indexes)*sent.layout.OnionSize(int(directory.Entry))),
+		Onions: make([]byte, len(indexes)*built.layout.OnionSize(int(directory.Entry))),
 	}
-	if err := sent.layout.BuildOnions(t.member.network.ID, requests, message.Onions, sent.replyKeys); err != nil {
-		return err
+	if err := built.layout.BuildOnions(t.member.network.ID, requests, built.message.Onions, built.replyKeys); err != nil {
+		return nil, fmt.Errorf("build the onions of round %d: %w", round, err)
 	}
-	sent.sentAt, t.pending, t.inTransit, t.pacer.lastRound = readMonotonic(), append(t.pending, sent), sent, round
-	t.connection.sendFrames(&hushpb.ClientFrame{Chunks: message}, t.connection.startPing())
-	return nil
+	return built, nil
 }
 
 // handleReplies leaves a slot without an authentic reply to a later round.
@@ -232,32 +369,27 @@ func (t *uploadTransfer) handleReplies(replies *hushpb.LaneReplies) error {
 	if position < 0 {
 		return nil
 	}
-	answered, network := t.pending[position], t.member.network
+	answered := t.pending[position]
 	t.pending = slices.Delete(t.pending, position, position+1)
-	switch replies.Outcome {
-	case hushpb.LaneReplies_OUTCOME_OVER_BUDGET:
-		// Without retry_round, another upload has overdrawn the budget since the admission.
-		if replies.RetryRound != 0 {
-			t.failure = &UploadBudgetError{RetryTime: network.OpenTime(replies.RetryRound)}
-		}
-	case hushpb.LaneReplies_OUTCOME_OVERLOADED:
-		t.pacer.recordAdmission(len(answered.indexes), 0)
-		t.closeCause = errUploadOverloaded
-	case hushpb.LaneReplies_OUTCOME_ANSWERED:
-		t.pacer.recordAdmission(len(answered.indexes), len(replies.Data)/answered.layout.ReplySize())
-		if t.openReplies(answered, replies.Data) {
-			t.hasProgress, t.failedCount = true, 0
-			if t.upload.SaveProgress != nil {
-				t.failure = errors.Join(t.failure, t.upload.SaveProgress(t.upload.Progress))
-			}
-			return t.failure
-		}
-	}
-	// Each attempt costs data and budget, so consecutive failures end the connection, and the next one waits for its backoff.
-	if t.failedCount++; t.failedCount >= directory.MaxUndecidedRounds && t.closeCause == nil {
-		t.closeCause = fmt.Errorf("%d upload rounds have failed, the last with %v", t.failedCount, replies.Outcome)
+	switch {
+	// Without retry_round, another upload has overdrawn the budget since the admission.
+	case replies.Outcome == hushpb.LaneReplies_OUTCOME_OVER_BUDGET && replies.RetryRound != 0:
+		t.failure = &UploadBudgetError{RetryTime: t.member.network.OpenTime(replies.RetryRound)}
+	case replies.Outcome == hushpb.LaneReplies_OUTCOME_ANSWERED && t.openReplies(answered, replies.Data):
+		t.hasProgress, t.failedCount = true, 0
+		t.setProblem(UploadProblemNone)
+		t.upload.publishProgress()
+	default:
+		t.permittedCount = 0 // A new permit waits for the end of an outage or an overload.
+		t.recordFailure(answered)
 	}
 	return t.failure
+}
+
+func (t *uploadTransfer) recordFailure(failed *chunkSubmission) {
+	if failed.startedAt >= t.failedAt {
+		t.failedCount, t.failedAt = t.failedCount+1, readMonotonic()
+	}
 }
 
 // openReplies takes the replies of a prefix of the slots, and reports whether any is a new acknowledgement or refusal.
@@ -265,7 +397,7 @@ func (t *uploadTransfer) openReplies(answered *chunkSubmission, data []byte) (ha
 	progress, replySize := &t.upload.Progress, answered.layout.ReplySize()
 	for position, index := range answered.indexes[:min(len(answered.indexes), len(data)/replySize)] {
 		result, err := answered.layout.OpenReply(answered.replyKeys[position], data[position*replySize:][:replySize])
-		switch isChunk := t.upload.Operations[index].Kind == onion.OperationStoreChunk; {
+		switch isChunk := t.upload.getOperation(index).Kind == onion.OperationStoreChunk; {
 		case err != nil:
 			continue
 		case isChunk && result.Kind == onion.ResultRefused:

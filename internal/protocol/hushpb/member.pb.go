@@ -108,9 +108,15 @@ type ClientFrame struct {
 	// Slots of the read class, alone or beside a submission. The entry admits or refuses each of the two by itself.
 	Reads *LaneSubmission `protobuf:"bytes,7,opt,name=reads,proto3" json:"reads,omitempty"`
 	// Slots of the upload class, in a frame of their own.
-	Chunks        *LaneSubmission `protobuf:"bytes,30,opt,name=chunks,proto3" json:"chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chunks *LaneSubmission `protobuf:"bytes,30,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// Leading bytes of the onions of a later frame's chunks. Fragments let a member pace a slow uplink.
+	ChunkFragment []byte `protobuf:"bytes,31,opt,name=chunk_fragment,json=chunkFragment,proto3" json:"chunk_fragment,omitempty"`
+	// The position of chunk_fragment, or of chunks.onions, in their submission. 0 discards the earlier fragments.
+	ChunkOffset uint32 `protobuf:"varint,32,opt,name=chunk_offset,json=chunkOffset,proto3" json:"chunk_offset,omitempty"`
+	// When not 0: asks for a permit to submit that many upload slots. It replaces this connection's unanswered request.
+	RequestedChunkCount uint32 `protobuf:"varint,33,opt,name=requested_chunk_count,json=requestedChunkCount,proto3" json:"requested_chunk_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClientFrame) Reset() {
@@ -227,6 +233,27 @@ func (x *ClientFrame) GetChunks() *LaneSubmission {
 	return nil
 }
 
+func (x *ClientFrame) GetChunkFragment() []byte {
+	if x != nil {
+		return x.ChunkFragment
+	}
+	return nil
+}
+
+func (x *ClientFrame) GetChunkOffset() uint32 {
+	if x != nil {
+		return x.ChunkOffset
+	}
+	return 0
+}
+
+func (x *ClientFrame) GetRequestedChunkCount() uint32 {
+	if x != nil {
+		return x.RequestedChunkCount
+	}
+	return 0
+}
+
 type isClientFrame_Frame interface {
 	isClientFrame_Frame()
 }
@@ -309,6 +336,8 @@ type ServerFrame struct {
 	Pages *LaneReplies `protobuf:"bytes,15,opt,name=pages,proto3" json:"pages,omitempty"`
 	// The answer to ClientFrame.chunks.
 	ChunkReplies *LaneReplies `protobuf:"bytes,50,opt,name=chunk_replies,json=chunkReplies,proto3" json:"chunk_replies,omitempty"`
+	// When not 0: the answer to ClientFrame.requested_chunk_count. It waits until the replica's upload rounds have room.
+	PermittedChunkCount uint32 `protobuf:"varint,51,opt,name=permitted_chunk_count,json=permittedChunkCount,proto3" json:"permitted_chunk_count,omitempty"`
 	// A signed Digest, which takes the place of the indexes of its rounds.
 	Digest     *Signed     `protobuf:"bytes,17,opt,name=digest,proto3" json:"digest,omitempty"`
 	RoundIndex *RoundIndex `protobuf:"bytes,18,opt,name=round_index,json=roundIndex,proto3" json:"round_index,omitempty"`
@@ -464,6 +493,13 @@ func (x *ServerFrame) GetChunkReplies() *LaneReplies {
 		return x.ChunkReplies
 	}
 	return nil
+}
+
+func (x *ServerFrame) GetPermittedChunkCount() uint32 {
+	if x != nil {
+		return x.PermittedChunkCount
+	}
+	return 0
 }
 
 func (x *ServerFrame) GetDigest() *Signed {
@@ -1390,7 +1426,7 @@ var File_hush_v1_member_proto protoreflect.FileDescriptor
 
 const file_hush_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x19hush/v1/round_index.proto\x1a\x15hush/v1/traffic.proto\"\xaf\x03\n" +
+	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x19hush/v1/round_index.proto\x1a\x15hush/v1/traffic.proto\"\xad\x04\n" +
 	"\vClientFrame\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.hush.v1.JoinRequestH\x00R\x04join\x12&\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0e.hush.v1.HelloH\x00R\x05hello\x125\n" +
@@ -1402,8 +1438,11 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectory\x12\x18\n" +
 	"\x06appeal\x18< \x01(\fH\x00R\x06appeal\x12-\n" +
 	"\x05reads\x18\a \x01(\v2\x17.hush.v1.LaneSubmissionR\x05reads\x12/\n" +
-	"\x06chunks\x18\x1e \x01(\v2\x17.hush.v1.LaneSubmissionR\x06chunksB\a\n" +
-	"\x05frame\"\xd2\a\n" +
+	"\x06chunks\x18\x1e \x01(\v2\x17.hush.v1.LaneSubmissionR\x06chunks\x12%\n" +
+	"\x0echunk_fragment\x18\x1f \x01(\fR\rchunkFragment\x12!\n" +
+	"\fchunk_offset\x18  \x01(\rR\vchunkOffset\x122\n" +
+	"\x15requested_chunk_count\x18! \x01(\rR\x13requestedChunkCountB\a\n" +
+	"\x05frame\"\x86\b\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1422,7 +1461,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"sendLeadMs\x12#\n" +
 	"\rstalled_round\x18\x0e \x01(\x04R\fstalledRound\x12*\n" +
 	"\x05pages\x18\x0f \x01(\v2\x14.hush.v1.LaneRepliesR\x05pages\x129\n" +
-	"\rchunk_replies\x182 \x01(\v2\x14.hush.v1.LaneRepliesR\fchunkReplies\x12'\n" +
+	"\rchunk_replies\x182 \x01(\v2\x14.hush.v1.LaneRepliesR\fchunkReplies\x122\n" +
+	"\x15permitted_chunk_count\x183 \x01(\rR\x13permittedChunkCount\x12'\n" +
 	"\x06digest\x18\x11 \x01(\v2\x0f.hush.v1.SignedR\x06digest\x124\n" +
 	"\vround_index\x18\x12 \x01(\v2\x13.hush.v1.RoundIndexR\n" +
 	"roundIndex\x12\x1f\n" +

@@ -37,6 +37,8 @@ type connection struct {
 	lastReadRound uint64
 	// missingDirectoryCount is the number of directories that the member may still send. The reader owns it.
 	missingDirectoryCount int
+	// chunkFragments holds the leading bytes of the next submission of chunks. The reader owns it.
+	chunkFragments []byte
 
 	mutex sync.Mutex
 	// unsent holds the frames of the next write. If there are any, it is due at flushDeadline.

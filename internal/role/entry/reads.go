@@ -44,7 +44,7 @@ func findCommittedRound(decisions *decisionFeed) uint64 {
 func (a *admitter) receiveSlots(ctx context.Context, conn *connection, frame *hushpb.ClientFrame) error {
 	write, reads := frame.GetSubmission(), frame.Reads
 	if write == nil && reads == nil {
-		return a.receiveChunks(ctx, conn, frame.Chunks)
+		return a.receiveChunks(ctx, conn, frame)
 	}
 	if reads != nil {
 		reads.Round, reads.DirectorySerial = cmp.Or(reads.Round, write.GetRound()), cmp.Or(reads.DirectorySerial, write.GetDirectorySerial())

@@ -108,7 +108,7 @@ func (s *Shard) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context){
 		s.log.followSuspensions, s.log.copyPeerSuspensions, s.log.confirmSuspensionsByWitnesses, s.admitter.batchSubmissions,
 		s.runner.startRounds, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
-		s.registry.announceStalls, s.admitter.reads.MaintainBudgets, s.admitter.uploads.MaintainBudgets,
+		s.registry.announceStalls, s.admitter.reads.MaintainBudgets, s.admitter.uploads.MaintainBudgets, s.admitter.uploads.GrantPermits,
 	} {
 		s.workers.Go(func() { run(ctx) })
 	}

@@ -7,6 +7,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role/entry/lane"
 	"hushmarket.example/hush/onion"
 )
@@ -19,27 +20,52 @@ func newUploadLane(s *Shard) *lane.Lane[*connection] {
 	budgets := &uploadBudgets{log: s.log, uncharged: map[lane.MemberKey]uint64{}}
 	return lane.New(lane.Config[*connection]{
 		Env: s.env, Class: onion.ClassUpload, Workers: &s.workers, Budgets: budgets,
-		IsOverloaded: func() bool {
-			return s.registry.slotAllowance.Load() < directory.MaxSlotAllowance || budgets.isBacklogged()
-		},
+		MaxLead: memberlink.MaxChunkLead, IsFailureFree: true,
+		IsOverloaded:      budgets.isBacklogged,
 		GetCommittedRound: func() uint64 { return findCommittedRound(s.decisions) },
 		SendAnswers: func(answers []lane.Answer[*connection]) {
 			sendToEach(answers, func(answer lane.Answer[*connection]) {
 				answer.Recipient.sendAnswer(&hushpb.ServerFrame{ChunkReplies: answer.BuildMessage()})
 			})
 		},
+		IsWaiting: (*connection).isOpen,
+		SendPermit: func(conn *connection, slotCount int) {
+			conn.sendAnswer(&hushpb.ServerFrame{PermittedChunkCount: uint32(slotCount)})
+		},
 	})
 }
 
 // receiveChunks handles a frame that has neither a Submission nor reads.
-func (a *admitter) receiveChunks(ctx context.Context, conn *connection, chunks *hushpb.LaneSubmission) error {
-	if chunks == nil {
-		return errInvalidFrame
+func (a *admitter) receiveChunks(ctx context.Context, conn *connection, frame *hushpb.ClientFrame) error {
+	if frame.Chunks == nil && len(frame.ChunkFragment) == 0 {
+		if frame.RequestedChunkCount == 0 {
+			return errInvalidFrame
+		}
+		a.uploads.RequestPermit(conn, int(min(frame.RequestedChunkCount, memberlink.MaxPermittedChunks)))
+		return nil
 	}
-	if conn.isOpen() {
+	chunks, err := joinFragments(&conn.chunkFragments, frame)
+	if chunks != nil && conn.isOpen() {
 		a.uploads.Submit(ctx, conn.member, conn, chunks)
 	}
-	return nil
+	return err
+}
+
+// joinFragments returns nil unless frame completes a submission. fragments holds what the earlier frames have carried of it.
+func joinFragments(fragments *[]byte, frame *hushpb.ClientFrame) (*hushpb.LaneSubmission, error) {
+	chunks, joined := frame.Chunks, *fragments
+	if *fragments = nil; frame.ChunkOffset == 0 {
+		joined = nil
+	}
+	if uint64(frame.ChunkOffset) != uint64(len(joined)) || len(joined)+len(frame.ChunkFragment)+len(chunks.GetOnions()) > memberlink.MaxClientFrameSize {
+		return nil, errInvalidFrame
+	}
+	if joined = append(joined, frame.ChunkFragment...); chunks == nil {
+		*fragments = joined
+	} else if len(joined) > 0 {
+		chunks.Onions = append(joined, chunks.Onions...)
+	}
+	return chunks, nil
 }
 
 // uploadBudgets is the lane.Budgets that the shard's log replicates, so a member has one budget on all replicas and
@@ -74,7 +100,9 @@ func (b *uploadBudgets) ChargeRound(round uint64, charges []lane.Charge) {
 	defer b.mutex.Unlock()
 	for _, charge := range charges {
 		b.uncharged[charge.Member] += b.countRefillRounds(charge.Class, charge.SlotCount)
-		b.lastRound = max(b.lastRound, round)
+	}
+	if len(charges) > 0 { // Rounds end in any order, and each command needs a newer round than the last.
+		b.lastRound = max(b.lastRound+1, round)
 	}
 	b.charged.Broadcast()
 }

@@ -2,7 +2,6 @@ package entry_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -98,15 +96,13 @@ func TestFailedUploadRoundIsNotCharged(t *testing.T) {
 	link := connectWithFailingUploads(t)
 	class := link.getDirectory(link.getCurrentRound()).GetClass(onion.ClassUpload)
 	// A round can also fail before it is sealed, and a charge is invisible while its command is being committed.
-	var err error
-	for attemptCount := 0; err == nil && attemptCount < 20; attemptCount++ {
+	for range 20 {
 		link.submitUntil(hushpb.LaneReplies_OUTCOME_FAILED, class.MaxRoundSlots, 0)
 		round := link.getCurrentRound() + 1
 		if link.sendChunks(round, 1, class.BurstSlots-1); link.takeChunkReplies(round).Outcome == hushpb.LaneReplies_OUTCOME_OVER_BUDGET {
-			err = errors.New("a whole burst is over the budget after only failed rounds, expected no charge")
+			t.Fatal("a whole burst is over the budget after only failed rounds, expected no charge")
 		}
 	}
-	testutil.ExpectFailure(t, "failed upload rounds spend the quota", err)
 }
 
 func TestFailedUploadRoundsAbortNoWriteRound(t *testing.T) {
@@ -121,35 +117,5 @@ func TestFailedUploadRoundsAbortNoWriteRound(t *testing.T) {
 			link.expectAcknowledgement(write)
 		}
 		return link.takeChunkReplies(write.Round).Outcome == hushpb.LaneReplies_OUTCOME_FAILED && isSaved
-	})
-}
-
-func TestOverloadRefusesUploadsBeforeWrites(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
-	cluster.WaitReady()
-	link := newMember(t, cluster, 1).connectNode("hop1-1")
-	link.submitUntil(hushpb.LaneReplies_OUTCOME_ANSWERED, 1, 0)
-	changeTopology(cluster, func(topology *hushpb.Topology) { topology.RoundCapacity = 2 })
-	var others []*testLink
-	for range 4 {
-		others = append(others, newMember(t, cluster, 1).connectNode("hop1-1"))
-	}
-	nodetest.WaitUntil(t, "an upload is refused while a write is saved", func() bool {
-		link.updateClockOffset()
-		// An allowance follows the demand of several consecutive rounds.
-		round := link.getCurrentRound() + 1
-		for end := round + 8; round < end; round++ {
-			for _, other := range others {
-				other.sendSubmission(other.buildSubmission(round, 1))
-			}
-			for link.getCurrentRound() < round {
-				time.Sleep(cluster.Network.RoundInterval / 10)
-			}
-		}
-		write := link.buildSubmission(round, 1)
-		link.sendChunks(round, 1, 0)
-		isSaved := link.trySave(write)
-		return link.takeChunkReplies(round).Outcome == hushpb.LaneReplies_OUTCOME_OVERLOADED && isSaved
 	})
 }

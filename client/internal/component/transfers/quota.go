@@ -2,6 +2,7 @@ package transfers
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/schema"
@@ -11,7 +12,10 @@ import (
 )
 
 // The entry enforces the upload budget. This file mirrors it, so that a file that does not fit is refused before it is queued.
-// The mirror omits cover uploads and repetitions, and so is never the stricter one.
+// The mirror omits cover uploads and repeated slots, and so is never the stricter one.
+
+// reserveDivisor gives the part of the burst that the repetitions after a loss leave to new files.
+const reserveDivisor = 4
 
 // uploadState holds Unix times in milliseconds.
 type uploadState struct {
@@ -40,18 +44,57 @@ func (u *Uploads) findClass() (class directory.Class) {
 	return class
 }
 
-// CheckQuota refuses the renditions of a new file unless the budget covers them and the unfinished uploads.
+// CheckQuota refuses the renditions of a new file unless the budget covers them and the unfinished uploads that precede it.
 func (u *Uploads) CheckQuota(plaintexts schema.Plaintexts) error {
 	slotCount := rendition.CountUploadSlots(len(plaintexts[schema.RenditionPreview]), len(plaintexts[schema.RenditionFile]))
 	for _, file := range u.listNeededFiles() {
-		slotCount += countRemainingSlots(file)
+		if !u.isRepetition(file) {
+			slotCount += countRemainingSlots(file)
+		}
 	}
-	class, now := u.findClass(), u.Clock.GetNetworkTime()
-	debt := max(time.UnixMilli(u.loadState().FullQuotaMs).Sub(now), 0)
-	if delay := debt + time.Duration(slotCount-class.BurstSlots)*class.SlotInterval; delay > 0 && class.BurstSlots > 0 {
+	if delay := u.computeQuotaDelay(slotCount); delay > 0 {
 		return fmt.Errorf("%w: this file will fit in %s", schema.ErrUploadQuota, delay.Truncate(time.Minute)+time.Minute)
 	}
 	return nil
+}
+
+// computeQuotaDelay returns the time until the budget covers slotCount slots.
+func (u *Uploads) computeQuotaDelay(slotCount int) time.Duration {
+	class := u.findClass()
+	if class.BurstSlots == 0 {
+		return 0
+	}
+	debt := max(time.UnixMilli(u.loadState().FullQuotaMs).Sub(u.Clock.GetNetworkTime()), 0)
+	return max(debt+time.Duration(slotCount-class.BurstSlots)*class.SlotInterval, 0)
+}
+
+// isRepetition reports whether the message of a needed file has left already.
+func (u *Uploads) isRepetition(file *schema.File) bool {
+	return !file.IsReportCopy && !slices.ContainsFunc(u.listQueuedFiles(), func(queued *schema.File) bool { return queued.ID == file.ID })
+}
+
+// deferRepetition reports whether the due upload of file must wait, so that it leaves the reserve. One that cannot waits for a full budget.
+func (u *Uploads) deferRepetition(file *schema.File) bool {
+	burstSlots := u.findClass().BurstSlots
+	delay := u.computeQuotaDelay(min(countRemainingSlots(file)+burstSlots/reserveDivisor, burstSlots))
+	if delay == 0 || !u.isRepetition(file) {
+		return false
+	}
+	file.Upload.Problem, file.Upload.RetryRound = schema.ProblemQuota, u.Clock.GetOpenRound()+u.Network.CountRoundsCeil(delay)+1
+	u.files.SaveFile(file)
+	u.progress.emitChange(file)
+	return true
+}
+
+// computeRefusalDelay doubles with each refusal by the chunk store, until the attempts spend half of the budget's refill.
+// The entry charges them, because it cannot see a refusal.
+func (u *Uploads) computeRefusalDelay() time.Duration {
+	slotCount := 0
+	for _, file := range u.listNeededFiles() {
+		slotCount += min(countRemainingSlots(file), rendition.MaxCoverSlotCount)
+	}
+	maxDelay := max(2*time.Duration(slotCount)*u.findClass().SlotInterval, refusalRetryDelay)
+	return min(refusalRetryDelay<<min(u.refusalCount, 16), maxDelay)
 }
 
 func (u *Uploads) chargeQuota(slotCount int) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"hushmarket.example/hush/client/internal/component/files"
@@ -17,13 +18,16 @@ import (
 	"hushmarket.example/hush/internal/protocol/rendition"
 )
 
-// The delays after an attempt that the chunk store has refused, and after any other failure.
+// The first delay after an attempt that the chunk store has refused, and that after any other failure.
 const (
 	refusalRetryDelay = 5 * time.Minute
 	failureRetryDelay = 10 * time.Second
 )
 
-var errUploadObsolete = errors.New("the upload is no longer needed")
+var transferProblems = map[session.UploadProblem]schema.TransferProblem{
+	session.UploadProblemUnavailable: schema.ProblemUnavailable,
+	session.UploadProblemSlowLink:    schema.ProblemSlowLink,
+}
 
 // Uploads sends the chunks of one file at a time, and the cover uploads.
 type Uploads struct {
@@ -39,6 +43,10 @@ type Uploads struct {
 	// running is nil, or the result of TakeAttempt that has not finished.
 	running        *Attempt
 	nextEventRound uint64
+	// problem is that of the session's running upload, for which every file waits.
+	problem schema.TransferProblem
+	// refusalCount counts the attempts that the chunk store has refused since the last complete one.
+	refusalCount int
 	// lastUploadRound is 0, or at least that of the newest acknowledged chunk. It spares most gaps a scan of the files.
 	lastUploadRound uint64
 	// isChecking means that a read of AppendCheckFlow is in flight.
@@ -59,11 +67,13 @@ type Attempt struct {
 
 // RunUploads sends each due upload until ctx ends. It takes the profile lock itself.
 func (u *Uploads) RunUploads(ctx context.Context) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() { u.watchProblem(ctx) })
 	for ctx.Err() == nil {
 		due := u.due.Changed()
 		if attempt := u.TakeAttempt(); attempt != nil {
-			_, err := u.session.UploadChunks(ctx, attempt.Upload)
-			u.FinishAttempt(attempt, err)
+			u.FinishAttempt(attempt, u.runAttempt(ctx, attempt))
 			continue
 		}
 		select {
@@ -73,6 +83,52 @@ func (u *Uploads) RunUploads(ctx context.Context) {
 	}
 }
 
+// runAttempt cancels the upload of attempt as soon as a transaction makes it obsolete.
+func (u *Uploads) runAttempt(ctx context.Context, attempt *Attempt) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	upload, cancelled := attempt.Upload, make(chan struct{})
+	watcher.Go(func() {
+		if u.DB.WaitUntil(ctx, func() bool { return u.isObsolete(attempt) }) == nil {
+			close(cancelled)
+		}
+	})
+	upload.Cancelled = cancelled
+	_, err := u.session.UploadChunks(ctx, upload)
+	return err
+}
+
+// watchProblem copies the session's problem until ctx ends.
+func (u *Uploads) watchProblem(ctx context.Context) {
+	for copied := session.UploadProblemNone; ctx.Err() == nil; {
+		problem, changed := u.session.WatchUploadProblem()
+		if problem != copied {
+			copied = problem
+			_ = u.DB.Run(func() error { // A stopped client shows nothing.
+				u.problem = transferProblems[problem]
+				for _, file := range u.listNeededFiles() {
+					u.progress.emitChange(file)
+				}
+				return nil
+			})
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// FindProblem returns why the unfinished upload of file waits, and the time of its next attempt if that is fixed.
+func (u *Uploads) FindProblem(file *schema.File) (_ schema.TransferProblem, retryTime time.Time) {
+	if upload := file.Upload; upload.Problem != "" && (u.problem == "" || upload.RetryRound > u.Clock.GetOpenRound()) {
+		return upload.Problem, u.Network.OpenTime(upload.RetryRound)
+	}
+	return u.problem, time.Time{}
+}
+
 // StartDueUpload follows each fill of a round, and each request for an upload.
 func (u *Uploads) StartDueUpload() {
 	if u.running == nil && u.findDueFile() != nil {
@@ -80,13 +136,19 @@ func (u *Uploads) StartDueUpload() {
 	}
 }
 
-// listNeededFiles returns the unfinished uploads that wait for no cover upload: those of the outbox, in its order, and then the others.
-func (u *Uploads) listNeededFiles() (needed []*schema.File) {
+// listQueuedFiles returns the unfinished uploads of the outbox, in its order.
+func (u *Uploads) listQueuedFiles() (queued []*schema.File) {
 	for _, entry := range u.outbox.Entries {
 		if message := u.outbox.FindEntryMessage(entry); entry.AbandonedState == "" && u.files.AwaitsUpload(message) {
-			needed = append(needed, u.files.FindFile(message.FileID))
+			queued = append(queued, u.files.FindFile(message.FileID))
 		}
 	}
+	return queued
+}
+
+// listNeededFiles returns the unfinished uploads that wait for no cover upload: those of the outbox, and then the others.
+func (u *Uploads) listNeededFiles() []*schema.File {
+	needed := u.listQueuedFiles()
 	for _, file := range u.files.Active {
 		if file.Upload != nil && file.Upload.IsImmediate && !slices.Contains(needed, file) {
 			needed = append(needed, file)
@@ -109,7 +171,13 @@ func (u *Uploads) findDueFile() *schema.File {
 
 // TakeAttempt returns nil if no upload is due. FinishAttempt must follow any other result. Both take the profile lock themselves.
 func (u *Uploads) TakeAttempt() *Attempt {
-	attempt := u.prepareAttempt(u.findDueFile)
+	attempt := u.prepareAttempt(func() *schema.File {
+		file := u.findDueFile()
+		for file != nil && u.deferRepetition(file) {
+			file = u.findDueFile()
+		}
+		return file
+	})
 	u.DB.View(func() { u.running = attempt })
 	return attempt
 }
@@ -174,20 +242,27 @@ func (u *Uploads) saveProgress(attempt *Attempt, progress session.UploadProgress
 		u.files.SaveFile(file)
 		u.progress.emitProgress(file, &u.nextEventRound)
 	}
-	isNeeded := file != nil && (file.IsReportCopy || file.Upload.IsComplete() ||
-		slices.ContainsFunc(u.listNeededFiles(), func(needed *schema.File) bool { return needed.ID == file.ID }))
-	if !isNeeded && len(attempt.Upload.Operations) > rendition.MaxCoverSlotCount {
-		return errUploadObsolete
+	if u.isObsolete(attempt) && len(attempt.Upload.Operations) > rendition.MaxCoverSlotCount {
+		return session.ErrUploadCancelled
 	}
 	return nil
+}
+
+// isObsolete reports whether the file of attempt is cancelled or erased, or its upload has restarted.
+func (u *Uploads) isObsolete(attempt *Attempt) bool {
+	file := u.findAttemptFile(attempt)
+	return file == nil || !file.IsReportCopy && !file.Upload.IsComplete() &&
+		!slices.ContainsFunc(u.listNeededFiles(), func(needed *schema.File) bool { return needed.ID == file.ID })
 }
 
 // FinishAttempt takes the error of the attempt's upload.
 func (u *Uploads) FinishAttempt(attempt *Attempt, err error) {
 	_ = u.DB.Run(func() error { // A stopped client repeats the attempt after its restart.
-		u.running = nil
+		if u.running = nil; err == nil {
+			u.refusalCount = 0
+		}
 		file := u.findAttemptFile(attempt)
-		if file == nil || err == nil || errors.Is(err, context.Canceled) || errors.Is(err, errUploadObsolete) {
+		if file == nil || err == nil || errors.Is(err, context.Canceled) || errors.Is(err, session.ErrUploadCancelled) {
 			return nil
 		}
 		upload, round := file.Upload, u.Clock.GetOpenRound()
@@ -196,7 +271,8 @@ func (u *Uploads) FinishAttempt(attempt *Attempt, err error) {
 			upload.Problem, upload.RetryRound = schema.ProblemQuota, max(upload.RetryRound, u.Network.RoundAt(refusal.RetryTime)+1)
 			u.correctQuota(countRemainingSlots(file), refusal.RetryTime)
 		} else if errors.Is(err, session.ErrChunkRefused) {
-			upload.Problem, upload.RetryRound = schema.ProblemStorageFull, round+u.Network.CountRoundsCeil(refusalRetryDelay)
+			upload.Problem, upload.RetryRound = schema.ProblemStorageFull, round+u.Network.CountRoundsCeil(u.computeRefusalDelay())
+			u.refusalCount++
 		}
 		u.files.SaveFile(file)
 		u.progress.emitChange(file)

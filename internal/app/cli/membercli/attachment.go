@@ -127,6 +127,10 @@ func (i *invocation) explainProblem(attachment *client.Attachment) string {
 		return ""
 	case attachment.Problem == client.ProblemBackground:
 		return "Data saver downloads files only in its first minutes online. Choose another data setting to continue."
+	case attachment.Problem == client.ProblemUnavailable:
+		return "The network is not taking files now. The upload continues by itself."
+	case attachment.Problem == client.ProblemSlowLink:
+		return "This connection is too slow for files. The upload continues on a faster one."
 	case attachment.Problem == client.ProblemQuota:
 		return "Your upload quota is spent. The upload continues at " + i.caller.Zone.FormatTime(attachment.RetryAt) + "."
 	}

@@ -21,7 +21,7 @@ type Budgets interface {
 	// PermitSlots returns how many of slotCount slots member may use in round. laterCount is LaneSubmission.later_slot_count.
 	// If it permits none, it may return LaneReplies.retry_round.
 	PermitSlots(member MemberKey, class directory.Class, round uint64, slotCount, laterCount int) (permittedCount int, retryRound uint64)
-	// ChargeRound takes the slots that the lane has sealed in round.
+	// ChargeRound takes the slots that the lane has sealed in round. With Config.IsFailureFree, rounds come in any order.
 	ChargeRound(round uint64, charges []Charge)
 	// Run does the background work until ctx ends.
 	Run(ctx context.Context)

@@ -24,6 +24,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/onion"
 )
@@ -43,7 +44,7 @@ type MemberKey = [32]byte
 type outcome = hushpb.LaneReplies_Outcome
 
 // Config connects a Lane to its replica. R identifies the recipient of an answer.
-type Config[R any] struct {
+type Config[R comparable] struct {
 	Env   *role.Environment
 	Class onion.Class
 	// Workers counts the goroutines of the rounds.
@@ -57,6 +58,15 @@ type Config[R any] struct {
 	GetCommittedRound func() uint64
 	// SendAnswers must not wait for the network.
 	SendAnswers func([]Answer[R])
+
+	// MaxLead, unless it is 0, is how long before its round a submission may arrive from a link whose delay is hard to predict.
+	MaxLead time.Duration
+	// IsFailureFree charges only the rounds that have replies. No onion then leaves while the lane's rounds keep failing,
+	// because a failed round can have effects that no budget would bound.
+	IsFailureFree bool
+	// RequestPermit needs these two. IsWaiting reports whether a recipient is still connected. Neither may wait for the network.
+	IsWaiting  func(R) bool
+	SendPermit func(recipient R, slotCount int)
 }
 
 // Answer ends one submission.
@@ -81,7 +91,7 @@ func (a Answer[R]) BuildMessage() *hushpb.LaneReplies {
 }
 
 // Lane admits one replica's submissions of one class.
-type Lane[R any] struct {
+type Lane[R comparable] struct {
 	Config[R]
 	engine  *dataflow.Engine
 	metrics metrics
@@ -97,13 +107,16 @@ type Lane[R any] struct {
 	// lastSample and lastSubmissionCount describe the last finished round and the last sealed one.
 	lastSample          *hushpb.LaneSample
 	lastSubmissionCount int
+	health              roundHealth
+
+	permits permitQueue[R]
 }
 
 // New registers the Sealed stage of config.Class.
-func New[R any](config Config[R]) *Lane[R] {
+func New[R comparable](config Config[R]) *Lane[R] {
 	l := &Lane[R]{
 		Config: config, engine: config.Env.Dataflow.GetClassEngine(config.Class), metrics: newMetrics(config.Env.Metrics, config.Class),
-		rounds: map[uint64]*round[R]{},
+		rounds: map[uint64]*round[R]{}, health: roundHealth{quota: initialQuota},
 	}
 	l.engine.RegisterStage(dataflow.Sealed, l.serveSealed)
 	return l
@@ -123,7 +136,8 @@ func (l *Lane[R]) Submit(ctx context.Context, member MemberKey, recipient R, req
 // admitSubmission returns OUTCOME_ANSWERED if the submission's round will answer it. It may set answer.retryRound.
 func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, request *hushpb.LaneSubmission, answer *Answer[R]) outcome {
 	network, now := l.Env.Network, l.Env.Clock.Now()
-	if request.Round > network.RoundAt(now.Add(maxClockError))+1 || request.Round < network.RoundAt(now.Add(-network.RoundInterval/2)) {
+	isEarly := request.Round > network.RoundAt(now.Add(maxClockError))+1
+	if request.Round > network.RoundAt(now.Add(maxClockError+l.MaxLead))+1 || request.Round < network.RoundAt(now.Add(-network.RoundInterval/2)) {
 		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED
 	}
 	published := l.Env.Store.FindNewestDirectory(request.Round)
@@ -146,15 +160,16 @@ func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, request
 	case keptCount <= 0:
 		answer.retryRound = retryRound
 		return hushpb.LaneReplies_OUTCOME_OVER_BUDGET
-	case l.bufferedSize > 2*maxBufferedSize, l.IsOverloaded != nil && l.IsOverloaded():
+	case l.bufferedSize > 2*maxBufferedSize, l.IsOverloaded != nil && l.IsOverloaded(), isEarly && !l.canHoldSubmission(member):
 		return hushpb.LaneReplies_OUTCOME_OVERLOADED
+	case l.IsFailureFree && l.health.isFailing():
+		l.startProbe(ctx)
+		return hushpb.LaneReplies_OUTCOME_FAILED
 	case l.bufferedSize > maxBufferedSize:
 		keptCount = 1
 	}
 	if open == nil {
-		open = &round[R]{number: request.Round, members: map[MemberKey]bool{}, closed: make(chan struct{})}
-		l.rounds[request.Round] = open
-		l.Workers.Go(func() { l.runRound(ctx, open) })
+		open = l.startRound(ctx, request.Round)
 	}
 	onions := request.Onions
 	if keptCount < slotCount {
@@ -164,6 +179,25 @@ func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, request
 	open.members[member] = true
 	open.submissions = append(open.submissions, submission[R]{member, answer.Recipient, published, onions})
 	return hushpb.LaneReplies_OUTCOME_ANSWERED
+}
+
+// canHoldSubmission reports whether member may add an early submission. Those leave half of maxBufferedSize to the others.
+// It and startRound require mutex.
+func (l *Lane[R]) canHoldSubmission(member MemberKey) bool {
+	heldCount := 0
+	for _, open := range l.rounds {
+		if open.members[member] {
+			heldCount++
+		}
+	}
+	return heldCount < memberlink.MaxPendingChunkSubmissions && l.bufferedSize < maxBufferedSize/2
+}
+
+func (l *Lane[R]) startRound(ctx context.Context, number uint64) *round[R] {
+	started := &round[R]{number: number, members: map[MemberKey]bool{}, closed: make(chan struct{})}
+	l.rounds[number] = started
+	l.Workers.Go(func() { l.runRound(ctx, started) })
+	return started
 }
 
 func (l *Lane[R]) sendAnswers(answers []Answer[R]) {

@@ -46,15 +46,21 @@ type submission[R any] struct {
 
 // runRound answers every submission of r.
 func (l *Lane[R]) runRound(ctx context.Context, r *round[R]) {
-	plan, refusal := l.joinRound(ctx, r)
+	plan := l.joinRound(ctx, r)
 	if plan != nil && l.WaitForWriteSeal != nil {
 		l.WaitForWriteSeal(ctx, r.number)
 	}
-	refusals, answers := l.closeRound(r, plan, refusal)
+	refusals, answers, charges := l.closeRound(r, plan)
 	l.sendAnswers(refusals)
 	if plan != nil {
 		// An empty lane fetches too, because the other lanes' onions cannot be mixed without it.
 		replies, err := l.fetchReplies(ctx, r)
+		if err == nil && l.IsFailureFree {
+			l.Budgets.ChargeRound(r.number, charges)
+		}
+		l.mutex.Lock()
+		l.health.recordPass(r.number, err == nil)
+		l.mutex.Unlock()
 		for index := range answers {
 			if answer := &answers[index]; err != nil {
 				answer.outcome, answer.replies = hushpb.LaneReplies_OUTCOME_FAILED, nil
@@ -72,16 +78,16 @@ func (l *Lane[R]) runRound(ctx context.Context, r *round[R]) {
 	}
 }
 
-// joinRound returns the round's plan, or else the outcome of its submissions.
-func (l *Lane[R]) joinRound(ctx context.Context, r *round[R]) (*hushpb.RoundPlan, outcome) {
+// joinRound returns the round's plan, or nil if it has none with this lane.
+func (l *Lane[R]) joinRound(ctx context.Context, r *round[R]) *hushpb.RoundPlan {
 	// A replica that fails between its join and its Peel task fails the round, so it joins late.
 	interval, closeTime := l.Env.Network.RoundInterval, l.Env.Network.CloseTime(r.number)
 	if l.Env.Clock.WaitUntil(ctx, closeTime.Add(-interval/4)) != nil {
-		return nil, hushpb.LaneReplies_OUTCOME_ROUND_CLOSED
+		return nil
 	}
 	request, runningCount := l.buildJoinRequest(r)
 	if runningCount >= maxRunningRounds {
-		return nil, hushpb.LaneReplies_OUTCOME_OVERLOADED
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*interval)
 	defer cancel()
@@ -95,13 +101,10 @@ func (l *Lane[R]) joinRound(ctx context.Context, r *round[R]) (*hushpb.RoundPlan
 		}
 		return response.GetPlan(), err
 	})
-	if err == nil && plan == nil {
-		return nil, hushpb.LaneReplies_OUTCOME_OVERLOADED
-	}
 	if err != nil || plan.GetRound() != r.number || dataflow.FindLane(plan, l.Env.NodeName) < 0 {
-		return nil, hushpb.LaneReplies_OUTCOME_ROUND_CLOSED
+		return nil
 	}
-	return plan, hushpb.LaneReplies_OUTCOME_ANSWERED
+	return plan
 }
 
 // buildJoinRequest also returns the number of rounds that await their replies.
@@ -116,7 +119,8 @@ func (l *Lane[R]) buildJoinRequest(r *round[R]) (_ *hushpb.JoinRoundRequest, run
 	for _, other := range l.rounds {
 		if other.plan != nil {
 			runningCount++
-			if sample := other.buildSample(); sample.DurationNs > request.Sample.GetDurationNs() {
+			// A round that a later one has overtaken waits for a failed node, and not in a queue.
+			if sample := other.buildSample(); other.number > l.lastSample.GetRound() && sample.DurationNs > request.Sample.GetDurationNs() {
 				request.Sample, sample.Running = sample, true
 			}
 		}
@@ -130,9 +134,9 @@ func (r *round[R]) buildSample() *hushpb.LaneSample {
 	}
 }
 
-// closeRound seals r under plan, or refuses every submission with refusal if plan is nil.
+// closeRound seals r under plan, or refuses every submission if plan is nil.
 // The elements of answers are in the order of r.onions, and each has room for its replies.
-func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcome) (refusals, answers []Answer[R]) {
+func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan) (refusals, answers []Answer[R], charges []Charge) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	defer close(r.closed)
@@ -147,7 +151,7 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 		permittedCount, _ := l.Budgets.PermitSlots(next.member, class, r.number, len(next.onions)/class.Layout.OnionSize(int(directory.Entry)), 0)
 		switch {
 		case plan == nil:
-			outcomes[index] = refusal
+			outcomes[index] = hushpb.LaneReplies_OUTCOME_ROUND_CLOSED
 		case next.directory.Serial != plan.DirectorySerial:
 			outcomes[index] = hushpb.LaneReplies_OUTCOME_STALE_DIRECTORY
 		case permittedCount <= 0:
@@ -156,12 +160,18 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 			slotCounts[index], offeredCount = permittedCount, offeredCount+permittedCount
 		}
 	}
-	if plan != nil && capEqually(slotCounts, int(plan.Lanes[dataflow.FindLane(plan, l.Env.NodeName)].Quota)) {
+	quota := 0
+	if plan != nil {
+		quota = int(plan.Lanes[dataflow.FindLane(plan, l.Env.NodeName)].Quota)
+	}
+	l.health.recordQuota(r.number, quota)
+	// Permits keep the offered slots near the quota, and the requests that wait show the further demand.
+	if plan != nil && (capEqually(slotCounts, quota) || 2*offeredCount > quota && l.permits.hasRequests()) {
 		for _, planned := range plan.Lanes {
 			r.reachedCapacity += planned.Quota
 		}
 	}
-	charges := make([]Charge, 0, len(submissions))
+	charges = make([]Charge, 0, len(submissions))
 	for index, next := range submissions {
 		answer, slotCount := Answer[R]{Recipient: next.recipient, round: r.number}, slotCounts[index]
 		if slotCount == 0 {
@@ -176,10 +186,12 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan, refusal outcom
 		answer.replies = make([][]byte, slotCount)
 		answers = append(answers, answer)
 	}
-	l.Budgets.ChargeRound(r.number, charges)
+	if !l.IsFailureFree {
+		l.Budgets.ChargeRound(r.number, charges)
+	}
 	l.metrics.sealedOnions.Add(float64(len(r.onions)))
 	l.metrics.excludedOnions.Add(float64(offeredCount - len(r.onions)))
-	return refusals, answers
+	return refusals, answers, charges
 }
 
 // fetchReplies returns one reply for each of r.onions.

@@ -44,7 +44,7 @@ import { postJSON } from '../shared/rpc.js';
  *   kind: 'photo' | 'voice' | 'file', name: string, media_type: string, size: number, width?: number, height?: number,
  *   placeholder?: string, duration_ms?: number, has_preview?: boolean, transferred_size?: number, seconds_left?: number,
  *   state: 'uploading' | 'available' | 'downloading' | 'complete' | 'unavailable' | 'invalid',
- *   problem?: 'quota' | 'storage_full' | 'background' | 'download_budget', retry_at?: string,
+ *   problem?: 'quota' | 'storage_full' | 'unavailable' | 'slow_link' | 'background' | 'download_budget', retry_at?: string,
  * }} Attachment
  */
 /**

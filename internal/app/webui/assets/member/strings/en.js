@@ -418,6 +418,8 @@ export const english = {
   transferProblems: {
     quota: 'You have used today’s uploads',
     storage_full: 'The network’s storage for files is full',
+    unavailable: 'Waiting for the network to take files',
+    slow_link: 'Your connection is too slow for files',
     background: 'Paused by Data saver',
     download_budget: 'Over the limit of automatic downloads. Deleting photos makes room.',
   },

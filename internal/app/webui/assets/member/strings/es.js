@@ -416,6 +416,8 @@ export const spanish = {
   transferProblems: {
     quota: 'Ya usaste las subidas de hoy',
     storage_full: 'El espacio de la red para archivos está lleno',
+    unavailable: 'Esperando a que la red acepte archivos',
+    slow_link: 'Tu conexión es demasiado lenta para enviar archivos',
     background: 'En pausa por el ahorro de datos',
     download_budget: 'Supera el límite de descargas automáticas. Eliminar fotos libera espacio.',
   },

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/rendition"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -20,7 +21,8 @@ func TestRepeatedUploadsLeaveQuotaForANewFile(t *testing.T) {
 	s, alice, bob, id := newFilePair(t)
 	bob.isOffline = true
 	class, file := s.keys.GetClass(onion.ClassUpload), PreparedFile{Name: "large.bin", Data: generateBytes(1, MaxFileSize)}
-	for slotCount := 0; slotCount <= class.BurstSlots; {
+	slotCount := 0
+	for slotCount <= class.BurstSlots {
 		alice.sendFile(id, file, "")
 		attempt := alice.transfers.Uploads.TakeAttempt()
 		alice.transfers.Uploads.FinishAttempt(attempt, s.storeChunks(alice, attempt.Upload, len(attempt.Upload.Operations)))
@@ -33,12 +35,34 @@ func TestRepeatedUploadsLeaveQuotaForANewFile(t *testing.T) {
 		alice.transfers.Uploads.RepeatLostUploads(schema.RoundRange{FirstRound: 1, LastRound: s.round})
 		return nil
 	}))
-	testutil.ExpectFailure(t, "the repetitions after a loss of chunks spend the quota of new files",
-		getError(alice.SendFile(id, PreparedFile{Name: "small.bin", Data: generateBytes(2, 10_000)}, "", "")))
+	alice.sendFile(id, PreparedFile{Name: "small.bin", Data: generateBytes(2, 10_000)}, "")
+
+	// The repetitions stop at the reserve, and go on as the budget refills.
+	earlierCount := s.chunkStore.slotCounts[alice]
+	repeatUploads := func() int {
+		for attempt := alice.transfers.Uploads.TakeAttempt(); attempt != nil; attempt = alice.transfers.Uploads.TakeAttempt() {
+			alice.transfers.Uploads.FinishAttempt(attempt, s.storeChunks(alice, attempt.Upload, len(attempt.Upload.Operations)))
+		}
+		return s.chunkStore.slotCounts[alice] - earlierCount
+	}
+	if count := repeatUploads(); count < class.BurstSlots/2 || count > class.BurstSlots*3/4 {
+		t.Errorf("%d slots were sent at once, expected half to three quarters of %d", count, class.BurstSlots)
+	}
+	alice.sendFile(id, file, "")
+	s.skipTime(4 * 24 * time.Hour)
+	if count, expected := repeatUploads(), slotCount+rendition.CountUploadSlots(MaxFileSize); count < expected {
+		t.Errorf("%d slots were sent since the loss, expected at least %d", count, expected)
+	}
 }
 
-// No round runs beside the uploads' goroutine. The file is larger than a cover upload, so its early end reveals nothing more.
+// The entry has not seen the smaller file, so its early end reveals nothing either.
 func TestCancellationEndsAnUploadWithoutProgress(t *testing.T) {
+	checkCancellationWithoutProgress(t, 1<<20)
+	checkCancellationWithoutProgress(t, 10_000)
+}
+
+// No round runs beside the uploads' goroutine.
+func checkCancellationWithoutProgress(t *testing.T, size int) {
 	synctest.Test(t, func(t *testing.T) {
 		s, alice, _, id := newFilePair(t)
 		nodes := []string{"hop1-1"}
@@ -53,15 +77,16 @@ func TestCancellationEndsAnUploadWithoutProgress(t *testing.T) {
 			dialCount.Add(1)
 			return nil, errors.New("the test refuses every connection")
 		}
-		sent := alice.sendFile(id, PreparedFile{Name: "large.bin", Data: generateBytes(1, 1<<20)}, "")
+		sent := alice.sendFile(id, PreparedFile{Name: "large.bin", Data: generateBytes(1, size)}, "")
 		go alice.transfers.Uploads.RunUploads(t.Context())
 		if time.Sleep(time.Minute); dialCount.Load() == 0 {
 			t.Fatal("the upload has not dialed, expected retries")
 		}
+		expectEqual(t, "the problem", alice.getAttachmentView(sent).Problem, ProblemUnavailable)
 		testutil.RequireValue(alice.CancelMessage(sent.ID))
 		time.Sleep(time.Minute)
 		dialCount.Store(0)
 		time.Sleep(time.Minute)
-		expectGroupIssue(t, "a cancellation does not end an upload that makes no progress", dialCount.Load(), 0)
+		expectEqual(t, "the number of dials after the cancellation", dialCount.Load(), 0)
 	})
 }

@@ -1,0 +1,181 @@
+package session
+
+import (
+	"slices"
+	"time"
+)
+
+// Local tuning choices of the uplink's pacing. journal/upload-flow-control.md has the reasons.
+const (
+	// A fragment carries fragmentPeriod of the rate, and should occupy the uplink for at most uplinkShare of that time.
+	// A write slot waits about that long behind it.
+	fragmentPeriod  = 200 * time.Millisecond
+	uplinkShare     = 0.7
+	minFragmentSize = 512
+	// Rates are in bytes a second.
+	minUploadRate = 128
+	maxUploadRate = 2 << 20
+	// These bound the growth of the rate in one round trip, after one delay, which may be a lost packet, and after several.
+	recoveryRateGain = 4
+	steadyRateGain   = 1.25
+	// rateSampleCount consecutive delayed fragments lower the rate. Jitter, a write slot or one lost packet delay fewer.
+	rateSampleCount = 4
+
+	// probeSize bytes of padding measure an unknown uplink, during the round trip of the Hello.
+	probeSize = 3 << 10
+	// Below minReprobedRate, a further probe of that size would delay the write slots too much.
+	minReprobedRate = 6000
+	// The bytes in flight grow from initialWindowSize as in TCP's slow start, until they carry fullWindowRate. A throttled
+	// uplink looks fast until its token bucket is empty, and the write slots then wait behind all of them.
+	initialWindowSize = 12 << 10
+	fullWindowRate    = 400 << 10
+	// maxQueueDelay bounds the bytes in flight, as a time at the rate beyond a round trip.
+	maxQueueDelay = 2 * fragmentPeriod
+
+	// A transit of up to predictableTransit needs little slack. Each further second gets one more.
+	predictableTransit = 500 * time.Millisecond
+	maxArrivalMargin   = 30 * time.Second
+	// pacerLifetime is how long the measurements of a slow uplink apply to later connections.
+	pacerLifetime = 5 * time.Minute
+)
+
+// uploadPacer decides when the bytes of an upload leave, so that the uplink's queue stays short. Each fragment has a Ping behind
+// it, whose Pong shows by how much the uplink has delayed it. The pacer follows only that, and never what a slot holds.
+// It reads no clock.
+type uploadPacer struct {
+	rate float64
+	// delayCount counts the delays of fragments. Those that left before delayedAt share the last. Without one, the rate follows each sample.
+	delayCount int
+	delayedAt  instant
+	// deliveries describes the last fragments with a Pong, newest first. The newest reached the entry at lastArrival.
+	deliveries  [rateSampleCount]delivery
+	lastArrival instant
+	// arrivalMargin follows by how much submissions have arrived later than predicted.
+	arrivalMargin time.Duration
+
+	// These fields describe the present connection. inFlight holds the fragments without a Pong, oldest first.
+	inFlight                    []fragment
+	lastSent                    fragment
+	inFlightSize, deliveredSize int
+	deliveredCount              int
+}
+
+type fragment struct {
+	sentAt instant
+	size   int
+	// rate is the pacer's at sentAt.
+	rate float64
+}
+
+type delivery struct {
+	size float64
+	// delay is by how much longer than the shortest frame the fragment took. serviceTime leaves out its wait for the previous one.
+	delay, serviceTime time.Duration
+}
+
+func computeRate(size float64, duration time.Duration) float64 {
+	return uplinkShare * size / max(duration, time.Microsecond).Seconds()
+}
+
+func computeWindowSize(deliveredSize int, roundTrip time.Duration) int {
+	return initialWindowSize + min(deliveredSize, int(fullWindowRate*roundTrip.Seconds()))
+}
+
+// startConnection keeps the rate of a slow uplink. A fast one is measured again, because the device may have left it.
+func (p *uploadPacer) startConnection(now instant) {
+	isExpired := p.rate == 0 || now-p.lastSent.sentAt > pacerLifetime
+	if isExpired {
+		p.arrivalMargin = 0
+	}
+	if isExpired || p.getFragmentSize() >= probeSize {
+		p.rate, p.delayCount = probeSize/fragmentPeriod.Seconds(), 0
+	} else if p.isTooSlow() {
+		p.delayCount = 0
+	}
+	p.inFlight, p.inFlightSize, p.deliveredSize, p.deliveredCount = nil, 0, 0, 0
+}
+
+// needsProbe repeats a delayed probe once, because a lost packet would otherwise postpone the first submission's round by seconds.
+func (p *uploadPacer) needsProbe() bool {
+	return p.deliveredCount == 0 || p.deliveredCount == 1 && p.delayCount == 1 && p.rate >= minReprobedRate
+}
+
+func (p *uploadPacer) getProbeSize() int {
+	if p.rate >= minReprobedRate {
+		return probeSize
+	}
+	return p.getFragmentSize()
+}
+
+func (p *uploadPacer) isTooSlow() bool { return p.rate != 0 && p.rate < 2*minUploadRate }
+
+func (p *uploadPacer) getFragmentSize() int {
+	return max(int(p.rate*fragmentPeriod.Seconds()), minFragmentSize)
+}
+
+func (p *uploadPacer) computeDuration(size int) time.Duration {
+	return time.Duration(float64(size) / p.rate * float64(time.Second))
+}
+
+// planFragment returns how many of remainingSize bytes may leave next, and when. size is 0 if that needs a Pong first.
+func (p *uploadPacer) planFragment(remainingSize int, roundTrip time.Duration) (size int, dueAt instant) {
+	windowSize := computeWindowSize(p.deliveredSize, roundTrip)
+	size = min(remainingSize, p.getFragmentSize(), windowSize)
+	if p.inFlightSize > 0 && p.inFlightSize+size > min(windowSize, int(p.rate*(roundTrip+maxQueueDelay).Seconds())) {
+		return 0, 0
+	}
+	return size, p.lastSent.sentAt + p.computeDuration(p.lastSent.size)
+}
+
+func (p *uploadPacer) recordSend(now instant, size int) {
+	p.lastSent = fragment{sentAt: now, size: size, rate: p.rate}
+	p.inFlight, p.inFlightSize = append(p.inFlight, p.lastSent), p.inFlightSize+size
+}
+
+// recordDelivery takes by how much longer than the shortest frame the oldest fragment in flight took to reach the entry.
+func (p *uploadPacer) recordDelivery(delay time.Duration) {
+	delivered := p.inFlight[0]
+	p.inFlight, p.inFlightSize, p.deliveredSize = p.inFlight[1:], p.inFlightSize-delivered.size, p.deliveredSize+delivered.size
+	// The last fragment of a submission can be short, and its delay is then mostly that of others.
+	size := max(float64(delivered.size), min(delivered.rate*fragmentPeriod.Seconds(), probeSize))
+	arrival := delivered.sentAt + delay
+	copy(p.deliveries[1:], p.deliveries[:])
+	p.deliveries[0], p.lastArrival = delivery{size, delay, min(delay, max(arrival-p.lastArrival, 0))}, arrival
+	isPrompt := func(recent delivery) bool { return computeRate(recent.size, recent.delay) >= p.rate }
+	isStartup, gain := p.delayCount == 0, steadyRateGain
+	if p.deliveredCount++; delay.Seconds() > uplinkShare*fragmentPeriod.Seconds() && (isStartup || delivered.sentAt >= p.delayedAt) {
+		p.delayCount, p.delayedAt = p.delayCount+1, arrival
+	}
+	if p.delayCount == 1 && delivered.size >= probeSize { // The delay of a smaller fragment is too imprecise.
+		gain = recoveryRateGain
+	}
+	switch sample := computeRate(size, delay); {
+	case isStartup:
+		p.rate, p.deliveries = sample, [rateSampleCount]delivery{p.deliveries[0]}
+	case slices.ContainsFunc(p.deliveries[:], isPrompt):
+		p.rate = max(p.rate, min(sample, delivered.rate*gain))
+	default:
+		// A queue releases fragments at the uplink's rate, whereas those behind a lost packet arrive together.
+		var total delivery
+		for _, recent := range p.deliveries[:rateSampleCount-1] {
+			total.size, total.serviceTime = total.size+recent.size, total.serviceTime+recent.serviceTime
+		}
+		p.rate = min(p.rate, computeRate(total.size, total.serviceTime))
+	}
+	p.rate = min(max(p.rate, minUploadRate), maxUploadRate)
+}
+
+// predictTransit returns by how much longer than the shortest frame size further bytes will take to reach the entry, and the
+// slack to add to that. The entry holds an early submission, whereas a late one is lost.
+func (p *uploadPacer) predictTransit(size int, roundTrip time.Duration) (transit, slack time.Duration) {
+	transit = p.computeDuration(size)
+	for sentSize := computeWindowSize(p.deliveredSize, roundTrip); sentSize < size; transit += roundTrip {
+		sentSize += computeWindowSize(p.deliveredSize+sentSize, roundTrip)
+	}
+	return transit, max(transit/4+max(transit+roundTrip-predictableTransit, 0), p.arrivalMargin)
+}
+
+// recordLateness takes by how much a submission has arrived, or would have, after its predicted transit. That may be negative.
+func (p *uploadPacer) recordLateness(lateness time.Duration) {
+	p.arrivalMargin = min(max(p.arrivalMargin*7/8, 2*lateness), maxArrivalMargin)
+}

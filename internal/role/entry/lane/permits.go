@@ -1,0 +1,167 @@
+package lane
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/internal/base/notify"
+)
+
+// A member asks for a permit before it sends large onions. The lane grants permits in the order of the requests, at the rate of
+// its quota, and none while its rounds fail. So a backlog waits without sending anything, and resumes with the first round that
+// works. A permit reserves nothing, and Submit does not require one.
+
+const (
+	// initialQuota applies until a lane's first plan.
+	initialQuota = 48
+	// maxFailedRounds is the number of consecutive rounds without replies from which a lane is failing.
+	maxFailedRounds = 2
+	// grantsPerRound is how often in a round the waiting requests are served.
+	grantsPerRound = 8
+	// probeIntervalRounds is the least distance between two empty rounds.
+	probeIntervalRounds = 2
+)
+
+// roundHealth summarizes a lane's newest rounds.
+type roundHealth struct {
+	// quota is that of closedRound, or 0 if that had no plan.
+	quota       int
+	closedRound uint64
+	// failedCount counts the rounds without replies since answeredRound.
+	failedCount   int
+	answeredRound uint64
+	probeRound    uint64
+}
+
+func (h *roundHealth) recordQuota(round uint64, quota int) {
+	if round >= h.closedRound {
+		h.closedRound, h.quota = round, quota
+	}
+}
+
+func (h *roundHealth) recordPass(round uint64, hasReplies bool) {
+	switch {
+	case round < h.answeredRound:
+	case hasReplies:
+		h.answeredRound, h.failedCount = round, 0
+	default:
+		h.failedCount++
+	}
+}
+
+func (h *roundHealth) isFailing() bool { return h.failedCount >= maxFailedRounds }
+
+// permitQueue holds at most one request for each recipient. It reads no clock.
+type permitQueue[R comparable] struct {
+	added notify.Signal
+
+	mutex sync.Mutex
+	// recipients holds the keys of slotCounts, oldest first.
+	recipients []R
+	slotCounts map[R]int
+	// tokens is the number of slots that could be granted at refillTime. One grant may overdraw it.
+	tokens     float64
+	refillTime time.Time
+}
+
+type permit[R any] struct {
+	recipient R
+	slotCount int
+}
+
+func (q *permitQueue[R]) addRequest(recipient R, slotCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.slotCounts == nil {
+		q.slotCounts = map[R]int{}
+	}
+	if _, isQueued := q.slotCounts[recipient]; !isQueued {
+		q.recipients = append(q.recipients, recipient)
+	}
+	q.slotCounts[recipient] = slotCount
+}
+
+// takePermits grants quota slots in each interval, and at most half of them at once.
+func (q *permitQueue[R]) takePermits(now time.Time, quota int, interval time.Duration) (permits []permit[R]) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.tokens = min(q.tokens+float64(quota)*max(now.Sub(q.refillTime), 0).Seconds()/interval.Seconds(), float64(quota)/2)
+	for q.refillTime = now; q.tokens > 0 && len(q.recipients) > 0; q.recipients = q.recipients[1:] {
+		next := permit[R]{q.recipients[0], q.slotCounts[q.recipients[0]]}
+		permits, q.tokens = append(permits, next), q.tokens-float64(next.slotCount)
+		delete(q.slotCounts, next.recipient)
+		clear(q.recipients[:1])
+	}
+	return permits
+}
+
+func (q *permitQueue[R]) hasRequests() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.recipients) > 0
+}
+
+// pruneRequests keeps the requests whose recipient isWaiting.
+func (q *permitQueue[R]) pruneRequests(isWaiting func(R) bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.recipients = slices.DeleteFunc(q.recipients, func(recipient R) bool {
+		isObsolete := !isWaiting(recipient)
+		if isObsolete {
+			delete(q.slotCounts, recipient)
+		}
+		return isObsolete
+	})
+}
+
+// RequestPermit does not block. Config.SendPermit answers it, or the request that replaces it, while GrantPermits runs.
+func (l *Lane[R]) RequestPermit(recipient R, slotCount int) {
+	l.permits.addRequest(recipient, slotCount)
+	l.permits.added.Broadcast()
+}
+
+// GrantPermits serves the requests until ctx ends.
+func (l *Lane[R]) GrantPermits(ctx context.Context) {
+	interval := l.Env.Network.RoundInterval
+	for l.permits.added.WaitUntil(ctx, l.permits.hasRequests) == nil && ctx.Err() == nil {
+		permits := l.permits.takePermits(time.Now(), l.findQuota(ctx), interval)
+		for _, granted := range permits {
+			l.SendPermit(granted.recipient, granted.slotCount)
+		}
+		if len(permits) == 0 {
+			_ = notify.Sleep(ctx, interval/grantsPerRound) // The loop's condition ends it.
+			l.permits.pruneRequests(l.IsWaiting)
+		}
+	}
+}
+
+// findQuota returns how many slots a round can be expected to carry. If only a further round can raise that from 0, it starts one.
+func (l *Lane[R]) findQuota(ctx context.Context) int {
+	if l.IsOverloaded != nil && l.IsOverloaded() {
+		return 0
+	}
+	committedRound := l.GetCommittedRound()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A plan needs a recent committed round.
+	isStale := max(committedRound, l.health.closedRound)+l.Env.Network.CountRounds(l.Env.Network.RoundTimeout) < l.Env.CurrentRound()
+	if isStale || l.health.quota == 0 || l.health.isFailing() {
+		l.startProbe(ctx)
+		return 0
+	}
+	return l.health.quota
+}
+
+// startProbe starts a round that needs no submission. It tests the planner, the hops and the mailbox shards, at no member's cost.
+// It requires mutex.
+func (l *Lane[R]) startProbe(ctx context.Context) {
+	network := l.Env.Network
+	round := network.RoundAt(l.Env.Clock.Now().Add(network.RoundInterval / 4))
+	isRecent := l.health.probeRound <= round && round < l.health.probeRound+probeIntervalRounds
+	if !isRecent && round > l.sealedRound && l.rounds[round] == nil {
+		l.health.probeRound = round
+		l.startRound(ctx, round)
+	}
+}
