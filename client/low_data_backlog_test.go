@@ -68,22 +68,24 @@ func TestNewPostTakesNoPageFromTheBacklog(t *testing.T) {
 	}
 }
 
-// The member's own texts take every write slot, so only a page can read the direct text.
-func TestFullPagesDoNotOvertakeADirectTextThatNoWriteSlotCanRead(t *testing.T) {
-	s, alice, bob, chatID := newContactPair(t)
-	groupID := s.createGroup(alice, bob)
-	s.useLowDataFrames(bob)
-	alice.slotCount = 4
-	for number := range 5 {
-		if number == 3 {
-			alice.sendText(chatID, "direct")
+// The member's own texts need every write slot, and the group more than every page.
+func TestDirectTextOvertakesFullPagesAndOwnTexts(t *testing.T) {
+	for directNumber := 3; directNumber <= 4; directNumber++ {
+		s, alice, bob, chatID := newContactPair(t)
+		groupID := s.createGroup(alice, bob)
+		s.useLowDataFrames(bob)
+		alice.slotCount = 4
+		for number := range directNumber + 6 { // The frame that writes it, and 5 more.
+			if number == directNumber {
+				alice.sendText(chatID, "direct")
+			}
+			alice.sendText(groupID, "busy")
+			alice.sendText(groupID, "busy")
+			bob.sendText(chatID, "outgoing")
+			s.runRound()
 		}
-		alice.sendText(groupID, "busy")
-		alice.sendText(groupID, "busy")
-		bob.sendText(chatID, "outgoing")
-		s.runRound()
+		s.expectShownText(bob, chatID, "direct")
 	}
-	s.expectShownText(bob, chatID, "direct")
 }
 
 // At 2 texts in each frame, the contact needs every slot, and never has a backlog of its own.

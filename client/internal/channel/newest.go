@@ -135,6 +135,16 @@ func (c *Cursor) StartNewRead(recordsPerReply int) (_ Read, ok bool) {
 	return Read{}, false
 }
 
+// CountUnrequested returns the number of pending records that have neither arrived nor been requested, up to maxCount.
+func (c *Cursor) CountUnrequested(maxCount int) (count int) {
+	for index := c.NextIndex; index < c.NextIndex+c.CountPending() && count < maxCount; index++ {
+		if c.isMissing(index) {
+			count++
+		}
+	}
+	return count
+}
+
 // countMissingBefore returns the number of consecutive missing records that end before endIndex, up to maxCount.
 func (c *Cursor) countMissingBefore(endIndex, maxCount uint64) (count uint64) {
 	for count < min(maxCount, endIndex-c.NextIndex) && c.isMissing(endIndex-count-1) {

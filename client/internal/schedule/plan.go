@@ -20,6 +20,16 @@ type Task struct {
 	// HandleResult is called once, unless the process ends. The kind is onion.ResultNone without an authentic reply.
 	// In either class, Result.AsOf is the round as of which the result shows its mailbox.
 	HandleResult func(*onion.Result)
+	// isReservation leaves a read slot to the session.
+	isReservation bool
+}
+
+// ReservePage is the Flow.StartTask of the session's own downloads, which fill the read slots that FillRound does not return.
+func ReservePage(plan *Plan) *Task {
+	if !plan.AcceptsPages() {
+		return nil
+	}
+	return &Task{isReservation: true}
 }
 
 // NewReadTask returns the task that reads the mailbox at address from startIndex.
@@ -60,7 +70,11 @@ type Flow struct {
 	IsSpare bool
 	// IsIdle marks a deferred flow that follows even the spare ones, because it carries no text.
 	IsIdle bool
-	// RecordCount is about the number of records that a read of unlimited size would return. 0 stands for 1.
+	// IsCongested marks a deferred flow that reads posts, and IsDownload an idle one that reads files, next a preview if IsPreview.
+	IsCongested, IsDownload, IsPreview bool
+	// NeedsPage means that no write slot can hold its next read. IsPartialPage is the expected Task.IsPartialPage of that read.
+	NeedsPage, IsPartialPage bool
+	// RecordCount is about the number of unrequested records of the mailbox that it reads next. 0 stands for 1.
 	RecordCount int
 	// ReadyRound is the round since which the flow has had work. *ServedRound is its last turn.
 	ReadyRound  uint64
@@ -75,7 +89,7 @@ type Plan struct {
 	Keys         *directory.Directory
 	Class        onion.Class
 	AcceptsReads bool
-	// IsIdleWriteSlot means that a read gets a write slot that no text needs, of a member who has regular read slots too.
+	// IsIdleWriteSlot means that a read gets a write slot of a member who has regular read slots too.
 	IsIdleWriteSlot bool
 	// minAsOf is the newest Result.AsOf that a task had got when the plan was made.
 	minAsOf uint64
@@ -128,14 +142,20 @@ func (p *Plan) serveFlows(flows []Flow, isBulk bool, taskLimit int) bool {
 	initialCount := len(p.tasks)
 	for previousCount := -1; previousCount < len(p.tasks); {
 		previousCount = len(p.tasks)
-		for _, candidate := range flows {
-			if candidate.IsBulk != isBulk || len(p.tasks) >= taskLimit {
-				continue
-			}
-			if started := candidate.StartTask(p); started != nil {
-				p.tasks, *candidate.ServedRound = append(p.tasks, started), p.Round
+		for index := range flows {
+			if flows[index].IsBulk == isBulk && len(p.tasks) < taskLimit {
+				p.serveFlow(&flows[index])
 			}
 		}
 	}
 	return len(p.tasks) > initialCount
+}
+
+// serveFlow gives flow one turn, and reports whether it has added a task.
+func (p *Plan) serveFlow(flow *Flow) bool {
+	started := flow.StartTask(p)
+	if started != nil {
+		p.tasks, *flow.ServedRound = append(p.tasks, started), p.Round
+	}
+	return started != nil
 }

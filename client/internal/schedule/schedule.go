@@ -5,7 +5,8 @@
 // longest first, so a long message or a flooding contact delays a short message by one turn.
 // Interactive flows precede bulk flows, except that these get one slot after waiting for MaxStarvedRounds.
 // The read slots are filled first, and then the write slots, each class with its own turns.
-// A deferred flow, such as that of a flooded channel, gets only the slots that no other flow uses.
+// A deferred flow, such as that of a flooded channel or a download, gets the slots that no other flow uses, and one after
+// maxDeferredRounds without any. A member on low data has too few slots for strict priorities: see frame_value.go.
 package schedule
 
 import (
@@ -19,13 +20,15 @@ import (
 // MaxStarvedRounds is the most consecutive rounds in which the bulk flows have work and get no slot.
 const MaxStarvedRounds = 3
 
+// maxDeferredRounds is the most consecutive full rounds in which the deferred flow that has waited longest gets no slot.
+const maxDeferredRounds = 15
+
 // Scheduler holds the tasks of a round until its outcome. The zero value is ready to use. It is not safe for concurrent use.
 type Scheduler struct {
 	// plans holds the rounds that have tasks and no outcome yet.
-	plans              []*Plan
-	starvedRoundCounts [onion.ClassCount]int
-	// overtakenPageCount counts the consecutive pages for which rankFlowsForPage has reordered the flows.
-	overtakenPageCount int
+	plans                                   []*Plan
+	starvedRoundCounts, deferredRoundCounts [onion.ClassCount]int
+	frames                                  frameQueue
 	// newestAsOf is the greatest Result.AsOf that a task has got.
 	newestAsOf uint64
 }
@@ -34,31 +37,29 @@ type Scheduler struct {
 func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slots session.Slots) {
 	if len(flows)+len(deferred) == 0 {
 		clear(s.starvedRoundCounts[:])
+		clear(s.deferredRoundCounts[:])
+		clear(s.frames.startFrames)
 		return slots
 	}
 	slices.SortStableFunc(flows, compareWaits)
 	slices.SortStableFunc(deferred, compareWaits)
-	for _, class := range []onion.Class{onion.ClassRead, onion.ClassWrite} {
-		slotCount := offer.SlotCounts[class]
-		if slotCount == 0 {
-			continue
-		}
-		plan := &Plan{Round: offer.Round, Keys: offer.Keys, Class: class, minAsOf: s.newestAsOf}
-		plan.AcceptsReads = class == onion.ClassRead || offer.AcceptsReads && (!offer.OverlaysReply || !s.mayFillPage(offer.Round))
-		planFlows, planDeferred := plan.selectFlows(flows), plan.selectFlows(deferred)
-		if plan.IsIdleWriteSlot = class == onion.ClassWrite && offer.PrefersWrites; plan.IsIdleWriteSlot {
-			planFlows, planDeferred = rankReadsAfterWrites(planFlows, planDeferred)
-		} else if offer.PrefersWrites && slotCount == 1 {
-			hasWrite := slices.ContainsFunc(flows, isInteractiveWrite)
-			planFlows, planDeferred = s.rankFlowsForPage(planFlows, planDeferred, plan.CountPageRecords(), hasWrite)
-		}
-		s.fillPlan(plan, slotCount, planFlows, planDeferred)
-		if class == onion.ClassWrite && plan.AcceptsReads { // The last slots may be a boost's, which the entry refuses first.
-			writes := slices.DeleteFunc(slices.Clone(plan.tasks), isRead)
-			plan.tasks = append(writes, slices.DeleteFunc(plan.tasks, func(task *Task) bool { return !isRead(task) })...)
-		}
+	pages := &Plan{Round: offer.Round, Keys: offer.Keys, Class: onion.ClassRead, AcceptsReads: true, minAsOf: s.newestAsOf}
+	writes := &Plan{Round: offer.Round, Keys: offer.Keys, Class: onion.ClassWrite, minAsOf: s.newestAsOf}
+	if offer.PrefersWrites {
+		s.fillFrame(offer, pages.CountPageRecords(), pages, writes, flows, deferred)
+	} else {
+		s.fillPlan(pages, offer.SlotCounts[onion.ClassRead], flows, deferred)
+		writes.AcceptsReads = acceptsReads(offer, pages)
+		s.fillPlan(writes, offer.SlotCounts[onion.ClassWrite], flows, deferred)
+	}
+	if writes.AcceptsReads { // The last slots may be a boost's, which the entry refuses first.
+		reads := slices.DeleteFunc(slices.Clone(writes.tasks), func(task *Task) bool { return !isRead(task) })
+		writes.tasks = append(slices.DeleteFunc(writes.tasks, isRead), reads...)
+	}
+	pages.tasks = slices.DeleteFunc(pages.tasks, func(task *Task) bool { return task.isReservation })
+	for _, plan := range []*Plan{pages, writes} {
 		for _, task := range plan.tasks {
-			slots[class] = append(slots[class], task.Slot)
+			slots[plan.Class] = append(slots[plan.Class], task.Slot)
 		}
 		if len(plan.tasks) > 0 {
 			s.plans = append(s.plans, plan)
@@ -67,8 +68,22 @@ func (s *Scheduler) FillRound(offer session.Offer, flows, deferred []Flow) (slot
 	return slots
 }
 
+// acceptsReads reports whether a write slot of offer may read beside the tasks of pages.
+func acceptsReads(offer session.Offer, pages *Plan) bool {
+	mayFillPage := slices.ContainsFunc(pages.tasks, func(task *Task) bool { return !task.IsPartialPage })
+	return offer.AcceptsReads && (!offer.OverlaysReply || !mayFillPage)
+}
+
 func (s *Scheduler) fillPlan(plan *Plan, slotCount int, flows, deferred []Flow) {
-	starvedRoundCount := &s.starvedRoundCounts[plan.Class]
+	if slotCount == 0 {
+		return
+	}
+	flows, deferred = plan.selectFlows(flows), plan.selectFlows(deferred)
+	starvedRoundCount, deferredRoundCount := &s.starvedRoundCounts[plan.Class], &s.deferredRoundCounts[plan.Class]
+	if *deferredRoundCount++; *deferredRoundCount > maxDeferredRounds {
+		*deferredRoundCount = 0
+		plan.serveFlows(slices.DeleteFunc(slices.Clone(deferred), func(flow Flow) bool { return flow.IsSpare }), true, 1)
+	}
 	if isUrgent := func(flow Flow) bool { return flow.IsUrgent }; slices.ContainsFunc(flows, isUrgent) {
 		plan.serveFlows(slices.DeleteFunc(slices.Clone(flows), func(flow Flow) bool { return !isUrgent(flow) }), false, (slotCount+1)/2)
 	}
@@ -81,6 +96,9 @@ func (s *Scheduler) fillPlan(plan *Plan, slotCount int, flows, deferred []Flow) 
 	plan.serveFlows(flows, true, slotCount)
 	plan.serveFlows(slices.DeleteFunc(slices.Clone(deferred), func(flow Flow) bool { return flow.IsSpare || flow.IsIdle }), true, slotCount)
 	plan.serveFlows(slices.DeleteFunc(slices.Clone(deferred), func(flow Flow) bool { return flow.IsIdle }), true, slotCount)
+	if len(plan.tasks) < slotCount {
+		*deferredRoundCount = 0
+	}
 	plan.serveFlows(deferred, true, slotCount)
 }
 

@@ -15,7 +15,9 @@ func newFlow(name byte, taskCount int, template Flow) Flow {
 		if taskCount--; taskCount < 0 {
 			return nil
 		}
-		return NewReadTask([onion.AddressSize]byte{name}, 0, nil)
+		task := NewReadTask([onion.AddressSize]byte{name}, 0, nil)
+		task.IsPartialPage = template.IsPartialPage
+		return task
 	}
 	return template
 }

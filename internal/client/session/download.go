@@ -25,7 +25,7 @@ type Download struct {
 	Assembly *rendition.Assembly
 	// MessageRound is the round that stored the file's message. Only an answer as of that round shows that a chunk is absent.
 	MessageRound uint64
-	// Priority orders the downloads: the highest gets the idle slots first, and then the oldest.
+	// Priority orders the downloads: the highest gets the idle slots first, and then the oldest. Above 0, it has a preview's turns.
 	Priority int
 	// SavePages, if set, gets the new pages, on the goroutine of the download. An error ends the download.
 	SavePages func(pages []rendition.Page, missingByteCount int) error
@@ -33,7 +33,7 @@ type Download struct {
 
 // DownloadRendition fetches the missing pages in random order, and returns the plaintext once it matches its digest. It uses only
 // the read slots that the Handler leaves idle, so it changes no traffic (I10), and makes no progress while the session is offline.
-// It serves programs without a profile, such as benchmarks: package client schedules its own reads.
+// It serves programs without a profile, such as benchmarks: package client schedules its own reads, and leaves it their share.
 // Among its errors are ErrFileUnavailable and rendition.ErrDigestMismatch.
 func (s *Session) DownloadRendition(ctx context.Context, download Download) ([]byte, error) {
 	table, active := &s.downloads, &activeDownload{Download: download}
@@ -115,6 +115,18 @@ func (t *downloadTable) removeDownload(removed *activeDownload) {
 	removed.failure = context.Canceled // Its pending results must not reach the Assembly.
 }
 
+// describeDownloads sets the fields of offer that let the Handler leave a share of the read slots idle.
+func (t *downloadTable) describeDownloads(offer *Offer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, next := range t.downloads {
+		if next.failure == nil && (len(next.queue) > 0 || next.pendingCount == 0 && next.Assembly.CountMissingBytes() > 0) {
+			offer.HasDownload, offer.HasUrgentDownload = true, next.Priority > 0
+			return
+		}
+	}
+}
+
 // fillIdleSlots returns reads, followed by requests for pages.
 func (t *downloadTable) fillIdleSlots(offer Offer, reads []Slot) []Slot {
 	t.mutex.Lock()
@@ -183,6 +195,7 @@ type downloadHandler struct {
 }
 
 func (h downloadHandler) FillSlots(offer Offer) (Slots, error) {
+	h.table.describeDownloads(&offer)
 	slots, err := h.Handler.FillSlots(offer)
 	if err == nil {
 		slots[onion.ClassRead] = h.table.fillIdleSlots(offer, slots[onion.ClassRead])

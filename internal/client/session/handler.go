@@ -49,10 +49,13 @@ type Offer struct {
 	SlotCounts [onion.ClassCount]int
 	// AcceptsReads is true if a write slot may hold a read. Otherwise its reply has no room for a record.
 	AcceptsReads bool
-	// PrefersWrites means that it may do so only if no write of the same priority needs it.
+	// PrefersWrites means that it may do so although the member has regular read slots too, as one on low data has.
 	PrefersWrites bool
 	// OverlaysReply means that the write slot's record takes the place of the page's last one. If both return theirs, neither has a result.
 	OverlaysReply bool
+	// HasDownload means that a call of DownloadRendition would use a read slot that the Handler leaves idle.
+	// HasUrgentDownload means that the Priority of that call is above 0.
+	HasDownload, HasUrgentDownload bool
 }
 
 // Slots is indexed by onion.Class. The most urgent reads go first, because an overloaded entry answers only a prefix.

@@ -111,12 +111,13 @@ func (p *Policy) IsBehind(r *readers.Reader) bool {
 		(p.LacksManyRecords(r) || r.CountMissing() > 0 && r.SumCursors((*channel.Cursor).CountProcessed) > 0)
 }
 
-// LacksManyRecords reports whether r's later texts would wait for over 3 s if they were shown in order.
+// LacksManyRecords reports whether r's later texts overtake its earlier ones. Those of an absence's backlog do if they would wait
+// for over 3 s. Otherwise the oldest record has the longest wait, so only a flood is overtaken.
 func (p *Policy) LacksManyRecords(r *readers.Reader) bool {
-	if p.Profile.DataUsage != schema.DataLow && !slices.ContainsFunc(r.Cursors, (*channel.Cursor).HasBacklog) {
-		return r.CountMissing() > MaxBacklogCount
+	if slices.ContainsFunc(r.Cursors, (*channel.Cursor).HasBacklog) {
+		return r.CountMissing() > MaxInOrderCount
 	}
-	return r.CountMissing() > MaxInOrderCount
+	return r.CountMissing() > MaxBacklogCount
 }
 
 // FindNextCursor returns the cursor whose next record has arrived and may be consumed, or nil.

@@ -8,40 +8,52 @@ import (
 	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/onion"
 )
 
 // This file has the further flows of a reader that ReadsNewestFirst.
 
-// appendNewestFlow appends the flow of r's newest records, which each chat shows before any backlog. reads is r's other flow.
-// With low data, a record that is written during the catch-up has the priority that it would have afterwards, and reads becomes a backlog.
-func (s *readScheduler) appendNewestFlow(
-	flows []schedule.Flow, reads *schedule.Flow, r *readers.Reader, hasLowDataFrames bool,
+// buildNewestFlow returns the flow of r's newest record, which each chat shows before any backlog. reads is r's other flow.
+func (s *readScheduler) buildNewestFlow(reads schedule.Flow, r *readers.Reader) schedule.Flow {
+	reads.IsBulk, reads.IsUrgent, reads.IsCongested, reads.NeedsPage = false, true, false, true
+	reads.StartTask = func(plan *schedule.Plan) *schedule.Task { return s.startNewestRead(r, plan) }
+	return reads
+}
+
+// appendNewRecordsFlow appends the flow of records, which follow r's backlog, for a member on low data. It reads them in order, and
+// has the priority that it would have without the backlog. reads, which is r's other flow, keeps the backlog.
+func (s *readScheduler) appendNewRecordsFlow(
+	flows []schedule.Flow, reads *schedule.Flow, r *readers.Reader, records channel.NewRecords, offer session.Offer,
 ) []schedule.Flow {
-	newest, cursor := *reads, r.Cursors[len(r.Cursors)-1]
-	newest.StartTask = func(plan *schedule.Plan) *schedule.Task { return s.startNewestRead(r, plan) }
-	records, isKnown := cursor.FindNewRecords()
-	if !hasLowDataFrames || !isKnown {
-		newest.IsBulk, newest.IsUrgent = false, true
-		return append(flows, newest)
+	newest, cursor, pageSize := *reads, r.Cursors[len(r.Cursors)-1], offer.Keys.GetLayout(onion.ClassRead).RecordsPerReply
+	startBacklogRead := func(plan *schedule.Plan) *schedule.Task {
+		return s.startRead(r, plan, func(index, _ uint64) bool { return index < records.FirstIndex })
 	}
-	if !s.readPolicy.LacksManyRecords(r) { // No text is shown ahead of its turn.
+	startNewRead := func(plan *schedule.Plan) *schedule.Task {
+		if read, ok := cursor.StartNewRead(plan.CountPageRecords()); ok {
+			return s.newCursorTask(r, cursor, read, plan)
+		}
+		return nil
+	}
+	if !s.readPolicy.LacksManyRecords(r) { // No text is shown ahead of its turn, so the backlog goes first.
+		reads.StartTask = func(plan *schedule.Plan) *schedule.Task {
+			if task := startBacklogRead(plan); task != nil {
+				return task
+			}
+			return startNewRead(plan)
+		}
 		return flows
 	}
 	if reads.IsBulk, reads.IsBacklog = true, true; records.Count == 0 {
 		return flows
 	}
-	if records.Count <= readpolicy.MaxInOrderCount {
-		reads.StartTask = func(plan *schedule.Plan) *schedule.Task {
-			return s.startRead(r, plan, func(index, _ uint64) bool { return index < records.FirstIndex })
-		}
-		newest.StartTask = func(plan *schedule.Plan) *schedule.Task {
-			if read, ok := cursor.StartNewRead(plan.CountPageRecords()); ok {
-				return s.newCursorTask(r, cursor, read, plan)
-			}
-			return nil
-		}
+	newest.StartTask, newest.NeedsPage = func(plan *schedule.Plan) *schedule.Task { return s.startNewestRead(r, plan) }, true
+	if records.Count <= readpolicy.MaxBacklogCount { // Any more join the backlog.
+		reads.StartTask, newest.StartTask, newest.NeedsPage = startBacklogRead, startNewRead, false
 	}
-	newest.RecordCount = int(min(records.Count, readpolicy.MaxInOrderCount))
+	newest.RecordCount = int(min(records.Count, uint64(pageSize)))
+	newest.IsPartialPage = newest.RecordCount+s.countUnannouncedRecords(offer.Round) < pageSize
 	newest.ReadyRound, newest.ServedRound = records.FirstRound, &r.NewServedRound
 	return append(flows, newest)
 }

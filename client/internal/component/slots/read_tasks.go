@@ -1,7 +1,6 @@
 package slots
 
 import (
-	"math"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -14,6 +13,7 @@ import (
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/base/random"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/onion"
 )
 
@@ -78,7 +78,8 @@ func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *readers.Reader,
 
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
 // among the reads of a catch-up. It returns the deferred flows separately.
-func (s *readScheduler) appendReadFlows(flows []schedule.Flow, hasLowDataFrames bool) (_, deferred []schedule.Flow) {
+func (s *readScheduler) appendReadFlows(flows []schedule.Flow, offer session.Offer) (_, deferred []schedule.Flow) {
+	hasLowDataFrames := offer.PrefersWrites
 	unpinned, isCatchingUp := make([]schedule.Flow, 0, 4), len(s.readers.Pending) > 0 && s.readPolicy.IsCatchingUp()
 	for _, r := range s.readers.Pending {
 		if s.readPolicy.IsPaused(r) || s.Connection.IsLogOnly && r.Kind != schema.ChannelLog {
@@ -89,13 +90,13 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow, hasLowDataFrames 
 			ServedRound: &r.ServedRound,
 			StartTask:   func(plan *schedule.Plan) *schedule.Task { return s.startRead(r, plan, nil) },
 		}
+		if hasLowDataFrames {
+			s.describeNextRead(&reads, r, offer)
+		}
 		if r.IsResponses() {
 			reads.IsIdle = true
 			deferred = append(deferred, reads)
 			continue
-		}
-		if r.HasTexts() {
-			reads.RecordCount = countReadableRecords(r)
 		}
 		if r.Kind == schema.ChannelLink {
 			deferred = s.reminders.appendReminderFlows(deferred, r)
@@ -109,10 +110,19 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow, hasLowDataFrames 
 			continue
 		}
 		isCongested := s.readPolicy.IsCongested(r, isCatchingUp)
+		// A longer backlog than a catch-up could read is a flood.
+		reads.IsCongested = isCongested && r.HasTexts() && r.CountPending() <= readpolicy.MaxCatchUpBacklogCount
 		if s.readPolicy.ReadsNewestFirst(r) {
 			deferred = s.appendSpareFlows(deferred, reads, r)
-			if isCatchingUp && r.HasTexts() && (!isCongested || r.Cursors[len(r.Cursors)-1].IsSizeUnknown()) {
-				unpinned = s.appendNewestFlow(unpinned, &reads, r, hasLowDataFrames)
+			newRecords, hasEnd := r.Cursors[len(r.Cursors)-1].FindNewRecords()
+			switch {
+			case !r.HasTexts():
+			case hasLowDataFrames && hasEnd && isCongested:
+				deferred = s.appendNewRecordsFlow(deferred, &reads, r, newRecords, offer)
+			case hasLowDataFrames && hasEnd:
+				unpinned = s.appendNewRecordsFlow(unpinned, &reads, r, newRecords, offer)
+			case isCatchingUp && (!isCongested || r.Cursors[len(r.Cursors)-1].IsSizeUnknown()):
+				unpinned = append(unpinned, s.buildNewestFlow(reads, r))
 			}
 		}
 		if isCongested {
@@ -130,15 +140,21 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow, hasLowDataFrames 
 	return append(flows, unpinned...), deferred
 }
 
-// countReadableRecords returns the most records that one of r's mailboxes lacks. One of unknown size needs a page, so it has the most.
-func countReadableRecords(r *readers.Reader) (count int) {
+// describeNextRead sets the fields of reads from which a frame's slots get their values.
+func (s *readScheduler) describeNextRead(reads *schedule.Flow, r *readers.Reader, offer session.Offer) {
+	pageSize, isNewestFirst := offer.Keys.GetLayout(onion.ClassRead).RecordsPerReply, s.readPolicy.ReadsNewestFirst(r)
 	for _, cursor := range r.Cursors {
 		if cursor.IsSizeUnknown() {
-			return math.MaxInt
+			reads.RecordCount, reads.NeedsPage = pageSize, isNewestFirst && len(r.Cursors) == 1
+			return
 		}
-		count = max(count, int(min(cursor.CountMissing(), math.MaxInt32)))
+		if isNewestFirst {
+			reads.RecordCount = max(reads.RecordCount, cursor.CountUnrequested(pageSize))
+		} else if reads.RecordCount == 0 {
+			reads.RecordCount = cursor.CountUnrequested(readpolicy.MaxBacklogCount)
+		}
 	}
-	return count
+	reads.IsPartialPage = !isNewestFirst && reads.RecordCount+s.countUnannouncedRecords(offer.Round) < pageSize
 }
 
 // startRead returns the next read that r needs, or nil. claimLast, unless it is nil, selects the records of r's last mailbox.
@@ -168,12 +184,16 @@ func (s *readScheduler) startRead(r *readers.Reader, plan *schedule.Plan, claimL
 	return s.startPrefetch(r, plan)
 }
 
-// isPartialPage allows for one further record if the page may be as of a round whose index has not arrived.
-func (s *readScheduler) isPartialPage(cursor *channel.Cursor, read channel.Read, plan *schedule.Plan) bool {
-	endIndex := cursor.NextIndex + cursor.CountPending()
-	if s.Clock.IndexRound+1 < plan.Round {
-		endIndex++
+// countUnannouncedRecords allows for one further record if a page of round may be as of a round whose index has not arrived.
+func (s *readScheduler) countUnannouncedRecords(round uint64) int {
+	if s.Clock.IndexRound+1 < round {
+		return 1
 	}
+	return 0
+}
+
+func (s *readScheduler) isPartialPage(cursor *channel.Cursor, read channel.Read, plan *schedule.Plan) bool {
+	endIndex := cursor.NextIndex + cursor.CountPending() + uint64(s.countUnannouncedRecords(plan.Round))
 	return !read.IsFromEnd && !cursor.IsSizeUnknown() && endIndex < read.StartIndex+uint64(plan.CountPageRecords())
 }
 

@@ -44,17 +44,20 @@ func (s *Scheduler) FillSlots(offer session.Offer) session.Slots {
 	if s.Connection.IsBackground {
 		s.reads.probeAwaitedChannels(round)
 	}
-	flows, deferred := s.reads.appendReadFlows(make([]schedule.Flow, 0, 4), offer.PrefersWrites)
+	flows, deferred := s.reads.appendReadFlows(make([]schedule.Flow, 0, 4), offer)
 	if !s.Connection.IsLogOnly {
 		s.admissions.AdmitRequests()
 		flows = s.statuses.appendStatusFlows(flows, round)
 		flows = s.reportSender.AppendReportFlows(s.writes.appendWriteFlows(flows), round)
 		deferred = s.uploads.AppendCheckFlow(s.downloads.AppendDownloadFlow(deferred, round))
+		if offer.HasDownload {
+			deferred = append(deferred, s.downloads.BuildFlow(offer.HasUrgentDownload, schedule.ReservePage))
+		}
 		s.copies.SweepCopies(round)
 		s.uploads.StartDueUpload()
 	}
 	flows = s.log.AppendLogFlow(flows, round)
-	if offer.SlotCounts[onion.ClassWrite] == 1 && followsWrite {
+	if offer.SlotCounts[onion.ClassWrite] == 1 && followsWrite && !offer.PrefersWrites {
 		// Urgent writes, and the reads that they wait for, would otherwise take every turn.
 		for index := range flows {
 			flows[index].IsUrgent = false

@@ -60,21 +60,27 @@ func (d *Downloads) AppendDownloadFlow(deferred []schedule.Flow, round uint64) [
 			delete(d.fetches, id)
 		}
 	}
-	if len(d.files.Active) == 0 {
+	ordered := d.listDueRenditions(round)
+	next := slices.IndexFunc(ordered, func(id renditionID) bool { return d.fetches[id] == nil || len(d.fetches[id].queue) > 0 })
+	if next < 0 {
 		return deferred
 	}
-	ordered := d.listDueRenditions(round)
-	return append(deferred, schedule.Flow{
-		Operations: schedule.OperationsRead, IsBulk: true, IsIdle: true, ServedRound: &d.servedRound,
-		StartTask: func(plan *schedule.Plan) *schedule.Task {
-			for ; plan.AcceptsPages() && len(ordered) > 0; ordered = ordered[1:] {
-				if task := d.startRead(ordered[0], plan); task != nil {
-					return task
-				}
+	return append(deferred, d.BuildFlow(ordered[next].index == schema.RenditionPreview, func(plan *schedule.Plan) *schedule.Task {
+		for ; plan.AcceptsPages() && len(ordered) > 0; ordered = ordered[1:] {
+			if task := d.startRead(ordered[0], plan); task != nil {
+				return task
 			}
-			return nil
-		},
-	})
+		}
+		return nil
+	}))
+}
+
+// BuildFlow returns the deferred flow of downloads whose next page isPreview or not.
+func (d *Downloads) BuildFlow(isPreview bool, startTask func(*schedule.Plan) *schedule.Task) schedule.Flow {
+	return schedule.Flow{
+		Operations: schedule.OperationsRead, IsBulk: true, IsIdle: true, IsDownload: true, IsPreview: isPreview, NeedsPage: true,
+		ServedRound: &d.servedRound, StartTask: startTask,
+	}
 }
 
 // startRead returns nil if the rendition needs no further slot in this round.

@@ -7,7 +7,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/component/readpolicy"
 	"hushmarket.example/hush/internal/client/session"
-	"hushmarket.example/hush/internal/testutil"
 )
 
 // A frame of these tests is one second on low: one write slot, and a page in every second frame.
@@ -29,13 +28,11 @@ func newBusyPhone(t tester, contactCount, groupCount int) (s *simulation, phone 
 	return s, phone, chatIDs, groupIDs
 }
 
-func expectAtLeast(t *testing.T, knownIssue, description string, actual, minimum int) {
+func expectAtLeast(t *testing.T, description string, actual, minimum int) {
 	t.Helper()
-	var err error
-	if actual < minimum {
-		err = fmt.Errorf("%s is %d, expected at least %d", description, actual, minimum)
+	if t.Logf("%s is %d", description, actual); actual < minimum {
+		t.Errorf("%s is %d, expected at least %d", description, actual, minimum)
 	}
-	testutil.ExpectFailure(t, knownIssue, err)
 }
 
 func TestDirectTextsDoNotStarveACongestedGroup(t *testing.T) {
@@ -55,7 +52,7 @@ func TestDirectTextsDoNotStarveACongestedGroup(t *testing.T) {
 		s.runRound()
 	}
 	// Posts are promised every fourth page, which would be 27 of them.
-	expectAtLeast(t, "direct texts starve a group that has over 32 unread records", "the number of shown posts",
+	expectAtLeast(t, "the number of shown posts",
 		len(phone.listTexts(groupIDs[0])), 18)
 }
 
@@ -72,7 +69,7 @@ func TestPhoneThatSendsKeepsUpWithItsGroup(t *testing.T) {
 		phone.sendText(chatIDs[0], "outgoing")
 	}
 	// The posts of the last two pages may be under way.
-	expectAtLeast(t, "a phone that sends spends its pages on single direct texts", "the number of shown posts",
+	expectAtLeast(t, "the number of shown posts",
 		len(phone.listTexts(groupIDs[0])), 2*(pageCount-2))
 }
 
@@ -84,7 +81,8 @@ func TestDirectTextsDoNotStarveADownload(t *testing.T) {
 		s.members[0].sendText(chatIDs[0], "incoming")
 		s.runRound()
 	}
-	expectAtLeast(t, "one direct text a second starves a download", "TransferredSize", phone.getAttachmentView(photo).TransferredSize, 1)
+	view := phone.getAttachmentView(photo)
+	expectAtLeast(t, "TransferredSize", view.TransferredSize, min(view.Size, 15*3072)) // A quarter of the pages.
 }
 
 func TestRunAfterAPausedOneProbesNoQuietGroup(t *testing.T) {
