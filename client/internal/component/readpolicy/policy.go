@@ -134,7 +134,8 @@ func (p *Policy) FindNextCursor(r *readers.Reader) *channel.Cursor {
 // IsCongested reports whether several members can write r's channel, and its backlog would delay other channels.
 func (p *Policy) IsCongested(r *readers.Reader, isCatchingUp bool) bool {
 	switch r.Kind {
-	case schema.ChannelGroup, schema.ChannelLink, schema.ChannelCheck, schema.ChannelFork, schema.ChannelApproval, schema.ChannelWithdrawal:
+	case schema.ChannelGroup, schema.ChannelLink, schema.ChannelCheck, schema.ChannelFork, schema.ChannelApproval, schema.ChannelWithdrawal,
+		schema.ChannelDeparture:
 		count := r.CountPending()
 		return count > MaxCatchUpBacklogCount || count > MaxBacklogCount && !isCatchingUp
 	}
