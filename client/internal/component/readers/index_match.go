@@ -1,6 +1,8 @@
 package readers
 
 import (
+	"slices"
+
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/schema"
 	"hushmarket.example/hush/internal/client/session"
@@ -13,11 +15,16 @@ const (
 	// maxRetainedIndexCount exceeds the digests of 30 days. An index of over maxRetainedRoundCount rounds' hints is not retained.
 	maxRetainedIndexCount = 8192
 	maxRetainedRoundCount = 256
+	// maxRecentIndexCount covers the broadcast indexes that precede the bucket's index which shows a loss.
+	maxRecentIndexCount = 2
 )
 
 // RetainIndex takes each new index. It retains a run of consecutive ones that starts with a digest.
 func (t *Table) RetainIndex(index session.Index) {
 	readers := t.SelectIndex(index.IsBroadcast)
+	if index.IsBroadcast {
+		readers.addRecentIndex(index)
+	}
 	if count := len(readers.retained); count >= maxRetainedIndexCount ||
 		count > 0 && readers.retained[count-1].LastRound+1 != index.FirstRound {
 		readers.retained = nil
@@ -31,7 +38,21 @@ func (t *Table) RetainIndex(index session.Index) {
 	}
 }
 
+// addRecentIndex spares a member who is online the probes of its groups' fork channels. Each run of uncommitted rounds adds
+// those channels, from its end on. All members would read them at once, just after an overload, and every post would wait.
+func (r *IndexReaders) addRecentIndex(index session.Index) {
+	switch count := len(r.recent); {
+	case index.Digest != nil || len(index.Rounds) > maxRetainedRoundCount:
+		r.recent = nil
+	case count > 0 && r.recent[count-1].LastRound+1 != index.FirstRound:
+		r.recent = []session.Index{index}
+	default:
+		r.recent = append(slices.Delete(r.recent, 0, max(count+1-maxRecentIndexCount, 0)), index)
+	}
+}
+
 func (t *Table) ReleaseIndexes() {
+	t.Broadcast.recent = nil
 	t.bucket.retained, t.Broadcast.retained, t.LastDigestRound, t.prefetches = nil, nil, 0, nil
 }
 
@@ -58,6 +79,9 @@ func (t *Table) ProbeChannel(r *Reader, firstRound, lastRound uint64) {
 		firstRound = max(firstRound, t.conversations.ByID[r.OwnerID].Group.FindRetainedChannel(r.Key).FirstRound)
 	}
 	retained := t.SelectIndex(r.IsBroadcast()).retained
+	if len(retained) == 0 && r.Kind == schema.ChannelFork {
+		retained = t.Broadcast.recent
+	}
 	if len(retained) == 0 || firstRound > lastRound {
 		t.probeDays(r, firstRound, lastRound)
 		return

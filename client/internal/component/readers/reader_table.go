@@ -37,6 +37,8 @@ type IndexReaders struct {
 	Matcher channel.Matcher
 	// retained is ascending, and has no gap. See index_match.go.
 	retained []session.Index
+	// recent is the same for the last few broadcast indexes, also without a digest.
+	recent []session.Index
 }
 
 func (t *Table) SelectIndex(isBroadcast bool) *IndexReaders {
