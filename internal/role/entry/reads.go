@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 	"hushmarket.example/hush/internal/role/entry/lane"
@@ -18,7 +19,8 @@ func newReadLane(s *Shard) *lane.Lane[*connection] {
 		Env: s.env, Class: onion.ClassRead, Workers: &s.workers, Budgets: lane.NewLocalBudgets(s.env),
 		GetCommittedRound: func() uint64 { return findCommittedRound(s.decisions) },
 		WaitForWriteSeal: func(ctx context.Context, round uint64) {
-			if s.log.state.ViewRound(round).Phase == entrystate.PhaseOpen {
+			// A slow replica learns of the seal late, and the round's other lanes would wait for that.
+			if s.env.Outlier.GetLevel() == health.LevelNormal && s.log.state.ViewRound(round).Phase == entrystate.PhaseOpen {
 				s.log.waitForPhase(ctx, round, entrystate.PhaseSealed, s.env.Network.RoundInterval/2)
 			}
 		},
