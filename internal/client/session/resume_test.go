@@ -17,6 +17,7 @@ func TestReconnectionAfterASuspensionStartsACatchUp(t *testing.T) {
 	session.mutex.Lock()
 	session.feed.lastDecidedRound, session.feed.nextIndexRound = 1, 2
 	session.schedule.catchUpRoundsLeft, session.schedule.catchUp = 0, catchUp{}
+	session.status.sync = syncTracker{decidedRound: 1, targetRound: 1, signedRound: 1}
 	session.status.updateStatus(func(status *Status) { status.SyncRound, status.IsCatchingUp = 1, false })
 	session.mutex.Unlock()
 	for testutil.ReceiveValue(t, handler.Statuses).SyncRound != 1 {
