@@ -57,6 +57,7 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 			return err
 		}
 	}
+	e.ObserveDecidedRound(request.DecidedRound)
 	for _, name := range request.SuspectedNodes[:min(len(request.SuspectedNodes), maxCandidateCount)] {
 		if e.store.Topology(e.operator).FindNode(name) != nil {
 			e.pool.CheckSuspicion(name)
