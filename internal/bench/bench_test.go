@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/summary"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -19,10 +20,11 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-func TestTwoSlicesShareAnInvite(t *testing.T) {
+// runTwoSlices runs smoke.toml without its faults, and requires every read and no violation.
+func runTwoSlices(t *testing.T, overrides ...string) *summary.Summary {
 	text, err := os.ReadFile("../../workloads/smoke.toml")
 	testutil.RequireNoError(t, err)
-	load, err := workload.Parse(string(text), "fault = []", "phase = [{duration = '4s', rate = 20}]")
+	load, err := workload.Parse(string(text), append(overrides, "fault = []", "phase = [{duration = '4s', rate = 20}]")...)
 	testutil.RequireNoError(t, err)
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	cluster.WaitReady()
@@ -58,6 +60,20 @@ func TestTwoSlicesShareAnInvite(t *testing.T) {
 	if result.ViolationCount != 0 || result.Messages["read"] != expectedReadCount {
 		t.Errorf("%d violations and %d reads, expected 0 and %d", result.ViolationCount, result.Messages["read"], expectedReadCount)
 	}
+	return result
+}
+
+func TestEveryMemberEndsWithTheLastEditsAndResponses(t *testing.T) {
+	result := runTwoSlices(t, "keep_histories = true", "modifications = {edit_share = 0.3, response_share = 0.3}", "members.background_share = 0.0")
+	for _, eventType := range []history.Type{history.TypeEdit, history.TypeResponse, history.TypeView, history.TypeCaughtUp} {
+		if result.Checked[eventType] == 0 {
+			t.Errorf("no %s event was checked", eventType)
+		}
+	}
+}
+
+func TestTwoSlicesShareAnInvite(t *testing.T) {
+	result := runTwoSlices(t)
 	for _, expected := range []string{"sampled/verified", "genuine/verified", "replayed/verified", "forged/rejected", "altered/rejected"} {
 		if result.Verdicts[expected] == 0 {
 			t.Errorf("no report is %s", expected)

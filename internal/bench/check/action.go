@@ -59,16 +59,32 @@ func (c *Checker) addRollbackEvent(event history.Event) {
 	}
 }
 
-func (c *Checker) isRoundErased(round uint64) bool {
-	return slices.ContainsFunc(c.rollbacks, func(r rollback) bool { return r.firstRound <= round && round <= r.lastRound })
+func (r rollback) containsRound(round uint64) bool {
+	return round != 0 && r.firstRound <= round && round <= r.lastRound
 }
 
-// isRolledBack reports whether a rollback may have erased a write of the message.
-func (c *Checker) isRolledBack(message *message) bool {
-	return len(c.rollbacks) > 0 && slices.ContainsFunc(message.fragments, func(f *fragment) bool {
-		return slices.ContainsFunc(f.attempts, func(a *attempt) bool { return c.isRoundErased(a.round) })
+func (c *Checker) isRoundErased(round uint64) bool {
+	return slices.ContainsFunc(c.rollbacks, func(r rollback) bool { return r.containsRound(round) })
+}
+
+// mayHaveErased reports whether the rollback covers a round that is known to have stored a fragment of the message.
+func (r rollback) mayHaveErased(message *message) bool {
+	return slices.ContainsFunc(message.fragments, func(f *fragment) bool {
+		return r.containsRound(f.storedRound) || slices.ContainsFunc(f.laterRounds, r.containsRound)
 	})
 }
+
+// countRollbacks returns the number of rollbacks that may have erased a copy of the message. Each explains one more copy.
+func (c *Checker) countRollbacks(message *message) (count int) {
+	for _, r := range c.rollbacks {
+		if r.mayHaveErased(message) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Checker) isRolledBack(message *message) bool { return c.countRollbacks(message) > 0 }
 
 // addNotice requires a cause for a notice of loss. A run is too short for a message to expire.
 func (c *Checker) addNotice(event history.Event) {
@@ -121,24 +137,33 @@ func (c *Checker) isRewriteImpossible(message *message, recipient int) bool {
 	})
 }
 
-// isLossAnnounced reports whether a loss that no rewrite can repair followed the send, and a notice then told the author or the recipient.
+// findRestore returns the first restore of member whose copy may lack the message, or its keys.
+func (c *Checker) findRestore(message *message, member int) *action {
+	for _, a := range c.getMember(member).actions {
+		// Sync precedes the copy, so that has every message that was delivered before the action.
+		if a.kind.IsRestore() && message.sentAt <= a.finishedAt && message.finishedAt >= a.startedAt {
+			return &a
+		}
+	}
+	return nil
+}
+
+// isLossAnnounced reports whether the message was lost, its author cannot write it again, and a later notice told of it. The
+// notice of a recipient's restore must be the recipient's, and that of a rollback may be the author's.
 func (c *Checker) isLossAnnounced(message *message, recipient int) bool {
-	lostAt := never
-	for _, a := range c.getMember(recipient).actions {
-		if a.kind.IsRestore() && message.sentAt <= a.finishedAt {
-			lostAt = min(lostAt, a.undoingAt)
-		}
-	}
-	for _, r := range c.rollbacks {
-		if message.sentAt <= r.finishedAt && c.isRewriteImpossible(message, recipient) {
-			lostAt = min(lostAt, r.startedAt)
-		}
-	}
-	wasTold := func(member, peer int) bool {
+	wasTold := func(member, peer int, lostAt time.Duration) bool {
 		return slices.ContainsFunc(c.getMember(member).notices, func(notice history.Event) bool {
 			isGeneral, isSameConversation := notice.Group == 0 && notice.Peer == 0, notice.Group == message.group && (notice.Group != 0 || notice.Peer == peer)
 			return notice.Time >= max(lostAt, message.sentAt) && (isGeneral || isSameConversation)
 		})
 	}
-	return wasTold(recipient, message.sender) || wasTold(message.sender, recipient)
+	if !c.isRewriteImpossible(message, recipient) {
+		return false
+	}
+	if restore := c.findRestore(message, recipient); restore != nil && wasTold(recipient, message.sender, restore.undoingAt) {
+		return true
+	}
+	return slices.ContainsFunc(c.rollbacks, func(r rollback) bool {
+		return r.mayHaveErased(message) && (wasTold(recipient, message.sender, r.startedAt) || wasTold(message.sender, recipient, r.startedAt))
+	})
 }

@@ -7,13 +7,18 @@ import (
 	"hushmarket.example/hush/internal/bench/history"
 )
 
-// maxFragmentCount bounds what a damaged history can make the checker allocate.
-const maxFragmentCount = 1024
+const (
+	// maxFragmentCount bounds what a damaged history can make the checker allocate.
+	maxFragmentCount = 1024
+	maxFragmentDelay = 24 * time.Hour
+)
 
 type fragment struct {
 	attempts []*attempt
 	// storedRound is 0 until an acknowledgement or a read gives it.
-	storedRound                    uint64
+	storedRound uint64
+	// laterRounds holds the other stored rounds, which only a rollback explains.
+	laterRounds                    []uint64
 	firstReceiptAt, acknowledgedAt time.Duration
 }
 
@@ -55,12 +60,25 @@ func (c *Checker) addFragmentEvent(message *message, event history.Event) {
 	fragment.attempts, c.submissions[key] = append(fragment.attempts, started), append(c.submissions[key], started)
 }
 
+// isRenewal reports whether round may replace the stored round of fragment. Readers refuse a message whose fragments are
+// over maxFragmentDelay apart, so its author then writes the old ones again.
+func (c *Checker) isRenewal(message *message, fragment *fragment, round uint64) bool {
+	return len(message.fragments) > 1 && len(message.tags) == 0 && round > fragment.storedRound+uint64(maxFragmentDelay/c.roundInterval)
+}
+
 func (c *Checker) setStoredRound(message *message, index int, round uint64) {
 	fragment := message.fragments[index]
 	if fragment.storedRound == 0 {
 		fragment.storedRound = round
 	}
-	if round == 0 || round != fragment.storedRound && !c.isRolledBack(message) {
+	if c.isRenewal(message, fragment, round) {
+		fragment.attempts = slices.DeleteFunc(fragment.attempts, func(a *attempt) bool { return a.round <= fragment.storedRound })
+		fragment.storedRound = round
+	}
+	if round != fragment.storedRound && !slices.Contains(fragment.laterRounds, round) {
+		fragment.laterRounds = append(fragment.laterRounds, round)
+	}
+	if round == 0 || len(fragment.laterRounds) > c.countRollbacks(message) {
 		c.addViolation("second_copy", "fragment %d of message %d was stored in rounds %d and %d", index, message.number, fragment.storedRound, round)
 	}
 }

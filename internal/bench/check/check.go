@@ -14,12 +14,17 @@
 //   - wrong_round, false_refusal: a write was stored in a round that it was not submitted to, or that refused it; or a
 //     refusal followed a receipt.
 //   - missing_outcome: a client was never told that its round had ended.
-//   - second_copy, second_tag: acknowledgements and reads disagree on the stored round or the tag.
-//   - duplicate_read, unread_message: a delivered message was not read exactly once by each entitled recipient. Only the
-//     recipient's restore excuses a loss, and it needs a notice. After a rollback the author must write the message
-//     again, unless it has since deleted the chat, blocked the recipient, left the group or restored its profile.
+//   - second_copy, second_tag: a fragment has two stored rounds that neither a rollback nor a day between its message's
+//     fragments explains; or one round has two tags.
+//   - duplicate_read, unread_message: a delivered message was not read exactly once by each entitled recipient. After a
+//     rollback or the recipient's restore, the author must write a lost message again, unless it has since deleted the
+//     chat, blocked the recipient, left the group or restored its profile. That loss needs a notice.
 //   - vanished_message, wrong_order: a final history lacks a message that was read, or has one author's messages out of
 //     order.
+//   - wrong_edit, wrong_total: a final history lacks a message's last edit; or its totals are not those of each member's
+//     last reaction or vote.
+//   - false_caught_up: a client showed a message only after Sync had returned or its catch-up had ended, although that
+//     message was delivered before the call of Sync or Run.
 //   - forbidden_read: a member read what was sent while it blocked the author, or was not in the group.
 //   - missed_deadline: three rounds after a receipt, and 3 s more, a fragment was not acknowledged and its message was
 //     not retrying.
@@ -170,6 +175,11 @@ func (c *Checker) AddEvent(event history.Event) {
 		c.checkStatus(event)
 	case history.TypeAttempt, history.TypeStored, history.TypeState, history.TypeRead:
 		c.addMessageEvent(event)
+	case history.TypeEdit, history.TypeResponse, history.TypeView:
+		c.addModificationEvent(event)
+	case history.TypeCaughtUp:
+		member := c.getMember(event.Member)
+		member.caughtUpThrough = max(member.caughtUpThrough, event.Time-event.Latency)
 	case history.TypeReceipt:
 		c.addReceipt(event)
 		c.checkUndecidedRounds(event)

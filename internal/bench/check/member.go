@@ -23,6 +23,8 @@ type memberState struct {
 	actions      []action
 	// notices holds those that tell of lost messages.
 	notices []history.Event
+	// caughtUpThrough is the time before which the client claims to have shown every delivered message.
+	caughtUpThrough time.Duration
 	// queuedCount is the number of messages that the member's client has accepted.
 	queuedCount int
 }
@@ -54,10 +56,22 @@ func (c *Checker) checkDeadline(message *message) {
 		if wasRestarted {
 			deadline += reopenTimeout
 		}
-		if min(fragment.acknowledgedAt, message.retryingAt, message.finishedAt, c.lastEventAt) > deadline {
+		wasRetrying := slices.ContainsFunc(message.retryingPeriods, func(p period) bool { return p.start <= deadline && fragment.firstReceiptAt <= p.end })
+		if !wasRetrying && min(fragment.acknowledgedAt, message.finishedAt, c.lastEventAt) > deadline {
 			c.addViolation("missed_deadline", "fragment %d of message %d was neither acknowledged nor retrying %v after its receipt", index, message.number, deadline-fragment.firstReceiptAt)
 			return
 		}
+	}
+}
+
+// checkCaughtUp takes a member's first read of a message. A copy that is written again after a loss may be late.
+func (c *Checker) checkCaughtUp(message *message, read history.Event) {
+	if message.finalState != stateDelivered || message.finishedAt >= c.getMember(read.Member).caughtUpThrough {
+		return
+	}
+	if !c.isRolledBack(message) && c.findRestore(message, read.Member) == nil && c.findSeparation(message, read.Member, message.sender) == nil {
+		c.addViolation("false_caught_up", "member %d had caught up to %v after the delivery of message %d, and showed it only later",
+			read.Member, c.getMember(read.Member).caughtUpThrough-message.finishedAt, message.number)
 	}
 }
 
@@ -91,7 +105,7 @@ func (c *Checker) checkDelivery(message *message, recipient int, delivery delive
 	case delivery.isRead && c.isForbidden(message, recipient):
 		c.addViolation("forbidden_read", "member %d read message %d, which was sent while it blocked the author or was not in the group", recipient, message.number)
 	case delivery.isRead && (delivery.isListed || isDeleted || !c.load.KeepHistories):
-	case c.findSeparation(message, recipient, message.sender) != nil || c.isLossAnnounced(message, recipient):
+	case !delivery.isRead && c.findSeparation(message, recipient, message.sender) != nil || c.isLossAnnounced(message, recipient):
 	case delivery.isRead:
 		c.addViolation("vanished_message", "member %d read message %d, but its history lacks it, and nobody was told", recipient, message.number)
 	default:

@@ -46,6 +46,10 @@ func buildNotice(peer int, second time.Duration) eventList {
 	return eventList{{Time: second * time.Second, Type: history.TypeNotice, Member: 2, Peer: peer, Kind: "undecryptable"}}
 }
 
+func buildCaughtUp(callSecond, second time.Duration) eventList {
+	return eventList{{Time: second * time.Second, Type: history.TypeCaughtUp, Member: 2, Latency: (second - callSecond) * time.Second}}
+}
+
 func TestPlantedBugsInMembersViewsAreCaught(t *testing.T) {
 	block, deletion := buildAction(workload.ActionBlock, 2, 1, 0), buildAction(workload.ActionDeleteChat, 2, 1, 0)
 	removal, restore := buildAction(workload.ActionRemove, 2, 3, 7), buildAction(workload.ActionRestoreBackup, 2, 1, 0)
@@ -55,6 +59,15 @@ func TestPlantedBugsInMembersViewsAreCaught(t *testing.T) {
 	lateMessage[5].Time, lateMessage[6].Time = 11*time.Second, 11*time.Second
 	retrying := eventList{{Time: 7 * time.Second, Type: history.TypeState, Member: 1, Message: 1, State: "retrying"}}
 	shown := slices.Concat(buildRead(1, 5, 12), buildListing(1))
+	earlySend := buildMessage(1, 0, 4)[:2]
+	earlyRetry := eventList{{Time: 5*time.Second - 2, Type: history.TypeState, Member: 1, Message: 1, State: "retrying"}, {Time: 5*time.Second - 1, Type: history.TypeState, Member: 1, Message: 1, State: "queued"}}
+	authorDeletion := buildAction(workload.ActionDeleteChat, 1, 2, 0)
+	authorNotice := eventList{{Time: 45 * time.Second, Type: history.TypeNotice, Member: 1, Peer: 2, Kind: "undecryptable"}}
+	redelivery := eventList{{Time: 37 * time.Second, Type: history.TypeState, Member: 1, Message: 1, State: "delivered", Round: 140, Tag: "third"}}
+	otherTagRead := buildRead(1, 25, 26)
+	otherTagRead[0].Tag = "other"
+	erasedFailure := append(buildMessage(1, 7, 25)[:6], history.Event{Time: 26 * time.Second, Type: history.TypeState, Member: 1, Message: 1, State: "failed"})
+	requeuing := eventList{{Time: 35 * time.Second, Type: history.TypeState, Member: 1, Message: 1, State: "queued"}}
 	online, stalled := eventList{{Type: history.TypeStatus, Member: 1, State: "online"}}, eventList{{Type: history.TypeStatus, Member: 1, State: "online", IsStalled: true}}
 	afterOutage := slices.Concat(buildMessage(1, 0, 25), buildRead(1, 25, 26), buildListing(1))
 	verified := eventList{{Type: history.TypeReport, Report: 1, Message: 1, Kind: history.ReportSampled}, {Type: history.TypeVerdict, Report: 1, State: "verified"}}
@@ -69,6 +82,7 @@ func TestPlantedBugsInMembersViewsAreCaught(t *testing.T) {
 		"a block hides an earlier message":  {"unread_message", []eventList{block, buildMessage(1, 0, 5)}},
 		"a block hides a later message":     {"unread_message", []eventList{block, buildMessage(1, 0, 45)}},
 		"a block hides another member":      {"unread_message", []eventList{buildAction(workload.ActionBlock, 2, 3, 0), buildMessage(1, 0, 25)}},
+		"a block erases a shown message":    {"vanished_message", []eventList{block, buildMessage(1, 0, 15), buildRead(1, 15, 16)}},
 		"unblocking shows a hidden message": {"forbidden_read", []eventList{block, buildMessage(1, 0, 25), buildRead(1, 25, 41), buildListing(1)}},
 
 		"a deletion erases the history":    {"", []eventList{deletion, buildMessage(1, 0, 5), buildRead(1, 5, 6)}},
@@ -84,23 +98,35 @@ func TestPlantedBugsInMembersViewsAreCaught(t *testing.T) {
 		"a restore recovers a message":       {"", []eventList{restore, buildMessage(1, 0, 25), buildRead(1, 25, 26), buildRead(1, 25, 45), buildListing(1)}},
 		"a restore repeats an older message": {"duplicate_read", []eventList{restore, buildMessage(1, 0, 5), buildRead(1, 5, 6), buildRead(1, 5, 45), buildListing(1)}},
 		"a restore loses a message silently": {"vanished_message", []eventList{restore, buildMessage(1, 0, 25), buildRead(1, 25, 26)}},
-		"a restore announces its loss":       {"", []eventList{restore, buildMessage(1, 0, 25), buildRead(1, 25, 26), buildNotice(1, 45)}},
-		"the notice names another chat":      {"vanished_message", []eventList{restore, buildMessage(1, 0, 25), buildRead(1, 25, 26), buildNotice(3, 45)}},
+		"a restore announces its loss":       {"", []eventList{restore, authorDeletion, buildMessage(1, 0, 25), buildRead(1, 25, 26), buildNotice(1, 45)}},
+		"the author could send it again":     {"vanished_message", []eventList{restore, buildMessage(1, 0, 25), buildRead(1, 25, 26), buildNotice(1, 45)}},
+		"the backup had the lost message":    {"vanished_message", []eventList{restore, authorDeletion, buildMessage(1, 0, 5), buildRead(1, 5, 6), buildNotice(1, 45)}},
+		"only the author is told":            {"vanished_message", []eventList{restore, authorDeletion, buildMessage(1, 0, 25), buildRead(1, 25, 26), authorNotice}},
+		"the notice names another chat":      {"vanished_message", []eventList{restore, authorDeletion, buildMessage(1, 0, 25), buildRead(1, 25, 26), buildNotice(3, 45)}},
 		"a restore loses a later message":    {"unread_message", []eventList{restore, buildMessage(1, 0, 45), buildNotice(1, 46)}},
 
 		"a rollback loses a message silently": {"unread_message", []eventList{rollback, buildMessage(1, 0, 25)}},
 		"a rollback is only announced":        {"unread_message", []eventList{rollback, buildMessage(1, 0, 25), buildNotice(0, 35)}},
 		"a lost message is written again":     {"", []eventList{rollback, buildMessage(1, 0, 25), buildNotice(0, 35), buildRead(1, 65, 36), buildListing(1)}},
-		"the author has deleted the chat":     {"", []eventList{rollback, buildMessage(1, 0, 15), buildAction(workload.ActionDeleteChat, 1, 2, 0), buildNotice(0, 35)}},
+		"the author has deleted the chat":     {"", []eventList{rollback, buildMessage(1, 0, 19), authorDeletion, buildNotice(0, 35)}},
+		"a rollback loses an older message":   {"unread_message", []eventList{rollback, buildMessage(1, 0, 15), authorDeletion, buildNotice(0, 35)}},
+		"one rollback has a third copy":       {"second_copy", []eventList{rollback, buildMessage(1, 0, 25), buildRead(1, 65, 36), redelivery, buildListing(1)}},
+		"an erased round has two tags":        {"second_tag", []eventList{rollback, buildMessage(1, 0, 25), otherTagRead, buildListing(1)}},
+		"a failed message changes its state":  {"state_changed", []eventList{rollback, buildAction(workload.ActionRemove, 1, 3, 7), erasedFailure, requeuing}},
 		"a rollback loses a later message":    {"unread_message", []eventList{rollback, buildMessage(1, 0, 45), buildNotice(0, 46)}},
 
 		"a late message is listed in order": {"", []eventList{buildMessage(1, 0, 5), buildMessage(2, 0, 6), buildRead(2, 6, 7), buildRead(1, 5, 8), buildListing(1, 2)}},
 		"an author's order changes":         {"wrong_order", []eventList{buildMessage(1, 0, 5), buildMessage(2, 0, 6), buildRead(2, 6, 7), buildRead(1, 5, 8), buildListing(2, 1)}},
 
-		"a late message is retrying": {"", []eventList{lateMessage, retrying, shown}},
-		"a late message stays saved": {"missed_deadline", []eventList{lateMessage, shown}},
-		"an outage is shown":         {"", []eventList{stalled, afterOutage}},
-		"an outage is not shown":     {"false_online", []eventList{online, afterOutage}},
+		"a late message is retrying":    {"", []eventList{lateMessage, retrying, shown}},
+		"a late message stays saved":    {"missed_deadline", []eventList{lateMessage, shown}},
+		"it retried before its receipt": {"missed_deadline", []eventList{earlySend, earlyRetry, lateMessage[2:], shown}},
+		"an outage is shown":            {"", []eventList{stalled, afterOutage}},
+		"an outage is not shown":        {"false_online", []eventList{online, afterOutage}},
+
+		"the catch-up precedes a delivery": {"", []eventList{buildMessage(1, 0, 5), buildCaughtUp(4, 8), shown}},
+		"the catch-up follows the read":    {"", []eventList{buildMessage(1, 0, 5), buildCaughtUp(6, 13), shown}},
+		"the catch-up ends early":          {"false_caught_up", []eventList{buildMessage(1, 0, 5), buildCaughtUp(6, 8), shown}},
 
 		"a verified report has a case":  {"", []eventList{verified, openCase, casesListed}},
 		"a verified report has no case": {"missing_case", []eventList{verified, casesListed}},

@@ -18,18 +18,30 @@ const (
 type message struct {
 	number        uint64
 	sender, group int
+	// hash is that of the last edit, if any, and earlierHashes holds those of the versions before it.
 	hash          string
+	earlierHashes []string
+	// responses holds each member's last option.
+	responses map[int]int
 	// queuedOrdinal orders the messages of one sender. It is 0 until the client has accepted the message.
-	queuedOrdinal                  int
-	sentAt, retryingAt, finishedAt time.Duration
+	queuedOrdinal      int
+	sentAt, finishedAt time.Duration
+	retryingPeriods    []period
 	// deliveries parallels recipients.
 	recipients []int
 	deliveries []delivery
 	// fragments has at least the first fragment.
 	fragments  []*fragment
 	finalState string
-	// tag comes from the first acknowledgement or read. All others must agree.
-	tag string
+	// tags holds one for each stored round of the first fragment, from the first acknowledgement or read. All others must agree.
+	tags []roundTag
+}
+
+type period struct{ start, end time.Duration }
+
+type roundTag struct {
+	round uint64
+	tag   string
 }
 
 type delivery struct {
@@ -43,7 +55,7 @@ func isUnread(d delivery) bool { return !d.isRead }
 func (c *Checker) addSend(event history.Event) {
 	c.lastMessage = event.Message
 	c.messages[event.Message] = &message{
-		number: event.Message, sender: event.Member, group: event.Group, hash: event.Hash, sentAt: event.Time, retryingAt: never, finishedAt: never,
+		number: event.Message, sender: event.Member, group: event.Group, hash: event.Hash, sentAt: event.Time, finishedAt: never,
 		recipients: event.Recipients, deliveries: make([]delivery, len(event.Recipients)), fragments: []*fragment{newFragment()},
 	}
 }
@@ -59,7 +71,7 @@ func (c *Checker) addMessageEvent(event history.Event) {
 		// A restored profile recovers its own messages.
 	case event.Type == history.TypeRead:
 		c.addRead(message, event)
-	case message == nil || message.finalState != "" && !c.isRolledBack(message):
+	case message == nil || message.finalState != "" && (message.finalState != stateDelivered || !c.isRolledBack(message)):
 		c.addViolation("state_changed", "message %d has a %s event after its final state", event.Message, event.Type)
 	case event.Type == history.TypeState:
 		c.addState(message, event)
@@ -77,10 +89,13 @@ func (c *Checker) addState(message *message, event history.Event) {
 		sender.queuedCount++
 		message.queuedOrdinal = sender.queuedCount
 	}
-	message.finalState, message.finishedAt = "", never // A rollback may undo a final state.
+	message.finalState, message.finishedAt = "", never // A rollback may undo a delivery.
+	if last := len(message.retryingPeriods) - 1; last >= 0 {
+		message.retryingPeriods[last].end = min(message.retryingPeriods[last].end, event.Time)
+	}
 	switch event.State {
 	case stateRetrying:
-		message.retryingAt = min(message.retryingAt, event.Time)
+		message.retryingPeriods = append(message.retryingPeriods, period{event.Time, never})
 	case stateSaved:
 		if index := slices.IndexFunc(message.fragments, func(f *fragment) bool { return !f.isAcknowledged() && !f.hasReceipt() }); index >= 0 {
 			c.addViolation("false_saved", "message %d is saved, but fragment %d has no receipt", message.number, index)
@@ -105,31 +120,33 @@ func (c *Checker) addRead(message *message, event history.Event) {
 		return
 	case message.deliveries[index].isRead && !c.wasRestored(event.Member, message.deliveries[index].readAt):
 		c.addViolation("duplicate_read", "member %d read message %d twice", event.Member, message.number)
-	case event.Hash != message.hash:
+	case event.Hash != message.hash && !slices.Contains(message.earlierHashes, event.Hash):
 		c.addViolation("wrong_text", "member %d read message %d with another text", event.Member, message.number)
 	case event.Fingerprint != c.getMember(message.sender).fingerprint:
 		c.addViolation("wrong_author", "member %d saw %s as the author of message %d", event.Member, event.Fingerprint, message.number)
+	case !message.deliveries[index].isRead:
+		c.checkCaughtUp(message, event)
 	}
 	message.deliveries[index] = delivery{isRead: true, readAt: event.Time}
 }
 
 func (c *Checker) checkTag(message *message, event history.Event) {
 	c.setStoredRound(message, 0, event.Round)
-	if message.tag == "" {
-		message.tag = event.Tag
+	isOtherTag := func(known roundTag) bool {
+		return known.tag != event.Tag && (known.round == event.Round || !c.isRolledBack(message))
 	}
-	if event.Tag == "" || event.Tag != message.tag && !c.isRolledBack(message) {
-		c.addViolation("second_tag", "message %d has the tags %q and %q", message.number, message.tag, event.Tag)
+	if event.Tag == "" || slices.ContainsFunc(message.tags, isOtherTag) {
+		c.addViolation("second_tag", "message %d has the tag %q in round %d, and earlier had %v", message.number, event.Tag, event.Round, message.tags)
+	} else if added := (roundTag{event.Round, event.Tag}); !slices.Contains(message.tags, added) {
+		message.tags = append(message.tags, added)
 	}
 }
 
 func (c *Checker) finishMessage(message *message) {
 	delete(c.messages, message.number)
 	c.checkDeadline(message)
-	if !c.isRolledBack(message) {
-		for index := range message.fragments {
-			c.checkAttempts(message, index)
-		}
+	for index := range message.fragments {
+		c.checkAttempts(message, index)
 	}
 	switch {
 	case message.finalState == "":

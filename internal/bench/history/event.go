@@ -70,6 +70,16 @@ const (
 	// since Member got the index of Round, and Latency the time since it put the read in a slot. If IsLive,
 	// live reads delivered it: OfferAge is then the time since the row was offered, and Latency the time since its answer.
 	TypeRead Type = "read"
+	// TypeCaughtUp is a claim of Member's client that it has shown everything that was delivered before Time less Latency.
+	// Kind is "sync" for the return of Client.Sync, and "status" for the end of the catch-up after a call of Client.Run.
+	TypeCaughtUp Type = "caught_up"
+	// TypeEdit precedes the call by which Member replaces the text of its Message: Hash.
+	TypeEdit Type = "edit"
+	// TypeResponse precedes the call by which Member replaces its reaction to Message, or its vote: Option from 1, or 0 for none.
+	TypeResponse Type = "response"
+	// TypeView is what Member's client shows of Message after the drain: Hash, and the Totals of each option. Each TypeHistory
+	// is followed by one for each of its messages.
+	TypeView Type = "view"
 	// TypeReport is a report by Member: Report, Kind, and the Message that it derives from, if any.
 	// Time is the scheduled time.
 	TypeReport Type = "report"
@@ -157,6 +167,8 @@ type Event struct {
 	Fingerprint   string            `json:"fingerprint,omitempty"`
 	Message       uint64            `json:"message,omitempty"`
 	Messages      []uint64          `json:"messages,omitempty"`
+	Option        int               `json:"option,omitempty"`
+	Totals        []int             `json:"totals,omitempty"`
 	Peer          int               `json:"peer,omitempty"`
 	Recipients    []int             `json:"recipients,omitempty"`
 	Group         int               `json:"group,omitempty"`

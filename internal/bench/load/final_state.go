@@ -24,7 +24,12 @@ const (
 )
 
 func (m *member) syncClient(ctx context.Context) error {
-	return m.waitForClient(ctx, (*client.Client).Sync)
+	start := time.Now()
+	err := m.waitForClient(ctx, (*client.Client).Sync)
+	if err == nil {
+		m.recordCaughtUp("sync", start)
+	}
+	return err
 }
 
 // waitForClient holds no lock while it waits, and so starts again after a restart.
@@ -43,7 +48,9 @@ func (m *member) waitForClient(ctx context.Context, wait func(*client.Client, co
 func syncMembers(ctx context.Context, members []*member) error {
 	var group errgroup.Group
 	for _, m := range members {
-		group.Go(func() error { return errors.Join(m.waitForClient(ctx, (*client.Client).Flush), m.syncClient(ctx)) })
+		group.Go(func() error {
+			return errors.Join(m.waitForClient(ctx, (*client.Client).Flush), m.syncClient(ctx), m.waitForResponses(ctx))
+		})
 	}
 	return group.Wait()
 }
@@ -80,12 +87,17 @@ func (m *member) recordHistories(c *client.Client) error {
 			return err
 		}
 		event := history.Event{Type: history.TypeHistory}
+		var views []history.Event
 		for _, message := range messages {
-			if message.Kind == "text" {
+			if isTextOrPoll(&message) {
 				event.Messages = append(event.Messages, workload.ParseMessageNumber(message.Text))
+				views = append(views, buildView(message))
 			}
 		}
 		m.recordEvent(event)
+		for _, view := range views {
+			m.recordEvent(view)
+		}
 	}
 	return err
 }

@@ -60,6 +60,8 @@ type Generator struct {
 	reportedMessages sync.Map
 	// photos maps the number of each message that has one to its *photo.
 	photos sync.Map
+	// modifications is the set of each modificationKey that has been started.
+	modifications sync.Map
 	// decisions is the set of decisions that have been recorded.
 	decisions sync.Map
 	// indexRound is the newest round for which an index has been recorded.
@@ -75,7 +77,7 @@ type Generator struct {
 
 	joinedCount, introducedCount, connectedCount, onionCount atomic.Int64
 	sentCount, readCount, reportCount, verdictCount          atomic.Int64
-	// unsentCount is the number of scheduled messages that no client has accepted yet.
+	// unsentCount is the number of scheduled messages and modifications that no client has accepted yet.
 	unsentCount atomic.Int64
 	// transferCount is the number of photos that are being uploaded or downloaded.
 	transferCount atomic.Int64
@@ -213,7 +215,7 @@ func (g *Generator) Drain(ctx context.Context) {
 	for _, member := range offline {
 		if member.isAwaitingAnswers() && ctx.Err() == nil {
 			group.Go(func() error {
-				disconnect := member.startConnection(member.client.Run)
+				disconnect := member.startConnection(func(ctx context.Context) error { return member.runClient(ctx, member.client) })
 				defer disconnect()
 				member.waitForAnswers(ctx)
 				return nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/client"
@@ -13,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/client/session"
 )
 
 // member is a simulated member who chats through the public client.
@@ -24,6 +26,8 @@ type member struct {
 	mayLoseHistory bool
 	// isAppOpen is true while a phone runs its client. Its opens and the drain use it, one after the other.
 	isAppOpen bool
+	// catchUpStart is the time of the last call of Run, until the client has reported the end of its catch-up.
+	catchUpStart atomic.Pointer[time.Time]
 	// downloadTurns holds a value for each photo that the member is downloading.
 	downloadTurns chan struct{}
 	// actionMutex is held by the action that involves the member.
@@ -125,20 +129,33 @@ func (m *member) startSend(index int, scheduled time.Time) {
 	g.startJob(func() {
 		defer g.unsentCount.Add(-1)
 		conversationID := g.findConversationID(send.Group, send.Sender, send.Recipient)
-		for {
-			// A full outbox is client queueing, and so part of the message's latency. So is an action that
-			// has closed the conversation for a while.
-			err := m.sendText(conversationID, text)
-			isClosed := len(g.Plan.Actions) > 0 && (errors.Is(err, client.ErrNotAllowed) || errors.Is(err, client.ErrNotFound))
-			if !isClosed && !errors.Is(err, client.ErrLimitExceeded) {
-				m.recordError("send", err)
-				return
+		m.queueInOutbox("send", func(c *client.Client) (client.Message, error) {
+			if send.IsPoll {
+				return c.CreatePoll(conversationID, text, responseOptions[:])
 			}
-			if notify.Sleep(g.lifetime, g.Network.RoundInterval) != nil {
-				return
-			}
-		}
+			return c.Send(conversationID, text)
+		})
 	})
+}
+
+// queueInOutbox repeats call while the outbox is full, or an action has closed the conversation. Both are client queueing,
+// and so part of a message's latency.
+func (m *member) queueInOutbox(operation string, call func(*client.Client) (client.Message, error)) {
+	g := m.generator
+	for {
+		err := m.callClient(func(c *client.Client) error {
+			_, err := call(c)
+			return err
+		})
+		isClosed := len(g.Plan.Actions) > 0 && (errors.Is(err, client.ErrNotAllowed) || errors.Is(err, client.ErrNotFound))
+		if !isClosed && !errors.Is(err, client.ErrLimitExceeded) {
+			m.recordError(operation, err)
+			return
+		}
+		if notify.Sleep(g.lifetime, g.Network.RoundInterval) != nil {
+			return
+		}
+	}
 }
 
 func (m *member) boostClient(duration time.Duration) {
@@ -160,17 +177,14 @@ func (m *member) callClient(call func(*client.Client) error) error {
 	return call(m.client)
 }
 
-func (m *member) sendText(conversationID, text string) error {
-	m.clientMutex.RLock()
-	defer m.clientMutex.RUnlock()
-	_, err := m.client.Send(conversationID, text)
-	return err
-}
-
 func (m *member) recordAttempt(eventType history.Type, attempt client.Attempt) {
+	number, isKnown := m.unfinishedMessages[attempt.MessageID]
+	if !isKnown && m.generator.Plan.Workload.Modifications.IsEnabled() {
+		return // It is that of an edit or a response, which has no event of its own.
+	}
 	m.recordEvent(history.Event{
 		Type:          eventType,
-		Message:       m.unfinishedMessages[attempt.MessageID],
+		Message:       number,
 		Round:         attempt.Round,
 		Fragment:      attempt.FragmentIndex,
 		FragmentCount: attempt.FragmentCount,
@@ -178,8 +192,10 @@ func (m *member) recordAttempt(eventType history.Type, attempt client.Attempt) {
 	})
 }
 
+func isTextOrPoll(message *client.Message) bool { return message.Kind == "text" || message.Poll != nil }
+
 func (m *member) handleEvent(event client.Event) {
-	if event.Message != nil && event.Message.Kind != "text" {
+	if event.Message != nil && !isTextOrPoll(event.Message) {
 		return
 	}
 	switch event.Kind {
@@ -193,7 +209,23 @@ func (m *member) handleEvent(event client.Event) {
 		m.generator.startJob(func() { m.recordError("list the notices", m.callClient(m.recordNotices)) })
 	case client.EventStatus:
 		m.recordStatus(connectionStatus{state: event.Status.State, cause: event.Status.Cause, isOverloaded: event.Status.IsOverloaded, isStalled: event.Status.IsStalled})
+		if event.Status.State == session.StateOnline.String() && !event.Status.IsCatchingUp {
+			if runStart := m.catchUpStart.Swap(nil); runStart != nil {
+				m.recordCaughtUp("status", *runStart)
+			}
+		}
 	}
+}
+
+// runClient is current.Run.
+func (m *member) runClient(ctx context.Context, current *client.Client) error {
+	m.catchUpStart.Store(new(time.Now()))
+	return current.Run(ctx)
+}
+
+func (m *member) recordCaughtUp(kind string, since time.Time) {
+	now := time.Now()
+	m.recordEventAt(now, history.Event{Type: history.TypeCaughtUp, Kind: kind, Latency: now.Sub(since)})
 }
 
 func (m *member) handleState(message *client.Message) {
@@ -203,8 +235,14 @@ func (m *member) handleState(message *client.Message) {
 		m.unfinishedMessages[message.ID] = number
 		return
 	}
-	delete(m.unfinishedMessages, message.ID)
-	if send, isPlanned := g.findSend(number); isPlanned && message.State == client.MessageFailed {
+	if !g.Plan.Workload.Modifications.IsEnabled() { // Otherwise recordAttempt would omit an attempt after the final state.
+		delete(m.unfinishedMessages, message.ID)
+	}
+	send, isPlanned := g.findSend(number)
+	if send.EditCount > 0 && message.State == client.MessageDelivered {
+		m.startEdits(message.ID, number, send.EditCount)
+	}
+	if isPlanned && message.State == client.MessageFailed {
 		for _, recipient := range g.Plan.ListRecipients(send) {
 			g.members[recipient].outstandingCount.Add(-1)
 		}
@@ -231,6 +269,9 @@ func (m *member) handleRead(message *client.Message) {
 	if send.HasPhoto {
 		m.startDownloads(number, send.IsPhotoDownloaded)
 	}
+	if send.HasResponses {
+		m.startResponses(message.ID, number, send.IsPoll)
+	}
 	m.outstandingCount.Add(-1)
 	g.readCount.Add(1)
 
@@ -241,7 +282,7 @@ func (m *member) handleRead(message *client.Message) {
 		if send.IsReported {
 			_, err := m.client.SubmitReport(message.ID, client.CategoryHarassment)
 			m.recordError("submit a report", err)
-		} else if len(g.flooders) > 0 && !m.mayLoseHistory && g.evidence.hasCapacity() {
+		} else if len(g.flooders) > 0 && !m.mayLoseHistory && !send.IsPoll && g.evidence.hasCapacity() {
 			if encoded, err := m.client.ExportReport(message.ID); err != nil {
 				m.recordError("export a report", err)
 			} else {

@@ -128,7 +128,7 @@ func (m *member) openApp(source *atomic.Pointer[netip.Addr]) (closeApp func()) {
 		if source != nil {
 			ctx = context.WithValue(ctx, sourceAddressKey{}, source)
 		}
-		return m.client.Run(ctx)
+		return m.runClient(ctx, m.client)
 	})
 	return func() {
 		disconnect()

@@ -36,7 +36,7 @@ func (m *member) createProfileDirectory() (err error) {
 func (m *member) startRun() {
 	current := m.client
 	m.startConnection(func(ctx context.Context) error {
-		if err := current.Run(ctx); !errors.Is(err, client.ErrClosed) {
+		if err := m.runClient(ctx, current); !errors.Is(err, client.ErrClosed) {
 			return err
 		}
 		return nil

@@ -60,7 +60,7 @@ func (m *member) handleLiveRow(round uint64, offerTime, answerTime time.Time) {
 
 func (m *member) handleRecord(_ uint64, isLive bool, events []client.Event) {
 	for _, event := range events {
-		if isLive && event.Kind == client.EventMessageReceived && event.Message.Kind == "text" {
+		if isLive && event.Kind == client.EventMessageReceived && isTextOrPoll(event.Message) {
 			m.stages.liveMessages = append(m.stages.liveMessages, event.Message)
 		}
 	}

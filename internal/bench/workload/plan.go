@@ -48,6 +48,9 @@ type Send struct {
 	IsReported bool
 	// IsPhotoDownloaded means that the recipients fetch the whole photo, and not only its preview.
 	HasPhoto, IsPhotoDownloaded bool
+	// EditCount, HasResponses and IsPoll are drawn from Modifications.
+	EditCount            int
+	HasResponses, IsPoll bool
 }
 
 // NoGroup is the Group of a direct message.
@@ -144,7 +147,11 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 		return nil, err
 	}
 	slices.SortFunc(p.Sends, func(a, b Send) int { return cmp.Compare(a.At, b.At) })
-	return p.Plan, p.addActions()
+	if err := p.addActions(); err != nil {
+		return nil, err
+	}
+	p.addModifications()
+	return p.Plan, nil
 }
 
 // addMembers ranks the members of all slices, so that the skew does not depend on the slice count.

@@ -68,7 +68,8 @@ type Workload struct {
 	Flood    Flood   `toml:"flood"`
 	Faults   []Fault `toml:"fault"`
 
-	RandomFaults RandomFaults `toml:"random_faults"`
+	Modifications Modifications `toml:"modifications"`
+	RandomFaults  RandomFaults  `toml:"random_faults"`
 }
 
 // Cluster describes the cluster that a run starts for itself. A zero value means the default: one shard of each kind, one
@@ -305,6 +306,10 @@ func (w *Workload) validate() error {
 	require(w.Phones.DeliveryShare == 0 || w.Phones.Count > 0, "phones.delivery_share requires phones.count")
 	requireRange("the sum of each delivery_share", w.sumDeliveryShares(), 0, 1)
 	requireRange("reports.share", w.Reports.Share, 0, 1)
+
+	requireRange("modifications.edit_share", w.Modifications.EditShare, 0, 1)
+	requireRange("modifications.response_share", w.Modifications.ResponseShare, 0, 1)
+	require(!w.Modifications.IsEnabled() || w.KeepHistories, "modifications requires keep_histories")
 
 	requireRange("actions.rate", w.Actions.Rate, 0, 100)
 	requireDuration("actions.duration", w.Actions.Duration, 0)
