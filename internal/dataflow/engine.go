@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/steptrace"
@@ -231,6 +232,9 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 		ctx := transport.WithIsolationHandler(context.WithValue(round.ctx, executionKey{}, started), started.markIsolated)
 		ctx, endStep := e.StartStep(ctx, plan.Round, FormatStage(task.Stage), task.Partition)
 		started.output, started.err = handler(ctx, plan, task.Partition)
+		if e.class == onion.ClassUpload && e.operator == directory.Entry && task.Stage == Shuffle && experiment.GetLevel("upload") == 1 {
+			time.Sleep(180 * time.Millisecond)
+		}
 		if endStep(started.err); isForwardStage(task.Stage) {
 			e.reserveLinks(started.elementCount.Load())
 		}

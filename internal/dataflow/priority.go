@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -51,7 +52,16 @@ func (e *Engine) getMaxReplyDelay() time.Duration { return e.store.Network.Round
 
 // yieldCores precedes the computation of each chunk.
 func (e *Engine) yieldCores(ctx context.Context) {
-	for _, higher := range e.engines[:e.class] {
+	higherEngines := e.engines[:e.class]
+	if running, isTask := ctx.Value(executionKey{}).(*execution); isTask && experiment.GetLevel("order") > 0 {
+		switch {
+		case e.class == onion.ClassRead && isForwardStage(running.stage):
+			higherEngines = nil
+		case e.class == onion.ClassWrite && running.stage == Peel && experiment.GetLevel("order") == 2:
+			higherEngines = e.engines[onion.ClassRead : onion.ClassRead+1]
+		}
+	}
+	for _, higher := range higherEngines {
 		endYield := steptrace.StartActivity(ctx, steptrace.Yield)
 		higher.forwardCores.waitUntilIdle(ctx, e.getMaxReplyDelay())
 		endYield()
@@ -60,7 +70,7 @@ func (e *Engine) yieldCores(ctx context.Context) {
 
 // yieldLinks precedes the sending of each chunk of stage. The read class's forward pass is too small to delay a write's.
 func (e *Engine) yieldLinks(ctx context.Context, stage hushpb.Stage) {
-	if e.class == onion.ClassRead && isForwardStage(stage) {
+	if e.class == onion.ClassRead && (isForwardStage(stage) || experiment.GetLevel("link") == 2) {
 		return
 	}
 	for _, higher := range e.engines[:e.class] {
@@ -72,7 +82,7 @@ func (e *Engine) yieldLinks(ctx context.Context, stage hushpb.Stage) {
 func (e *Engine) beginTransfer(ctx context.Context) (end func()) {
 	ends := []func(){steptrace.StartActivity(ctx, steptrace.Transfer)}
 	if running, isTask := ctx.Value(executionKey{}).(*execution); isTask && isForwardStage(running.stage) {
-		if ends = append(ends, e.forwardLinks.beginTask(e.getMaxReplyDelay())); running.stage == Peel {
+		if ends = append(ends, e.forwardLinks.beginTask(e.getMaxReplyDelay())); running.stage == Peel || experiment.GetLevel("hold") == 1 {
 			ends = append(ends, e.forwardCores.beginTask(e.getMaxReplyDelay())) // It computes each chunk as that arrives.
 		}
 	}
@@ -85,5 +95,8 @@ func (e *Engine) beginTransfer(ctx context.Context) (end func()) {
 
 // reserveLinks follows a forward task that has elementCount inputs, whose output is about to be sent.
 func (e *Engine) reserveLinks(elementCount int64) {
-	e.forwardLinks.beginTask(min(time.Duration(elementCount)*sendTimePerElement, e.getMaxReplyDelay()))
+	if experiment.GetLevel("hold") == 1 {
+		e.forwardCores.beginTask(min(time.Duration(elementCount)*2*time.Microsecond, e.getMaxReplyDelay()))
+	}
+	e.forwardLinks.beginTask(min(time.Duration(elementCount)*sendTimePerElement/[]time.Duration{1, 3, 3}[experiment.GetLevel("link")], e.getMaxReplyDelay()))
 }

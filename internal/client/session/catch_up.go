@@ -3,6 +3,8 @@ package session
 import (
 	"math"
 	"time"
+
+	"hushmarket.example/hush/internal/base/experiment"
 )
 
 // Every client must use the same numbers, or the entry could tell them apart. journal/phone-schedule.md has the reasons.
@@ -91,7 +93,7 @@ func (c *catchUp) isWaveReady(sendAt instant) bool {
 
 // planWave returns the size of the wave to prepare for sendAt, or 0. isWaveReady then decides whether it leaves.
 func (c *catchUp) planWave(sendAt instant) int {
-	if wait := sendAt - c.requestedAt; c.isWaveReady(sendAt) || minWaveWait <= wait && wait <= maxWaveWait {
+	if wait := sendAt - c.requestedAt; c.isWaveReady(sendAt) || minWaveWait <= wait && wait <= maxWaveWait+time.Duration(experiment.GetLevel("wave"))*time.Second {
 		return c.countWavePages()
 	}
 	return 0

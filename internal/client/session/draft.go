@@ -25,8 +25,9 @@ type draft struct {
 	scheduledCount int
 	// These are the fields of the Offer.
 	acceptsReads, prefersWrites, overlaysReply bool
-	// isWave means that reads is a wave of the catch-up.
-	isWave bool
+	// isWave means that reads is a wave of the catch-up. If that is not ready in time, only regularReadCount of its slots leave.
+	isWave           bool
+	regularReadCount int
 	// output is the memory into which sealSlots writes.
 	output *submission
 

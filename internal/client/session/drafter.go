@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
@@ -62,7 +63,8 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 	var writeCount, readCount int
 	if next.round != 0 {
 		waveCount := r.schedule.catchUp.planWave(next.sendAt)
-		writeCount, readCount = r.schedule.takeSlots(next.round, now), max(r.schedule.countReadSlots(next.round, now), waveCount)
+		writeCount, next.regularReadCount = r.schedule.takeSlots(next.round, now), r.schedule.countReadSlots(next.round, now)
+		readCount = max(next.regularReadCount, waveCount)
 		next.acceptsReads, next.isWave = r.schedule.acceptsReads(next.round, now), waveCount > 0
 		next.prefersWrites = r.schedule.hasLowDataFrames(now)
 	}
@@ -197,7 +199,10 @@ func (r *drafter) finishDraft(d *draft, sealed *submission, reads *readSubmissio
 	// If the process was short of CPU time, later rounds than that of d have closed.
 	r.submissions.checkDeadlines(max(d.round+1, r.member.network.RoundAt(r.clock.estimateTime(readMonotonic()))) - 1)
 	r.status.checkStall(r.member.network, d.round)
-	if reads == nil || r.uplink.connection == nil || d.isWave && !r.schedule.catchUp.isWaveReady(d.sendAt) {
+	if reads != nil && d.isWave && !r.schedule.catchUp.isWaveReady(d.sendAt) {
+		reads = reads.truncateWave(d.regularReadCount * experiment.GetLevel("wave"))
+	}
+	if reads == nil || r.uplink.connection == nil {
 		reads = nil
 		r.reportUnsent(onion.ClassRead, len(d.filledReads))
 	} else {

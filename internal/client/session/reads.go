@@ -22,6 +22,15 @@ type readSubmission struct {
 	message     *hushpb.LaneSubmission
 }
 
+// truncateWave returns the first slotCount slots as regular ones, or nil for none. The others get no result, as if the entry had capped them.
+func (s *readSubmission) truncateWave(slotCount int) *readSubmission {
+	if slotCount == 0 {
+		return nil
+	}
+	s.message.Onions, s.slotCount, s.isWave = s.message.Onions[:len(s.message.Onions)/s.slotCount*slotCount], slotCount, false
+	return s
+}
+
 // readTable follows each readSubmission to its one outcome, and tells the Handler. Its callers hold the session's mutex.
 type readTable struct {
 	dispatcher *dispatcher

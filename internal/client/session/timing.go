@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/health"
 )
 
@@ -57,9 +58,12 @@ func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	if t.refusalLead > 0 {
 		position = 1
 	}
-	spreadOffset := time.Duration(position * sendSpread * float64(t.roundInterval))
+	spreadOffset := time.Duration(position * []float64{sendSpread, 0.2, 0.1}[experiment.GetLevel("spread")] * float64(t.roundInterval))
 	loadDelay := t.transitDelay.Value - roundTrip - releaseDelay
 	oneWayAllowance := releaseDelay + min(roundTrip, roundTrip/2+maxJitterAllowance)
+	if experiment.GetLevel("lead") == 1 {
+		oneWayAllowance = releaseDelay + min(roundTrip, roundTrip/2+15*time.Millisecond)
+	}
 	return minSendAllowance + oneWayAllowance + min(max(spreadOffset, loadDelay)+t.refusalLead+min(t.replicaLead, t.roundInterval/4), t.roundInterval)
 }
 

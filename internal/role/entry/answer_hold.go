@@ -66,7 +66,7 @@ func (c *connection) sendPages(pages *hushpb.LaneReplies) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	frame := &hushpb.ServerFrame{Pages: pages}
-	if !c.hold.coversRound(pages.Round) {
+	if !c.hold.coversRound(pages.Round) || !c.hold.awaitsPages {
 		c.sendAnswerLocked(frame)
 		return time.Time{}
 	}

@@ -1,6 +1,7 @@
 package entrystate
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -172,7 +174,7 @@ func (s *Shard) openRound(plan *hushpb.RoundPlan) {
 func (s *Shard) closeRound(number uint64, phase Phase) {
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
 		// Only an open round reads slotCounts.
-		round.phase, round.slotCounts, s.recentMemberCounts = phase, nil, [2]int{len(round.slotCounts), s.recentMemberCounts[0]}
+		round.phase, round.slotCounts, s.recentMemberCounts[number%2] = phase, nil, len(round.slotCounts)
 	}
 }
 
@@ -309,6 +311,9 @@ func (s *Shard) CountDeficit(number uint64, unappliedCommands [][]byte) (deficit
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	expectedCount = s.getExpectedCount()
+	if experiment.GetLevel("seal") > 0 {
+		expectedCount = cmp.Or(s.recentMemberCounts[number%2], expectedCount)
+	}
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
 		maps.DeleteFunc(pendingMembers, func(member MemberKey, _ bool) bool { return round.slotCounts[member] > 0 })
 		deficit = expectedCount - len(round.slotCounts) - len(pendingMembers)
