@@ -3,6 +3,7 @@ package dataflow
 import (
 	"context"
 	"crypto/tls"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -73,10 +75,63 @@ func TestOnlyTheLowerClassYields(t *testing.T) {
 	})
 }
 
+func TestTheShorterPeelGoesFirst(t *testing.T) {
+	write, read, _ := newLocalEngines(t)
+	write.usualElementCounts[Peel] = health.Estimator[float64]{Value: 1000}
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 20 * time.Millisecond
+		for readCount, expected := range map[int][2]time.Duration{1400: {duration, 0}, 1600: {0, duration}} {
+			var contexts [2]context.Context
+			for class, engine := range []*Engine{write, read} {
+				task := newExecution()
+				task.stage, contexts[class] = Peel, context.WithValue(t.Context(), executionKey{}, task)
+				engine.choosePeelOrder(contexts[class], readCount)
+				engine.choosePeelOrder(contexts[class], 3000-readCount)
+				time.AfterFunc(duration, engine.beginTransfer(contexts[class]))
+			}
+			var waits [2]time.Duration
+			var tasks sync.WaitGroup
+			for class, engine := range []*Engine{write, read} {
+				tasks.Go(func() {
+					start := time.Now()
+					engine.yieldCores(contexts[class])
+					waits[class] = time.Since(start)
+				})
+			}
+			if tasks.Wait(); waits != expected {
+				t.Errorf("with %d reads, the write's and the read's Peel waited %v, expected %v", readCount, waits, expected)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestOnlyLargeWriteRoundsDelayUploads(t *testing.T) {
+	write, _, _ := newLocalEngines(t)
+	upload := write.engines[onion.ClassUpload]
+	synctest.Test(t, func(t *testing.T) {
+		for _, test := range []struct {
+			engine     *Engine
+			operator   directory.Operator
+			writeCount float64
+			expected   time.Duration
+		}{
+			{upload, directory.Entry, 0, 0}, {upload, directory.Entry, 1000, 1000 * uploadDelayPerWrite},
+			{upload, directory.Entry, 1e6, write.getMaxReplyDelay()}, {upload, directory.Entry + 1, 1000, 0}, {write, directory.Entry, 1000, 0},
+		} {
+			write.usualElementCounts[Shuffle] = health.Estimator[float64]{Value: test.writeCount}
+			start := time.Now()
+			if test.engine.delayUploads(t.Context(), Task{Operator: test.operator, Stage: Shuffle}); time.Since(start) != test.expected {
+				t.Errorf("%v at %v with %v writes waited %v, expected %v", test.engine.class, test.operator, test.writeCount, time.Since(start), test.expected)
+			}
+		}
+	})
+}
+
 func TestReadsYieldLinksOnlyWhileAWriteTaskUsesThem(t *testing.T) {
 	write, read, _ := newLocalEngines(t)
 	synctest.Test(t, func(t *testing.T) {
-		const duration = 20 * time.Millisecond
+		const duration = 21 * time.Millisecond
 		expectWait := func(description string, expected time.Duration, yield func()) {
 			start := time.Now()
 			if yield(); time.Since(start) != expected {

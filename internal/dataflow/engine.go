@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/steptrace"
@@ -49,6 +48,8 @@ type Engine struct {
 	// nextSlowHedgeRound is the first round in which an overdue task may be copied.
 	nextSlowHedgeRound         atomic.Uint64
 	forwardLinks, forwardCores forwardActivity
+	// precedingPeels counts the tasks of other classes to which this class's Peel yields.
+	precedingPeels forwardActivity
 	// decidedRound is the newest that the node knows. Only the engine of the write class has it.
 	decidedRound atomic.Uint64
 	// steps is shared by the engines of all classes.
@@ -231,9 +232,8 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 		defer close(started.done)
 		ctx := transport.WithIsolationHandler(context.WithValue(round.ctx, executionKey{}, started), started.markIsolated)
 		ctx, endStep := e.StartStep(ctx, plan.Round, FormatStage(task.Stage), task.Partition)
-		started.output, started.err = handler(ctx, plan, task.Partition)
-		if e.class == onion.ClassUpload && e.operator == directory.Entry && task.Stage == Shuffle && experiment.GetLevel("upload") == 1 {
-			time.Sleep(180 * time.Millisecond)
+		if started.output, started.err = handler(ctx, plan, task.Partition); started.err == nil {
+			e.delayUploads(ctx, task)
 		}
 		if endStep(started.err); isForwardStage(task.Stage) {
 			e.reserveLinks(started.elementCount.Load())

@@ -28,6 +28,9 @@ type execution struct {
 	elementCount atomic.Int64
 	// usualElementCount is the stage's entry of Engine.usualElementCounts when the task started.
 	usualElementCount float64
+	// precedesWrites means that the write class's Peel tasks yield to this one. orderChoice sets it.
+	precedesWrites atomic.Bool
+	orderChoice    sync.Once
 
 	mutex             sync.Mutex
 	pendingInputCount int

@@ -78,6 +78,7 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 		startTransfer := sync.OnceValue(func() func() { return e.beginTransfer(ctx) })
 		target := &download{sink: getSink(index), maxElementCount: maxElementCount, reportSize: func(elementCount uint32) {
 			addInputElements(ctx, elementCount)
+			e.choosePeelOrder(ctx, int(elementCount)*len(sources))
 			startTransfer()
 			endInputWait()
 		}}

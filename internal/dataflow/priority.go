@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/steptrace"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
 )
@@ -16,9 +16,18 @@ import (
 // A round's replies cross a later round's forward pass at some hop, and the classes' rounds cross one another. They share links and
 // cores, on which the forward pass of the class with higher priority goes first. It holds neither while it waits for a late input,
 // because a phone's delivery waits for the other passes too. journal/where-time-goes.md has the measurements.
+//
+// The classes' rounds close together. Left so, they would reach each hop together, and share it in both passes. So a short read
+// round goes ahead of the write round, and an upload round stays behind it. See journal/alert-critical-path.md.
 
-// sendTimePerElement estimates how long a finished task's output stays in socket buffers, at about 1 Gbit/s.
-const sendTimePerElement = 10 * time.Microsecond
+const (
+	// sendTimePerElement estimates how long a finished task's output stays in socket buffers, at about 3 Gbit/s.
+	sendTimePerElement = 3 * time.Microsecond
+	// readsPerWrite is the number of read onions that take as long to peel as one write.
+	readsPerWrite = 1.5
+	// uploadDelayPerWrite is about the time for which each of a worker's writes occupies two hops.
+	uploadDelayPerWrite = 45 * time.Microsecond
+)
 
 // forwardActivity counts the uses of one resource of this node by forward tasks.
 type forwardActivity struct {
@@ -50,27 +59,52 @@ func (a *forwardActivity) waitUntilIdle(ctx context.Context, timeout time.Durati
 // getMaxReplyDelay bounds each wait for a forward pass, so a class slows down but never starves.
 func (e *Engine) getMaxReplyDelay() time.Duration { return e.store.Network.RoundInterval / 3 }
 
+func (e *Engine) getUsualWriteCount(stage hushpb.Stage) float64 {
+	write := e.engines[onion.ClassWrite]
+	write.mutex.Lock()
+	defer write.mutex.Unlock()
+	return write.usualElementCounts[stage].Value
+}
+
+// choosePeelOrder takes an estimate of the input of the task that runs under ctx. Only the first call counts, or
+// a read's Peel could wait for a write's that waits for it.
+func (e *Engine) choosePeelOrder(ctx context.Context, elementCount int) {
+	if running, isTask := ctx.Value(executionKey{}).(*execution); isTask && e.class == onion.ClassRead && running.stage == Peel {
+		running.orderChoice.Do(func() { running.precedesWrites.Store(float64(elementCount) < readsPerWrite*e.getUsualWriteCount(Peel)) })
+	}
+}
+
 // yieldCores precedes the computation of each chunk.
 func (e *Engine) yieldCores(ctx context.Context) {
-	higherEngines := e.engines[:e.class]
-	if running, isTask := ctx.Value(executionKey{}).(*execution); isTask && experiment.GetLevel("order") > 0 {
-		switch {
-		case e.class == onion.ClassRead && isForwardStage(running.stage):
-			higherEngines = nil
-		case e.class == onion.ClassWrite && running.stage == Peel && experiment.GetLevel("order") == 2:
-			higherEngines = e.engines[onion.ClassRead : onion.ClassRead+1]
+	waitForTasks := func(activity *forwardActivity) {
+		defer steptrace.StartActivity(ctx, steptrace.Yield)()
+		activity.waitUntilIdle(ctx, e.getMaxReplyDelay())
+	}
+	if running, isTask := ctx.Value(executionKey{}).(*execution); isTask {
+		if running.precedesWrites.Load() || e.class == onion.ClassRead && running.stage == Shuffle {
+			return
+		}
+		if e.class == onion.ClassWrite && running.stage == Peel {
+			waitForTasks(&e.precedingPeels)
 		}
 	}
-	for _, higher := range higherEngines {
-		endYield := steptrace.StartActivity(ctx, steptrace.Yield)
-		higher.forwardCores.waitUntilIdle(ctx, e.getMaxReplyDelay())
-		endYield()
+	for _, higher := range e.engines[:e.class] {
+		waitForTasks(&higher.forwardCores)
+	}
+}
+
+// delayUploads follows the computation of task. It holds the entry's output of an upload round, in proportion to the write rounds' size.
+func (e *Engine) delayUploads(ctx context.Context, task Task) {
+	if e.class == onion.ClassUpload && task.Operator == directory.Entry && task.Stage == Shuffle {
+		defer StartInputWait(ctx)()
+		delay := time.Duration(e.getUsualWriteCount(Shuffle) * float64(uploadDelayPerWrite))
+		_ = notify.Sleep(ctx, min(delay, e.getMaxReplyDelay())) // An error ends the round.
 	}
 }
 
 // yieldLinks precedes the sending of each chunk of stage. The read class's forward pass is too small to delay a write's.
 func (e *Engine) yieldLinks(ctx context.Context, stage hushpb.Stage) {
-	if e.class == onion.ClassRead && (isForwardStage(stage) || experiment.GetLevel("link") == 2) {
+	if e.class == onion.ClassRead && isForwardStage(stage) {
 		return
 	}
 	for _, higher := range e.engines[:e.class] {
@@ -82,8 +116,11 @@ func (e *Engine) yieldLinks(ctx context.Context, stage hushpb.Stage) {
 func (e *Engine) beginTransfer(ctx context.Context) (end func()) {
 	ends := []func(){steptrace.StartActivity(ctx, steptrace.Transfer)}
 	if running, isTask := ctx.Value(executionKey{}).(*execution); isTask && isForwardStage(running.stage) {
-		if ends = append(ends, e.forwardLinks.beginTask(e.getMaxReplyDelay())); running.stage == Peel || experiment.GetLevel("hold") == 1 {
+		if ends = append(ends, e.forwardLinks.beginTask(e.getMaxReplyDelay())); running.stage == Peel {
 			ends = append(ends, e.forwardCores.beginTask(e.getMaxReplyDelay())) // It computes each chunk as that arrives.
+		}
+		if running.precedesWrites.Load() {
+			ends = append(ends, e.engines[onion.ClassWrite].precedingPeels.beginTask(e.getMaxReplyDelay()))
 		}
 	}
 	return func() {
@@ -95,8 +132,5 @@ func (e *Engine) beginTransfer(ctx context.Context) (end func()) {
 
 // reserveLinks follows a forward task that has elementCount inputs, whose output is about to be sent.
 func (e *Engine) reserveLinks(elementCount int64) {
-	if experiment.GetLevel("hold") == 1 {
-		e.forwardCores.beginTask(min(time.Duration(elementCount)*2*time.Microsecond, e.getMaxReplyDelay()))
-	}
-	e.forwardLinks.beginTask(min(time.Duration(elementCount)*sendTimePerElement/[]time.Duration{1, 3, 3}[experiment.GetLevel("link")], e.getMaxReplyDelay()))
+	e.forwardLinks.beginTask(min(time.Duration(elementCount)*sendTimePerElement, e.getMaxReplyDelay()))
 }

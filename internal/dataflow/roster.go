@@ -3,7 +3,6 @@ package dataflow
 import (
 	"slices"
 
-	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -16,7 +15,6 @@ const maxTasksPerWorker = 8
 // available worker. A worker with two tasks would double its hop's time, and one partition fewer costs far less.
 // A roster can name only its own hop's workers. getTopology may return nil.
 func ApplyRosters(plan *hushpb.RoundPlan, getTopology func(directory.Operator) *directory.Topology, getRoster func(directory.Operator) *hushpb.Roster) {
-	plan.PartitionCount -= uint32(experiment.GetLevel("spares"))
 	configuredCount := plan.PartitionCount
 	var stragglers []string
 	var topologies []*directory.Topology

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -159,7 +158,7 @@ func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 	}
 	defer releaseFrame(frame)
 	defer d.acquireCore()()
-	if d.sharesCores && experiment.GetLevel("latebind") == 0 {
+	if d.sharesCores {
 		// A stripe whose bytes have arrived never blocks, so it would consume its whole part before another read its manifest,
 		// and the input's binding needs every manifest. The other stripes now run, and wait for a core in turn. So do probes.
 		runtime.Gosched()

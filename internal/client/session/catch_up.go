@@ -3,8 +3,6 @@ package session
 import (
 	"math"
 	"time"
-
-	"hushmarket.example/hush/internal/base/experiment"
 )
 
 // Every client must use the same numbers, or the entry could tell them apart. journal/phone-schedule.md has the reasons.
@@ -27,7 +25,7 @@ const (
 	lowDataWaveGap = 900 * time.Millisecond
 	// A wave is prepared before that frame has arrived if it is due from minWaveWait to maxWaveWait after the request.
 	minWaveWait = 600 * time.Millisecond
-	maxWaveWait = 1100 * time.Millisecond
+	maxWaveWait = 2100 * time.Millisecond
 )
 
 // countCatchUpPages returns the size of the catch-up after absence.
@@ -91,9 +89,14 @@ func (c *catchUp) isWaveReady(sendAt instant) bool {
 	return !c.awaitsIndex && (c.pendingCount == 0 || c.isStreaming) && c.readyAt <= sendAt
 }
 
+// mayBecomeReady reports whether isWaveReady is true for sendAt, or would be after a frame that arrives from now on.
+func (c *catchUp) mayBecomeReady(now, sendAt instant) bool {
+	return c.isWaveReady(sendAt) || now+waveDelay <= sendAt
+}
+
 // planWave returns the size of the wave to prepare for sendAt, or 0. isWaveReady then decides whether it leaves.
 func (c *catchUp) planWave(sendAt instant) int {
-	if wait := sendAt - c.requestedAt; c.isWaveReady(sendAt) || minWaveWait <= wait && wait <= maxWaveWait+time.Duration(experiment.GetLevel("wave"))*time.Second {
+	if wait := sendAt - c.requestedAt; c.isWaveReady(sendAt) || minWaveWait <= wait && wait <= maxWaveWait {
 		return c.countWavePages()
 	}
 	return 0

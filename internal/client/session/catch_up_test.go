@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 const testRoundInterval = 500 * time.Millisecond
@@ -45,12 +47,38 @@ func TestWavesWaitForTheIndexesAndForEarlierPages(t *testing.T) {
 	answerAll := func(pageCount int) int { return pageCount }
 	for name, test := range map[string]struct{ actual, expected []int }{
 		"an hour":      {runCatchUp(time.Hour, 0, 1, answerAll), []int{0, 20, 0, 10, 0, 0}},
-		"late indexes": {runCatchUp(0, 0, 3, answerAll), []int{0, 0, 0, 0, 8, 0, 4, 0, 0}},
+		"late indexes": {runCatchUp(0, 0, 3, answerAll), []int{0, 0, 0, 8, 0, 4, 0, 0}},
 		"a day":        {runCatchUp(24*time.Hour, 0, 1, answerAll), []int{0, 40, 0, 40, 40, 40, 40, 2, 0, 0}},
 		"a day on low": {runCatchUp(24*time.Hour, lowDataWaveGap, 1, answerAll), []int{0, 40, 0, 40, 0, 40, 0, 40, 0, 40, 0, 2, 0, 0}},
 	} {
 		if !slices.Equal(test.actual, test.expected) {
 			t.Errorf("%s: the waves are %v, expected %v", name, test.actual, test.expected)
+		}
+	}
+}
+
+func TestSecondWaveIsPreparedForTheFirstRoundAfterSlowPages(t *testing.T) {
+	for _, pagesAt := range []time.Duration{800 * time.Millisecond, 1250 * time.Millisecond, 1700 * time.Millisecond} {
+		var tested catchUp
+		tested.start(0, time.Hour, 0, 1)
+		tested.recordWave(0, 20)
+		sendAt := (pagesAt + waveDelay).Truncate(testRoundInterval) + testRoundInterval
+		// The previous round's send precedes the pages, or follows them too closely.
+		pageCount := tested.planWave(sendAt)
+		if !tested.mayBecomeReady(pagesAt, sendAt) || tested.mayBecomeReady(sendAt-waveDelay/2, sendAt) {
+			t.Errorf("mayBecomeReady is wrong for pages at %v", pagesAt)
+		}
+		if tested.finishWave(pagesAt, 20, 20); pageCount != 10 || !tested.isWaveReady(sendAt) {
+			t.Errorf("after pages at %v, the wave at %v has %d prepared pages, expected 10", pagesAt, sendAt, pageCount)
+		}
+	}
+}
+
+func TestLateWaveLeavesItsRegularSlots(t *testing.T) {
+	for filledCount, expectedCount := range map[int]int{0: 0, 1: 1, 5: 0} {
+		wave := &readSubmission{slotCount: 8, filledCount: filledCount, isWave: true, message: &hushpb.LaneSubmission{Onions: []byte("aabbccddeeffgghh")}}
+		if actual := wave.truncateWave(1); actual.isWave || actual.slotCount != 1 || string(actual.message.Onions) != "aa" || actual.filledCount != expectedCount {
+			t.Errorf("with %d filled slots, the result is %+v", filledCount, actual)
 		}
 	}
 }

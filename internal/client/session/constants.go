@@ -44,6 +44,8 @@ const (
 	minSendAllowance    = 5 * time.Millisecond
 	// sendSpread is the fraction of a round over which members' submissions are spread.
 	sendSpread = 0.35
+	// lowDataSendSpread replaces it on low data. Half of those members submit to each round, so they arrive no faster.
+	lowDataSendSpread = 0.2
 	// stallThreshold is the lateness of a send from which its fill has presumably not run either.
 	stallThreshold = 5 * time.Millisecond
 

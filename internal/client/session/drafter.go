@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
@@ -69,7 +68,7 @@ func (r *drafter) scheduleRound(spareSlots []preparedSlot) {
 		next.prefersWrites = r.schedule.hasLowDataFrames(now)
 	}
 	if writeCount+readCount > 0 && next.keys != nil {
-		if next.prefersWrites && !next.acceptsReads && !next.isWave {
+		if next.prefersWrites && !next.acceptsReads {
 			next.overlaysReply = r.member.network.OnionLayout.CanOverlayReply(next.keys.GetLayout(onion.ClassRead))
 			next.acceptsReads = next.overlaysReply
 		}
@@ -92,6 +91,7 @@ func (r *drafter) planRound(now instant) plan {
 		return r.timing.planSteps(0, now, now+network.RoundInterval)
 	}
 	previousLead := r.uplinkLead
+	r.timing.hasLowDataSpread = r.schedule.hasLowDataFrames(now)
 	r.uplinkLead = min(max(r.clock.estimateUplinkDelay()-r.member.network.RoundInterval/2, 0), ioTimeout)
 	lead := r.timing.computeSendLead(r.clock.estimateRoundTrip()) + r.uplinkLead
 	round := r.member.network.RoundAt(r.clock.estimateTime(now + lead))
@@ -135,13 +135,18 @@ func (r *drafter) fillSlots(d *draft) error {
 	startedAt := readMonotonic()
 	r.mutex.Lock()
 	addDelaySample(&r.timing.queueDelay, startedAt-d.fillAt)
-	isClosed := d.isClosed
+	isClosed, isLateWave := d.isClosed, d.isWave && !r.schedule.catchUp.mayBecomeReady(startedAt, d.sendAt)
 	r.mutex.Unlock()
 	if isClosed {
 		return nil
 	}
 	offer := Offer{Round: d.round, Keys: d.keys, AcceptsReads: d.acceptsReads, PrefersWrites: d.prefersWrites, OverlaysReply: d.overlaysReply}
 	offer.SlotCounts[onion.ClassWrite], offer.SlotCounts[onion.ClassRead] = len(d.slots), len(d.reads)
+	if isLateWave {
+		offer.SlotCounts[onion.ClassRead] = d.regularReadCount
+	} else if d.isWave && d.overlaysReply {
+		offer.AcceptsReads, offer.OverlaysReply = false, false
+	}
 	slots, err := r.dispatcher.handler.FillSlots(offer)
 	if err != nil || len(slots[onion.ClassWrite])+len(slots[onion.ClassRead]) == 0 {
 		return err
@@ -199,13 +204,15 @@ func (r *drafter) finishDraft(d *draft, sealed *submission, reads *readSubmissio
 	// If the process was short of CPU time, later rounds than that of d have closed.
 	r.submissions.checkDeadlines(max(d.round+1, r.member.network.RoundAt(r.clock.estimateTime(readMonotonic()))) - 1)
 	r.status.checkStall(r.member.network, d.round)
-	if reads != nil && d.isWave && !r.schedule.catchUp.isWaveReady(d.sendAt) {
-		reads = reads.truncateWave(d.regularReadCount * experiment.GetLevel("wave"))
-	}
-	if reads == nil || r.uplink.connection == nil {
+	if r.uplink.connection == nil {
 		reads = nil
+	} else if reads != nil && d.isWave && !r.schedule.catchUp.isWaveReady(d.sendAt) {
+		reads = reads.truncateWave(d.regularReadCount)
+	}
+	if reads == nil || reads.filledCount == 0 {
 		r.reportUnsent(onion.ClassRead, len(d.filledReads))
-	} else {
+	}
+	if reads != nil {
 		r.submissions.reads.addReads(reads, readStepTime(d.sendAt))
 	}
 	if sealed == nil {
@@ -217,6 +224,8 @@ func (r *drafter) finishDraft(d *draft, sealed *submission, reads *readSubmissio
 		if reads != nil && !reads.isWave {
 			reads.message.Round, reads.message.DirectorySerial = 0, 0
 			sealed.reads, reads = reads.message, nil
+		} else if d.isWave {
+			sealed.message.OverlaysReply = false
 		}
 		r.submissions.addSubmission(sealed)
 		r.status.recordSubmission(sealed.round)

@@ -22,10 +22,14 @@ type readSubmission struct {
 	message     *hushpb.LaneSubmission
 }
 
-// truncateWave returns the first slotCount slots as regular ones, or nil for none. The others get no result, as if the entry had capped them.
+// truncateWave returns the first slotCount slots as regular ones, or nil for none.
+// If the Handler has filled more, the result ignores its pages, so that the Handler need not wait for them to repeat the others.
 func (s *readSubmission) truncateWave(slotCount int) *readSubmission {
 	if slotCount == 0 {
 		return nil
+	}
+	if s.filledCount > slotCount {
+		s.filledCount = 0
 	}
 	s.message.Onions, s.slotCount, s.isWave = s.message.Onions[:len(s.message.Onions)/s.slotCount*slotCount], slotCount, false
 	return s

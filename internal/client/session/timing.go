@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/health"
 )
 
@@ -32,6 +31,8 @@ type timing struct {
 	roundInterval time.Duration
 	// spreadPosition is this session's share of the spread, from 0 to 1.
 	spreadPosition float64
+	// hasLowDataSpread selects lowDataSendSpread.
+	hasLowDataSpread bool
 	// refusalLead is positive from a refusal by a full round until the next receipt.
 	refusalLead time.Duration
 	// answerDelay runs from plan.sendAt to the receipt or the refusal, and transitDelay leaves out the time within the entry.
@@ -54,16 +55,16 @@ func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) ti
 // computeSendLead takes the greater of the session's offset in the spread and its transitDelay. With their
 // sum, a delay from load would move all members into the previous round's mixing, and so persist.
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
-	position := t.spreadPosition
+	position, spread := t.spreadPosition, sendSpread
+	if t.hasLowDataSpread {
+		spread = lowDataSendSpread
+	}
 	if t.refusalLead > 0 {
 		position = 1
 	}
-	spreadOffset := time.Duration(position * []float64{sendSpread, 0.2, 0.1}[experiment.GetLevel("spread")] * float64(t.roundInterval))
+	spreadOffset := time.Duration(position * spread * float64(t.roundInterval))
 	loadDelay := t.transitDelay.Value - roundTrip - releaseDelay
 	oneWayAllowance := releaseDelay + min(roundTrip, roundTrip/2+maxJitterAllowance)
-	if experiment.GetLevel("lead") == 1 {
-		oneWayAllowance = releaseDelay + min(roundTrip, roundTrip/2+15*time.Millisecond)
-	}
 	return minSendAllowance + oneWayAllowance + min(max(spreadOffset, loadDelay)+t.refusalLead+min(t.replicaLead, t.roundInterval/4), t.roundInterval)
 }
 

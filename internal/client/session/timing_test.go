@@ -79,3 +79,10 @@ func TestOnlyALastingUplinkDelayCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestLowDataHasANarrowerSpread(t *testing.T) {
+	steps := timing{roundInterval: 500 * time.Millisecond, spreadPosition: 1, hasLowDataSpread: true}
+	if actual, expected := steps.computeSendLead(0), 105*time.Millisecond; actual != expected {
+		t.Errorf("send lead is %v, expected %v", actual, expected)
+	}
+}

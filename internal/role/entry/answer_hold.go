@@ -66,6 +66,7 @@ func (c *connection) sendPages(pages *hushpb.LaneReplies) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	frame := &hushpb.ServerFrame{Pages: pages}
+	// Reads in a frame of their own are a wave of a catch-up, whose pages fill several packets anyway.
 	if !c.hold.coversRound(pages.Round) || !c.hold.awaitsPages {
 		c.sendAnswerLocked(frame)
 		return time.Time{}

@@ -52,3 +52,14 @@ func TestHeldAnswersShareOneWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestPagesOfAWaveDoNotWaitForTheReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, start, pages := newPipeConnection(t), time.Now(), &hushpb.LaneReplies{Round: 7}
+		conn.holdAnswers(answerHold{round: pages.Round, deadline: start.Add(time.Second)})
+		new(flushSchedule).scheduleFlush(conn, conn.sendPages(pages))
+		if expectFrames(t, conn, &hushpb.ServerFrame{Pages: pages}); time.Since(start) != 0 {
+			t.Errorf("the pages left after %v, expected at once", time.Since(start))
+		}
+	})
+}

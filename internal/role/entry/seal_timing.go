@@ -2,15 +2,12 @@ package entry
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
@@ -121,7 +118,7 @@ type sealTimer struct {
 
 	// commitDelay is the time.Duration that the last admission took to commit.
 	commitDelay atomic.Int64
-	tolerances  [3]deficitTolerance
+	tolerance   deficitTolerance
 	openings    openingMeter
 	// missedRounds holds, for each lane, the last round in which waitForEmptyLanes timed out on it.
 	missedRounds [dataflow.LaneCount]atomic.Uint64
@@ -176,17 +173,10 @@ func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64, lat
 		return // This replica is catching up.
 	}
 	deficit, expectedCount := t.countDeficit(round)
-	level, firstDeficit := experiment.GetLevel("seal"), deficit
-	tolerance := &t.tolerances[level]
-	defer func() {
-		if t.log.group.Status().IsLeader {
-			fmt.Fprintln(os.Stderr, "SEAL", round, level, expectedCount, firstDeficit, deficit, time.Since(start).Milliseconds(), int(tolerance.limit.Value))
-		}
-	}()
-	for tolerance.isExceededBy(deficit) && deficit*100 > expectedCount*[]int{0, 1, 4}[level] && time.Since(start) < timeout && notify.Sleep(ctx, sealPollInterval) == nil {
+	for t.tolerance.isExceededBy(deficit) && time.Since(start) < timeout && notify.Sleep(ctx, sealPollInterval) == nil {
 		deficit, expectedCount = t.countDeficit(round)
 	}
-	tolerance.observeWait(time.Since(start), deficit, expectedCount)
+	t.tolerance.observeWait(time.Since(start), deficit, expectedCount)
 }
 
 // waitForEmptyLanes lets the other replicas propose the submissions that they hold for round, which opened here openedAge

@@ -9,6 +9,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const lateAdmissionDelay = 51 * time.Millisecond
@@ -164,4 +165,23 @@ func TestSealDoesNotWaitForAdmissionsToCommit(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDeficitIsMeasuredAgainstTheSameMembers(t *testing.T) {
+	s := newUnstartedShard(t)
+	for index, step := range []struct{ memberCount, expectedDeficit int }{{100, -100}, {60, 40}, {100, 0}, {60, 0}, {90, 10}} {
+		round := uint64(10 + index)
+		submissions := make([]*entrystate.Submission, step.memberCount)
+		for member := range submissions {
+			submissions[member] = &entrystate.Submission{Round: round, SlotCount: 1, Slots: make([]byte, s.log.slotSize)}
+			submissions[member].Member[0], submissions[member].Digest[0] = byte(member), byte(member)
+		}
+		open := &hushpb.EntryShardCommand_Open{Open: &hushpb.RoundPlan{Round: round, ShardQuota: 1 << 20}}
+		testutil.RequireValue(s.log.state.Apply(round, entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: open})))
+		testutil.RequireValue(s.log.state.Apply(round, entrystate.EncodeAdmission(submissions, 0, s.log.slotSize)))
+		if deficit, _ := s.timer.countDeficit(round); deficit != step.expectedDeficit {
+			t.Errorf("round %d has a deficit of %d, expected %d", round, deficit, step.expectedDeficit)
+		}
+		testutil.RequireValue(s.log.state.Apply(round, entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Seal{Seal: round}})))
+	}
 }

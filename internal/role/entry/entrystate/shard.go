@@ -1,7 +1,6 @@
 package entrystate
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"hushmarket.example/hush/internal/base/experiment"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -56,8 +54,9 @@ type Shard struct {
 	suspensions   *suspensionlist.List
 	ledger        budgetLedger
 	uploads       uploadLedger
-	// recentMemberCounts holds the numbers of members in the last closed rounds. It is not replicated state.
+	// recentMemberCounts holds the numbers of members in recentRounds, the last closed ones, newest first. Neither is replicated state.
 	recentMemberCounts [2]int
+	recentRounds       [2]uint64
 	// laneRounds holds the newest round for which each lane has proposed an admission, even after the seal. It is not replicated state.
 	laneRounds [dataflow.LaneCount]uint64
 }
@@ -174,7 +173,8 @@ func (s *Shard) openRound(plan *hushpb.RoundPlan) {
 func (s *Shard) closeRound(number uint64, phase Phase) {
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
 		// Only an open round reads slotCounts.
-		round.phase, round.slotCounts, s.recentMemberCounts[number%2] = phase, nil, len(round.slotCounts)
+		round.phase, round.slotCounts, s.recentMemberCounts = phase, nil, [2]int{len(round.slotCounts), s.recentMemberCounts[0]}
+		s.recentRounds = [2]uint64{number, s.recentRounds[0]}
 	}
 }
 
@@ -310,9 +310,9 @@ func (s *Shard) CountDeficit(number uint64, unappliedCommands [][]byte) (deficit
 	pendingMembers := s.collectMembers(number, unappliedCommands)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	expectedCount = s.getExpectedCount()
-	if experiment.GetLevel("seal") > 0 {
-		expectedCount = cmp.Or(s.recentMemberCounts[number%2], expectedCount)
+	// Members on low data submit to every second round, so the previous round has other members.
+	if expectedCount = s.getExpectedCount(); s.recentRounds[1]+2 == number {
+		expectedCount = s.recentMemberCounts[1]
 	}
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
 		maps.DeleteFunc(pendingMembers, func(member MemberKey, _ bool) bool { return round.slotCounts[member] > 0 })
