@@ -292,7 +292,7 @@ func (a *admitter) refuseIfLate(sub *submission) bool {
 	if sub.heldDuration > 0 {
 		age = min(age, time.Since(sub.received)-sub.heldDuration) // The round may have opened after its close time.
 	}
-	isLate := sub.isOnlyCopy && age > a.timer.computeAdmissionLimit()
+	isLate := sub.isOnlyCopy && age > a.timer.computeAdmissionLimit() && !a.timer.isDraining()
 	if isLate {
 		a.refuseSubmission(sub, errRoundNotOpen)
 	}

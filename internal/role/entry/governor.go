@@ -68,6 +68,8 @@ type governor struct {
 	lastDemand, sustainedDemand demand
 	// lastSize is the expected size of the last round that was planned.
 	lastSize float64
+	// finishedSize is the size of the last sample.
+	finishedSize float64
 	// provenSize is the mean size of recent rounds that met the demand, or the size at which throttling began.
 	provenSize health.Estimator[float64]
 	// isLimited means that the last plan had a slot allowance.
@@ -94,6 +96,7 @@ func (g *governor) observeRound(sample roundSample) {
 	if !sample.isCommitted && !isTimeout || g.outage.observeRound(sample, g.isOversized(sample), g.roundTimeout) {
 		return
 	}
+	g.finishedSize = sample.onionCount
 	g.delays.addSample(sample.delay)
 	g.meanDelay.AddSample(min(max(sample.delay, 0), g.getMaxToleratedDelay()), health.Mean(maxFutileRoundCount))
 	g.probe.fixedDelay = min(g.probe.fixedDelay, g.delays.findTypical())

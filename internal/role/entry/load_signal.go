@@ -55,7 +55,7 @@ func (g *governor) getLoadSignal(undecidedDelay time.Duration) lane.LoadSignal {
 		IsOverloaded: g.isLimited,
 		Headroom:     maxDelay / float64(max(g.delays.findTypical(), 1)),
 		PeakDelay:    max(slices.Max(g.delays.samples[:]), undecidedDelay),
-		WriteCount:   uint64(g.lastSize),
+		WriteCount:   uint64(g.finishedSize),
 	}
 }
 

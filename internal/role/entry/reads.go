@@ -69,18 +69,18 @@ func (a *admitter) receiveSlots(ctx context.Context, conn *connection, frame *hu
 }
 
 // DraftPlan implements lane.Leader.
-func (o *opener) DraftPlan(round uint64) (plan *hushpb.RoundPlan, isWriteBehind bool) {
+func (o *opener) DraftPlan(round uint64) *hushpb.RoundPlan {
 	roundDirectory, state := o.env.Store.FindNewestDirectory(round), o.state.GetState()
 	if roundDirectory == nil {
-		return nil, false
+		return nil
 	}
 	previous := findNewestPlan(state)
-	plan = &hushpb.RoundPlan{
+	plan := &hushpb.RoundPlan{
 		Round: round, DirectorySerial: roundDirectory.Serial, PartitionCount: o.env.Topology().PartitionCount,
 		RotatesSites: previous.GetRotatesSites(), AsOf: findCommittedRound(o.decisions),
 	}
 	o.rosters.applyRosters(o.env.Store, plan, previous)
-	return plan, state.LastRound < round
+	return plan
 }
 
 // findNewestPlan returns the newest undecided plan, or nil.

@@ -68,6 +68,7 @@ func (r *roundRunner) closeRound(ctx context.Context, round *liveRound) {
 	if r.env.Clock.WaitUntil(ctx, closeTime.Add(lateness+sealDelay)) != nil {
 		return
 	}
+	r.timer.waitForHeldAdmissions(ctx, round.plan, openedAge)
 	r.timer.waitForLateAdmissions(ctx, number, lateness)
 	r.timer.waitForEmptyLanes(ctx, number, openedAge)
 	for ctx.Err() == nil {

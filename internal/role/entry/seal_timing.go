@@ -118,8 +118,10 @@ type sealTimer struct {
 
 	// commitDelay is the time.Duration that the last admission took to commit.
 	commitDelay atomic.Int64
-	tolerance   deficitTolerance
-	openings    openingMeter
+	// drainingCount is the number of running calls of waitForHeldAdmissions.
+	drainingCount atomic.Int32
+	tolerance     deficitTolerance
+	openings      openingMeter
 	// missedRounds holds, for each lane, the last round in which waitForEmptyLanes timed out on it.
 	missedRounds [dataflow.LaneCount]atomic.Uint64
 }

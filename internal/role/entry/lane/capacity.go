@@ -21,7 +21,7 @@ const (
 	// maxGrowth is the capacity that a fast round permits, as a multiple of its size. The factor
 	// falls in proportion to the round's duration, and is 1 from three quarters of maxDuration.
 	maxGrowth = 2
-	// maxRecoveryGrowth applies instead for recoveryRounds after an overload.
+	// maxRecoveryGrowth applies instead for recoveryRounds after an overload, and to uploads beyond their share.
 	maxRecoveryGrowth = 1.125
 	recoveryRounds    = 32
 	// A stall delays at most maxStalledRounds consecutive passes. So they cut only a capacity that they had filled.
@@ -31,10 +31,14 @@ const (
 	// Reads yield to the writes down to protectedPageFactor pages for each submission, which caps only the catch-ups. The
 	// excess over 1 covers a lane with twice the mean count. journal/alert.md describes the collapse without this bound.
 	protectedPageFactor = 1.5
-	// Uploads yield down to one chunk for congestedWritesPerChunk writes, which is half of the writes' bytes. Once the
-	// writes are limited too, overloadedWritesPerChunk applies.
+	// The uploads' share is one chunk for writesPerChunk writes, which is two thirds of the writes' bytes. It is lower
+	// while the writes are congested, or limited.
+	writesPerChunk           = 24
 	congestedWritesPerChunk  = 32
 	overloadedWritesPerChunk = 128
+	// From ampleHeadroom, the write rounds show that the network can carry each class's share. Only then may uploads exceed
+	// theirs, because they delay everybody's pages long before their own passes are too long.
+	ampleHeadroom = 1.5
 )
 
 // RoundLoad describes the round that is being planned.
@@ -57,8 +61,8 @@ type CapacityController struct {
 	yieldLimit uint64
 	// loweredRound is the first round that had the last lowered capacity, or 0.
 	loweredRound uint64
-	// plannedRound is the last planned round, or 0.
-	plannedRound uint64
+	// This leader has planned the rounds from firstRound to plannedRound. Both are 0 at first.
+	firstRound, plannedRound uint64
 	// firstSlowRound is the first of the consecutive rounds whose passes were too long, or 0.
 	firstSlowRound uint64
 	// recentLoads is indexed by round, modulo its length, which covers a sample's pass.
@@ -100,6 +104,9 @@ func (c *CapacityController) isRecovering(round uint64) bool {
 
 // PlanCapacity returns the most onions of a round.
 func (c *CapacityController) PlanCapacity(load RoundLoad, limit uint32) uint32 {
+	if c.plannedRound == 0 || load.Round > c.plannedRound+maxSampleAge {
+		c.firstRound, c.loweredRound, c.yieldLimit = load.Round, 0, 0
+	}
 	c.updateCapacity(load)
 	c.updateYieldLimit(load)
 	c.plannedRound = load.Round
@@ -113,8 +120,8 @@ func (c *CapacityController) updateCapacity(load RoundLoad) {
 	for _, sample := range load.Samples {
 		onionCount, reachedCapacity = onionCount+uint64(sample.GetOnionCount()), max(reachedCapacity, uint64(sample.GetReachedCapacity()))
 	}
-	if c.plannedRound == 0 || load.Round > c.plannedRound+maxSampleAge { // The samples are of another leader's plans.
-		c.capacity = max(c.capacity, uint64(adoptionFactor*float64(onionCount)))
+	if load.Signal.Headroom >= ampleHeadroom && !load.Signal.IsOverloaded && !c.isRecovering(load.Round) {
+		c.capacity = max(c.capacity, min(c.computeShare(load), load.Signal.WriteCount*3/4))
 	}
 	byDuration := slices.SortedFunc(slices.Values(load.Samples), func(a, b *hushpb.LaneSample) int {
 		return cmp.Compare(a.GetDurationNs(), b.GetDurationNs())
@@ -131,32 +138,44 @@ func (c *CapacityController) updateCapacity(load RoundLoad) {
 	}
 	switch {
 	case duration <= 0 || median.Round < c.loweredRound: // An earlier round says nothing about the lowered capacity.
+	case median.Round < c.firstRound: // The failure that ended the last leader's term may have delayed its rounds.
+		c.capacity = max(c.capacity, uint64(adoptionFactor*float64(onionCount)))
 	case duration > maxStallDuration, duration > maxDuration && (median.ReachedCapacity > 0 || median.Round >= c.firstSlowRound+maxStalledRounds):
 		if onionCount > c.floor {
 			c.capacity, c.loweredRound = max(min(c.capacity, peak.onionCount)*3/4, c.floor), load.Round
 		}
 	case !median.Running:
 		growth := min(float64(maxDuration)*3/4/float64(duration), maxGrowth, load.Signal.Headroom)
+		size, slowGrowth := float64(max(onionCount, reachedCapacity)), min(growth, maxRecoveryGrowth)
+		grown := uint64(growth * size)
 		if c.isRecovering(load.Round) {
-			growth = min(growth, maxRecoveryGrowth)
+			grown = uint64(slowGrowth * size)
+		} else if c.class == onion.ClassUpload {
+			grown = min(grown, max(c.computeShare(load), uint64(slowGrowth*size)))
 		}
-		c.capacity = max(c.capacity, uint64(growth*float64(max(onionCount, reachedCapacity))))
+		c.capacity = max(c.capacity, grown)
+	}
+}
+
+// computeShare returns the size down to which the class yields to the writes.
+func (c *CapacityController) computeShare(load RoundLoad) uint64 {
+	switch signal := load.Signal; {
+	case c.class != onion.ClassUpload:
+		return max(uint64(protectedPageFactor*float64(load.SubmissionCount)), c.floor)
+	case signal.IsOverloaded:
+		return max(signal.WriteCount/overloadedWritesPerChunk, c.floor)
+	case signal.Headroom < 1:
+		return max(signal.WriteCount/congestedWritesPerChunk, c.floor)
+	default:
+		return max(signal.WriteCount/writesPerChunk, c.floor)
 	}
 }
 
 // updateYieldLimit makes room for the writes at once, and takes it back at the rate that their headroom allows.
 func (c *CapacityController) updateYieldLimit(load RoundLoad) {
-	share := uint64(protectedPageFactor * float64(load.SubmissionCount))
-	if c.class == onion.ClassUpload {
-		if share = load.Signal.WriteCount / congestedWritesPerChunk; load.Signal.IsOverloaded {
-			share = load.Signal.WriteCount / overloadedWritesPerChunk
-		}
-	}
-	switch share = max(share, c.floor); {
-	case load.Signal.IsOverloaded || load.Signal.Headroom < 1:
+	switch share := c.computeShare(load); {
+	case load.Signal.IsOverloaded, load.Signal.Headroom < 1, c.class == onion.ClassUpload && load.Signal.Headroom < ampleHeadroom:
 		c.yieldLimit = share
-	case load.Round > c.plannedRound+recoveryRounds:
-		c.yieldLimit = 0
 	case c.yieldLimit > 0:
 		// The write rounds show the effect of a step about MaxUndecidedRounds later.
 		growth := math.Pow(min(load.Signal.Headroom, maxGrowth), 1.0/directory.MaxUndecidedRounds)

@@ -179,6 +179,7 @@ func TestDemandJustAboveTheThroughputStaysWithinTheTimeout(t *testing.T) {
 // A lane with maxRunningRounds does not join, so the first plan of an overload may have only an almost empty lane's sample.
 func TestCutStartsFromTheSizeOfAllLanes(t *testing.T) {
 	controller, sample := NewCapacityController(onion.ClassRead, modelMaxDuration), &hushpb.LaneSample{Round: 8, OnionCount: 2000, DurationNs: int64(modelInterval)}
+	controller.PlanCapacity(RoundLoad{Round: 8, Samples: []*hushpb.LaneSample{nil}, Signal: idleSignal}, 1<<20)
 	controller.PlanCapacity(RoundLoad{Round: 10, Samples: slices.Repeat([]*hushpb.LaneSample{sample}, 12), Signal: idleSignal}, 1<<20)
 	slow := &hushpb.LaneSample{Round: 9, OnionCount: 2000, DurationNs: int64(2 * modelMaxDuration)}
 	if actual := controller.PlanCapacity(RoundLoad{Round: 11, Samples: []*hushpb.LaneSample{slow}, Signal: idleSignal}, 1<<20); actual != 18_000 {
@@ -188,7 +189,7 @@ func TestCutStartsFromTheSizeOfAllLanes(t *testing.T) {
 
 func TestPassIsComparedWithTheWriteRoundsOfItsTime(t *testing.T) {
 	controller := NewCapacityController(onion.ClassRead, modelMaxDuration)
-	controller.PlanCapacity(RoundLoad{Round: 12, Samples: []*hushpb.LaneSample{nil}, Signal: LoadSignal{Headroom: 1, PeakDelay: 3 * modelInterval}}, 1<<20)
+	controller.PlanCapacity(RoundLoad{Round: 10, Samples: []*hushpb.LaneSample{nil}, Signal: LoadSignal{Headroom: 1, PeakDelay: 3 * modelInterval}}, 1<<20)
 	slow := &hushpb.LaneSample{Round: 10, OnionCount: initialCapacity, ReachedCapacity: initialCapacity, DurationNs: int64(5 * modelInterval)}
 	if actual := controller.PlanCapacity(RoundLoad{Round: 15, Samples: []*hushpb.LaneSample{slow}, Signal: LoadSignal{Headroom: 1, PeakDelay: modelInterval}}, 1<<20); actual != initialCapacity {
 		t.Errorf("capacity is %d, expected %d, because the write rounds were as slow as round 10", actual, initialCapacity)
@@ -211,10 +212,13 @@ func TestOnlyALargeRoundCountsAsOverload(t *testing.T) {
 		"outage":                {RoundLoad{Samples: allSlow, Signal: LoadSignal{Headroom: 1, PeakDelay: 3 * time.Second}}, initialCapacity},
 		"overloaded writes":     {RoundLoad{Samples: allFast, Signal: LoadSignal{Headroom: 1, IsOverloaded: true}}, minCapacity},
 		"congested writes":      {RoundLoad{Samples: allFast, SubmissionCount: 3000, Signal: LoadSignal{Headroom: 0.9}}, 4500},
-		"a new leader":          {RoundLoad{Samples: slices.Repeat(allSlow, 10), Signal: LoadSignal{Headroom: 1, PeakDelay: 3 * time.Second}}, 45_000},
+		"a new leader":          {RoundLoad{Samples: slices.Repeat(allSlow, 10), Signal: idleSignal}, 45_000},
 	} {
-		test.load.Round = 10
-		if actual := NewCapacityController(onion.ClassRead, modelMaxDuration).PlanCapacity(test.load, 1<<20); actual != test.expected {
+		controller := NewCapacityController(onion.ClassRead, modelMaxDuration)
+		if test.load.Round = 10; name != "a new leader" {
+			controller.PlanCapacity(RoundLoad{Round: 8, Samples: []*hushpb.LaneSample{nil}, Signal: idleSignal}, 1<<20)
+		}
+		if actual := controller.PlanCapacity(test.load, 1<<20); actual != test.expected {
 			t.Errorf("%s: capacity is %d, expected %d", name, actual, test.expected)
 		}
 	}

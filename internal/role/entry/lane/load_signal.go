@@ -12,6 +12,6 @@ type LoadSignal struct {
 	Headroom float64
 	// PeakDelay is the longest delay of the recent write rounds, the undecided ones included, whatever its cause.
 	PeakDelay time.Duration
-	// WriteCount is the size of the last write round.
+	// WriteCount is the size of the last write round that has finished.
 	WriteCount uint64
 }

@@ -28,7 +28,7 @@ const joinDelay = 15 * time.Millisecond
 type Leader interface {
 	// DraftPlan returns a plan that has round's directory and workers, and the newest committed write round as as_of.
 	// It returns nil if round has no directory.
-	DraftPlan(round uint64) (plan *hushpb.RoundPlan, isWriteBehind bool)
+	DraftPlan(round uint64) *hushpb.RoundPlan
 	GetLoadSignal() LoadSignal
 }
 
@@ -146,7 +146,7 @@ func (p *Planner) getPlan(request *hushpb.JoinRoundRequest, round *joinedRound) 
 
 // buildPlan returns nil without a directory or a recent committed write round. Hops erase their bindings only while rounds are decided.
 func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]join) *hushpb.RoundPlan {
-	plan, _ := p.leader.DraftPlan(round)
+	plan := p.leader.DraftPlan(round)
 	if plan == nil {
 		return nil
 	}

@@ -15,8 +15,8 @@ import (
 // stalledLeader has skipped every write round since round 1 committed.
 type stalledLeader struct{}
 
-func (stalledLeader) DraftPlan(round uint64) (*hushpb.RoundPlan, bool) {
-	return &hushpb.RoundPlan{Round: round, AsOf: 1}, true
+func (stalledLeader) DraftPlan(round uint64) *hushpb.RoundPlan {
+	return &hushpb.RoundPlan{Round: round, AsOf: 1}
 }
 
 func (stalledLeader) GetLoadSignal() LoadSignal {
@@ -49,17 +49,18 @@ func TestUploadsYieldToAFloorAndReturn(t *testing.T) {
 		roundCount int
 		expected   uint32
 	}{
-		{"idle", LoadSignal{Headroom: 2, WriteCount: 64_000}, 1, 6000},
+		{"idle", LoadSignal{Headroom: 2, WriteCount: 64_000}, 5, 6000},
+		{"delayed", LoadSignal{Headroom: 1.25, WriteCount: 64_000}, 1, 2666},
 		{"congested", LoadSignal{Headroom: 0.9, WriteCount: 64_000}, 1, 2000},
 		{"overloaded", LoadSignal{Headroom: 1, WriteCount: 64_000, IsOverloaded: true}, 1, 500},
 		{"overloaded by few writes", LoadSignal{Headroom: 1, WriteCount: 2, IsOverloaded: true}, 100, 128},
-		{"released", LoadSignal{Headroom: 2, WriteCount: 64_000}, 1, 2000},
+		{"released", LoadSignal{Headroom: 2, WriteCount: 64_000}, 1, 2666},
 		{"recovered", LoadSignal{Headroom: 2, WriteCount: 64_000}, 5, 6000},
 	} {
 		var actual uint32
 		for range step.roundCount {
 			round++
-			sample := &hushpb.LaneSample{Round: round - 2, OnionCount: 3000, DurationNs: int64(modelInterval)}
+			sample := &hushpb.LaneSample{Round: round - 2, OnionCount: 4000, DurationNs: int64(modelInterval)}
 			actual = controller.PlanCapacity(RoundLoad{Round: round, Samples: []*hushpb.LaneSample{sample}, Signal: step.signal}, 1<<20)
 		}
 		if actual != step.expected {
