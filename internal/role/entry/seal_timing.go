@@ -24,6 +24,9 @@ const (
 	sealPollInterval = 2 * time.Millisecond
 	// minToleratedDeficit is the number of missing members that never delays a seal.
 	minToleratedDeficit = 8
+	// A wait delays the members of every shard, so each shard of the round adds toleratedSharePerShard to that, up to maxToleratedShare.
+	toleratedSharePerShard = 0.005
+	maxToleratedShare      = 0.04
 	// The tolerance decays over about toleranceRounds. A wait then times out in about one round in 180.
 	toleranceRounds = 256
 	// A deficit above both of these bounds is a failure, not variance.
@@ -175,7 +178,9 @@ func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64, lat
 		return // This replica is catching up.
 	}
 	deficit, expectedCount := t.countDeficit(round)
-	for t.tolerance.isExceededBy(deficit) && time.Since(start) < timeout && notify.Sleep(ctx, sealPollInterval) == nil {
+	toleratedShare := min(toleratedSharePerShard*float64(len(t.log.state.ViewRound(round).Plan.GetEntryShards())), maxToleratedShare)
+	for t.tolerance.isExceededBy(deficit) && float64(deficit) > toleratedShare*float64(expectedCount) &&
+		time.Since(start) < timeout && notify.Sleep(ctx, sealPollInterval) == nil {
 		deficit, expectedCount = t.countDeficit(round)
 	}
 	t.tolerance.observeWait(time.Since(start), deficit, expectedCount)

@@ -17,6 +17,8 @@ const lateAdmissionDelay = 51 * time.Millisecond
 // roundLoad describes the submissions of one round.
 type roundLoad struct {
 	timelyCount, lateCount int
+	// shardCount is that of the round's plan.
+	shardCount int
 	// lateness follows sealDelay. Its default is lateAdmissionDelay.
 	lateness time.Duration
 	// openLateness is how long after its close time the round opened.
@@ -44,7 +46,9 @@ func measureSealExtension(t *testing.T, s *Shard, load roundLoad) time.Duration 
 			applyCommand(entrystate.EncodeAdmission(submissions, 0, s.log.slotSize))
 		}
 	}
-	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: &hushpb.RoundPlan{Round: round, ShardQuota: 1 << 20}}}))
+	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: &hushpb.RoundPlan{
+		Round: round, ShardQuota: 1 << 20, EntryShards: make([]uint32, load.shardCount),
+	}}}))
 	var distinctMembers entrystate.MemberKey
 	admitSubmissions(load.timelyCount, distinctMembers)
 	for _, member := range load.splittingMembers {
@@ -80,6 +84,23 @@ func TestSealWaitsOnlyForManyLateSubmissions(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSealOfALargeNetworkDoesNotWaitForLostPackets(t *testing.T) {
+	waited := lateAdmissionDelay.Round(sealPollInterval)
+	for _, test := range []struct {
+		shardCount, lateCount int
+		expected              time.Duration
+	}{{1, 30, waited}, {8, 30, 0}, {8, 100, waited}, {40, 100, waited}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newUnstartedShard(t)
+			measureSealExtension(t, s, roundLoad{timelyCount: 2000})
+			load := roundLoad{timelyCount: 2000 - test.lateCount, lateCount: test.lateCount, shardCount: test.shardCount}
+			if actual := measureSealExtension(t, s, load); actual != test.expected {
+				t.Errorf("%+v: the seal waited %v", test, actual)
+			}
+		})
+	}
 }
 
 func TestSealStopsWaitingForRecurringDeficits(t *testing.T) {
