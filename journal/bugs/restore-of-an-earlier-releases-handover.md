@@ -18,4 +18,4 @@ The first idea, to require a shard without addresses, would have missed the hand
 
 **Cost.** Senders upload 32 days of files again after such a restore, even if no handover was in progress. That also happens once at the upgrade of a tier with several shards that accepted a loss in the previous 32 days, because the fourth release may have missed the same announcement.
 
-**Test.** `TestRestoreAnnouncesTheHandoverOfAnEarlierRelease` in `internal/role/mailbox`.
+**Test.** `TestRestoreAnnouncesTheHandoverOfAnEarlierRelease` in `internal/role/mailbox`. On real processes, the steps above lost the file before the fix, and return it with the fix.

@@ -140,7 +140,7 @@ export const english = {
     removed: (/** @type {string} */ name) => `An admin removed you from ${name}.`,
     change_failed: (/** @type {string} */ name) => `A change that you made in ${name} did not take effect. The chat says why.`,
     request_unproven: (/** @type {string} */ name) => `Your request to ${name} is from an earlier version of Hush, and they may not see it. Ask again with their link.`,
-    request_returned: (/** @type {string} */ name) => `The admin you asked can no longer add you to ${name}. Ask another admin for a link.`,
+    request_returned: (/** @type {string} */ name) => `The admin you asked can no longer add you to ${name}, or no answer has arrived in 30 days. Ask another admin for a link.`,
     resynchronized: (/** @type {string} */ name) => `You were cut off from ${name}, and are back. Posts may be missing, and your latest ones did not reach the group.`,
     group_diverged: (/** @type {string} */ name) => `You and an admin of ${name} do not get each other’s posts. Ask them for a link, and join again.`,
     removal_delayed: (/** @type {string} */ name) => `A removal from ${name} reached you late. Until then, that member could read your posts, and you may see theirs.`,
@@ -266,7 +266,7 @@ export const english = {
     requested: 'Accept the request to reply.',
     left: 'You left this group.',
     removed: 'An admin removed you from this group.',
-    returned: 'The admin you asked can no longer add you. Ask another admin for a link.',
+    returned: 'The admin you asked can no longer add you, or no answer has arrived in 30 days. Ask another admin for a link.',
   },
   /** @type {Record<HistoryEvent['kind'], (words: EventWords) => string>} */
   historyEvents: {

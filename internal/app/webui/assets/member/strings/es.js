@@ -141,7 +141,7 @@ export const spanish = {
     removed: (name) => `Un administrador te quitó de ${name}.`,
     change_failed: (name) => `Un cambio que hiciste en ${name} no se aplicó. El chat explica por qué.`,
     request_unproven: (name) => `Tu solicitud a ${name} es de una versión anterior de Hush, y puede que no la vea. Vuelve a pedirlo con su enlace.`,
-    request_returned: (name) => `El administrador al que escribiste ya no puede añadirte a ${name}. Pide un enlace a otro administrador.`,
+    request_returned: (name) => `El administrador al que escribiste ya no puede añadirte a ${name}, o no ha llegado respuesta en 30 días. Pide un enlace a otro administrador.`,
     resynchronized: (name) => `Perdiste la conexión con ${name} y ya la recuperaste. Pueden faltar mensajes, y los últimos tuyos no llegaron al grupo.`,
     group_diverged: (name) => `Tú y un administrador de ${name} no reciben los mensajes del otro. Pídele un enlace y únete de nuevo.`,
     removal_delayed: (name) => `Una expulsión de ${name} te llegó tarde. Hasta entonces, esa persona pudo leer tus mensajes, y quizá veas los suyos.`,
@@ -267,7 +267,7 @@ export const spanish = {
     requested: 'Acepta la solicitud para responder.',
     left: 'Saliste de este grupo.',
     removed: 'Un administrador te quitó de este grupo.',
-    returned: 'El administrador al que escribiste ya no puede añadirte. Pide un enlace a otro administrador.',
+    returned: 'El administrador al que escribiste ya no puede añadirte, o no ha llegado respuesta en 30 días. Pide un enlace a otro administrador.',
   },
   historyEvents: {
     renamed: ({ actor, text }) => `${actor} ahora se llama «${text}».`,
