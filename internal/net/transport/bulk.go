@@ -85,7 +85,7 @@ func (c *BulkConn) appendBytes(parts ...[]byte) {
 		if len(part) >= minDirectSize || len(*c.unsent)+len(part) > writeBufferSize {
 			c.sendUnsent(part)
 		} else {
-			*c.unsent = append(*c.unsent, part...)
+			appendBounded(c.unsent, part, writeBufferSize)
 		}
 	}
 }

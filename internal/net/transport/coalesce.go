@@ -22,8 +22,18 @@ import (
 // batchSize holds the records of a chunk of shares, and stays in a core's cache.
 const batchSize = 288 << 10
 
-// No buffer of these pools grows, so each is allocated once.
+// maxShortWriteSize is the size up to which a buffer of these pools grows in steps.
+const maxShortWriteSize = 16 << 10
+
 var batchBuffers, plaintextBuffers bytepool.Pool
+
+// appendBounded appends data to a buffer that never exceeds maxSize. The steps of append would allocate five times that.
+func appendBounded(buffer *[]byte, data []byte, maxSize int) {
+	if len(*buffer)+len(data) > maxShortWriteSize && cap(*buffer) < maxSize {
+		*buffer = append(make([]byte, 0, maxSize), *buffer...)
+	}
+	*buffer = append(*buffer, data...)
+}
 
 // partWriter is a connection that can send the concatenation of two slices without copying them together.
 type partWriter interface {
@@ -67,7 +77,7 @@ func (c *recordConn) Write(record []byte) (int, error) {
 		}
 		*c.batch = (*c.batch)[:0]
 	}
-	*c.batch = append(*c.batch, record...)
+	appendBounded(c.batch, record, batchSize)
 	return len(record), nil
 }
 
