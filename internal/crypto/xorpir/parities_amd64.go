@@ -6,7 +6,7 @@ import "encoding/binary"
 
 const (
 	// minParityVectorCount is the size from which multiplyWithParities, whose time is that of a full pass, is the faster AVX2 method.
-	minParityVectorCount = 128
+	minParityVectorCount = 160
 	// parityGroupCount tables fill the level 1 cache.
 	parityGroupCount = 4
 	// passWordCount words have a bit for each vector of a pass, and fill an AVX2 register.

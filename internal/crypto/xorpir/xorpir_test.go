@@ -60,7 +60,7 @@ const benchmarkRowSize = 1088
 func BenchmarkXORProducts(b *testing.B) {
 	for selected, name := range backendNames {
 		for _, rowCount := range []int{512, 1536} {
-			for _, vectorCount := range []int{16, 64, 128, 512} {
+			for _, vectorCount := range []int{16, 64, 160, 512} {
 				b.Run(fmt.Sprintf("%s/rows=%d/vectors=%d", name, rowCount, vectorCount), func(b *testing.B) {
 					selectBackend(b, backend(selected))
 					table := PrepareRows(drawBytes(rowCount*benchmarkRowSize), benchmarkRowSize)
