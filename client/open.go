@@ -183,6 +183,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 		}
 		c.readers.Table.UpdateReaders(conversation)
 	}
+	c.readers.Table.LoadDigests()
 	c.links.LoadLinks()
 	c.files.LoadFiles()
 	c.outbox.LoadOutbox()

@@ -53,6 +53,7 @@ const (
 	TableExpiredTexts     Table = 90  // conversation, message -> messages.expiredText
 	TableExpiredParts     Table = 91  // the same -> messages.expiredParts
 	TableBufferedRecords  Table = 70  // the key in TableCursors, index -> onion.Record
+	TableDigests          Table = 71  // first round -> readers.storedDigest
 	TableErasingFiles     Table = 119 // file -> 1, while its content remains to be erased
 	TableGroupPins        Table = 120 // conversation, group.Pin -> groupannounce.pinRecord
 	TableWithheldPosts    Table = 125 // conversation, member key, author key, round, envelope -> transient groupchanges.withheldPost

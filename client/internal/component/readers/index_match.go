@@ -52,6 +52,7 @@ func (r *IndexReaders) addRecentIndex(index session.Index) {
 }
 
 func (t *Table) ReleaseIndexes() {
+	t.deleteStoredDigests()
 	t.Broadcast.recent = nil
 	t.bucket.retained, t.Broadcast.retained, t.LastDigestRound, t.prefetches = nil, nil, 0, nil
 }
@@ -83,13 +84,13 @@ func (t *Table) ProbeChannel(r *Reader, firstRound, lastRound uint64) {
 		retained = t.Broadcast.recent
 	}
 	if len(retained) == 0 || firstRound > lastRound {
-		t.probeDays(r, firstRound, lastRound)
+		t.probeUnlistedDays(r, firstRound, lastRound)
 		return
 	}
 	if r.Kind == schema.ChannelContact { // See findFirstShownRound.
 		firstRound = channel.FindPeriod(t.Network, firstRound, true).FirstRound
 	}
-	t.probeDays(r, firstRound, min(lastRound, max(retained[0].FirstRound, 1)-1))
+	t.probeUnlistedDays(r, firstRound, min(lastRound, max(retained[0].FirstRound, 1)-1))
 	t.matchRetainedIndexes(r, retained, firstRound, lastRound)
 	t.probeDays(r, max(firstRound, retained[len(retained)-1].LastRound+1), lastRound)
 }

@@ -27,6 +27,8 @@ type Table struct {
 	Pending []*Reader
 	// LastDigestRound ends the newest retained digest, or is 0.
 	LastDigestRound uint64
+	// storedDigests mirrors schema.TableDigests, and is ascending.
+	storedDigests []*storedDigest
 	// prefetches is by address, and lasts as long as the retained digests.
 	prefetches map[[onion.AddressSize]byte]*Prefetch
 }

@@ -106,6 +106,9 @@ func (f *IndexFollower) ApplyBroadcastIndex(index session.Index) {
 		f.expiry.recordGroupGaps(index.LastRound)
 	}
 	f.matchHints(index, f.Clock.BroadcastRound)
+	if index.Digest != nil {
+		f.readers.StoreDigests()
+	}
 	f.Clock.BroadcastRound = max(f.Clock.BroadcastRound, index.LastRound)
 	f.consumer.resumeReaders()
 	if f.Clock.BroadcastRound >= f.Connection.Status.SyncRound {
