@@ -75,7 +75,7 @@ func TestDirectTextOvertakesFullPagesAndOwnTexts(t *testing.T) {
 		groupID := s.createGroup(alice, bob)
 		s.useLowDataFrames(bob)
 		alice.slotCount = 4
-		for number := range directNumber + 6 { // The frame that writes it, and 5 more.
+		for number := range directNumber + 7 { // The frame that writes it, and 6 more.
 			if number == directNumber {
 				alice.sendText(chatID, "direct")
 			}

@@ -61,7 +61,7 @@ func (q *frameQueue) startTask(plan *Plan, c *candidate) bool {
 		c.mayReadRecord = c.mayReadRecord && !plan.AcceptsReads
 	}
 	// A flow without any task is not waiting. The other flows of its class may be.
-	if isStarted || !c.mayWrite && !c.mayReadPage && !c.class.sharesWait() {
+	if isStarted || !c.mayWrite && !c.mayReadPage && !c.mayReadRecord && !c.class.sharesWait() {
 		q.startFrames[buildWaitKey(c.Flow, c.class)] = q.frameCount
 	}
 	return isStarted

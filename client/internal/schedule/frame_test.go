@@ -43,6 +43,7 @@ func TestUseOfFrames(t *testing.T) {
 		"WriteGoesBesideAFullPage": {[]Flow{newFlow('d', 1, direct), newFlow('p', 1, posts), newFlow('w', 1, Flow{})}, nil, "pw d"},
 		"SingleRecordsShareAFrame": {[]Flow{newFlow('d', 1, direct), newFlow('p', 1, post)}, nil, "dp ."},
 		"TextPrecedesBulkWrite":    {[]Flow{newFlow('b', 1, Flow{IsBulk: true}), newFlow('w', 1, Flow{})}, nil, ".w b"},
+		"ProbeTakesTheWriteSlot":   {[]Flow{newFlow('v', 1, Flow{Operations: OperationsMixed})}, nil, ".v"},
 		"WriteFlowWithoutWork":     {[]Flow{newFlow('w', 0, Flow{}), newFlow('d', 1, direct), newFlow('p', 1, post)}, nil, "dp"},
 		"FloodYieldsToAPost":       {[]Flow{newFlow('p', 1, post)}, []Flow{newFlow('f', 9, flood)}, "pf f f."},
 		"FileIsNotStarved":         {[]Flow{newFlow('d', 99, direct)}, []Flow{newFlow('f', 9, file)}, "dd d dd d dd d dd d f. d"},

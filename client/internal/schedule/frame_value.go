@@ -30,7 +30,7 @@ type valueFunction struct{ initial, growth float64 }
 
 var valueFunctions = [valueClassCount]valueFunction{
 	classVerdict:    {48, 8},
-	classText:       {24, 8},
+	classText:       {24, 16},
 	classDirectRead: {18, 6},
 	classBulkRead:   {12, 4},
 	classBulkWrite:  {8, 4},
@@ -98,9 +98,11 @@ func newCandidate(flow *Flow, class valueClass, waitFrameCount uint64, pageSize 
 	}
 	value := max(valueFunctions[class].initial+valueFunctions[class].growth*float64(waitFrameCount), 0)
 	mayRead := flow.Operations != OperationsWrite
+	// In a large network a page is two rounds older than a write slot's reply, so it would miss a verdict that has just appeared.
+	prefersWriteSlot := class == classVerdict && waitFrameCount < 2
 	return &candidate{
 		Flow: flow, class: class, pageValue: value * float64(recordCount), writeSlotValue: value / float64(recordCount),
-		mayWrite: flow.Operations != OperationsRead, mayReadPage: mayRead, mayReadRecord: mayRead && !flow.NeedsPage,
+		mayWrite: flow.Operations != OperationsRead, mayReadPage: mayRead && !prefersWriteSlot, mayReadRecord: mayRead && !flow.NeedsPage,
 	}
 }
 
