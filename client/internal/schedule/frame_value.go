@@ -29,7 +29,7 @@ const (
 type valueFunction struct{ initial, growth float64 }
 
 var valueFunctions = [valueClassCount]valueFunction{
-	classVerdict:    {48, 8},
+	classVerdict:    {96, 32},
 	classText:       {24, 16},
 	classDirectRead: {18, 6},
 	classBulkRead:   {12, 4},
