@@ -67,8 +67,8 @@ func (q *frameQueue) startTask(plan *Plan, c *candidate) bool {
 	return isStarted
 }
 
-// fillPage fills a plan of one read slot. If sharesBytes, the write slot of writes can read only beside a partial page. A flow can have
-// a write only if it starts one, so a write that the choice of the page relies on is started first.
+// fillPage fills a plan of one read slot. If sharesBytes, the write slot of writes can read only beside a partial page. Only the attempt
+// shows whether a flow has a write, so a write on which the choice of the page relies is started first.
 func (q *frameQueue) fillPage(pages, writes *Plan, candidates []*candidate, sharesBytes bool) {
 	for len(pages.tasks) == 0 {
 		isWriteSlotFree := sharesBytes && len(writes.tasks) == 0
@@ -76,7 +76,7 @@ func (q *frameQueue) fillPage(pages, writes *Plan, candidates []*candidate, shar
 		if page == nil {
 			return
 		}
-		if beside, _ := chooseBesidePage(candidates, page); isWriteSlotFree && beside != nil && beside.mayWrite {
+		if beside, _ := chooseBesidePage(candidates, page, page.IsPartialPage); isWriteSlotFree && beside != nil && beside.mayWrite {
 			q.startTask(writes, beside)
 		} else {
 			q.startTask(pages, page)
@@ -84,7 +84,7 @@ func (q *frameQueue) fillPage(pages, writes *Plan, candidates []*candidate, shar
 	}
 }
 
-// fillWriteSlots fills plan up to slotCount tasks.
+// fillWriteSlots fills plan up to slotCount tasks. If that is above 1, each turn halves the value of a flow's next.
 func (q *frameQueue) fillWriteSlots(plan *Plan, slotCount int, candidates []*candidate) {
 	for len(plan.tasks) < slotCount {
 		best, _ := chooseWriteSlot(candidates, func(*candidate) bool { return plan.AcceptsReads })

@@ -9,6 +9,7 @@ package schedule
 type valueClass int
 
 const (
+	// The order of the classes breaks ties.
 	classVerdict valueClass = iota
 	classText
 	classDirectRead
@@ -123,18 +124,22 @@ func chooseWriteSlot(candidates []*candidate, acceptsRead func(*candidate) bool)
 	})
 }
 
-// chooseBesidePage is chooseWriteSlot for the write slot beside page. It relies only on the reads of known records.
-func chooseBesidePage(candidates []*candidate, page *candidate) (*candidate, float64) {
-	return chooseWriteSlot(candidates, func(c *candidate) bool { return page.IsPartialPage && c != page && c.RecordCount > 0 })
+// chooseBesidePage is chooseWriteSlot beside a page of the flow of page, which may be nil. It relies only on the reads of known records.
+func chooseBesidePage(candidates []*candidate, page *candidate, isPartialPage bool) (*candidate, float64) {
+	return chooseWriteSlot(candidates, func(c *candidate) bool { return isPartialPage && c != page && c.RecordCount > 0 })
 }
 
 // choosePage returns the use of the page whose value has the greatest sum with that of the write slot beside it.
-// isWriteSlotFree means that the write slot may read beside a partial page.
+// isWriteSlotFree means that the write slot may read beside a partial page. Its time is linear in the number of candidates.
 func choosePage(candidates []*candidate, isWriteSlotFree bool) *candidate {
+	_, besideFullValue := chooseBesidePage(candidates, nil, false)
+	besidePartial, besidePartialValue := chooseBesidePage(candidates, nil, isWriteSlotFree)
 	page, _ := findBestCandidate(candidates, func(c *candidate) (float64, bool) {
-		var besideValue float64
-		if isWriteSlotFree && c.mayReadPage {
-			_, besideValue = chooseBesidePage(candidates, c)
+		besideValue := besidePartialValue
+		if !c.IsPartialPage {
+			besideValue = besideFullValue
+		} else if c == besidePartial {
+			_, besideValue = chooseBesidePage(candidates, c, isWriteSlotFree)
 		}
 		return c.pageValue + besideValue, c.mayReadPage
 	})
