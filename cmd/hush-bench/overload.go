@@ -32,7 +32,7 @@ func newOverloadCommand() *cobra.Command {
 		Short: "Measure the peak goodput, then the goodput and the recovery at three times that load",
 		Long: `Measure the peak goodput, then the goodput and the recovery at three times that load.
 
-It starts a cluster of local processes with default settings, and confines --nodes to --cpus with
+It starts a cluster of local processes, and confines --nodes to --cpus with
 taskset, which makes them the bottleneck. Run the command itself on other CPUs.
 It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 		Example: `  taskset -c 1-7 hush-bench overload --nodes 'hop[2-5]-*' --cpus 0
@@ -49,6 +49,7 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 				historyPath:      filepath.Join(workDirectory, "history.jsonl.zst"),
 				slice:            workload.Slice{Count: 1},
 			}
+			load.Cluster.ActiveMembers = uint64(overload.ActiveMemberFactor * load.Members.Count)
 			if options.ownCluster, err = bench.StartCluster(ctx, options.clusterDirectory, &load); err != nil {
 				return err
 			}

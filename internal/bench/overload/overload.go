@@ -25,6 +25,11 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
+// ActiveMemberFactor is the number of active members for which the cluster has buckets, for each of the benchmark's. Those
+// send five times as much as in a burst, and the bucket count is rounded down by up to half. With fewer buckets, the overload
+// raises the padding level above a segment's limit, and the mix reads most records for minutes. See journal/overload-signal.md.
+const ActiveMemberFactor = 10
+
 const (
 	overloadFactor = 3
 	// messageRate is per member and second. The overload multiplies it by overloadFactor.
