@@ -1,0 +1,47 @@
+package lane
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestPermitsFollowTheRequestsOrderAndTheQuota(t *testing.T) {
+	const requestCount, slotCount, quota, interval = 1000, 12, 60, 500 * time.Millisecond
+	var queue permitQueue[int]
+	for recipient := range 2 * requestCount {
+		queue.addRequest(recipient%requestCount, slotCount) // A second request keeps the position of the first.
+	}
+	queue.pruneRequests(func(recipient int) bool { return recipient%10 != 0 })
+	now := time.Unix(1e9, 0)
+	if permits := queue.takePermits(now, 0, interval); len(permits) != 0 {
+		t.Fatalf("%d permits were granted without a quota, expected none", len(permits))
+	}
+	var recipients []int
+	for round := 1; queue.hasRequests(); round++ {
+		for range grantsPerRound {
+			now = now.Add(interval / grantsPerRound)
+			for _, granted := range queue.takePermits(now, quota, interval) {
+				recipients = append(recipients, granted.recipient)
+			}
+		}
+		if excess := len(recipients)*slotCount - round*quota; excess > slotCount || excess < 0 && queue.hasRequests() {
+			t.Fatalf("%d slots were granted in %d rounds, expected %d a round", len(recipients)*slotCount, round, quota)
+		}
+	}
+	if len(recipients) != requestCount*9/10 || !slices.IsSorted(recipients) {
+		t.Errorf("the %d permits went to %v, expected each connected recipient once and in order", len(recipients), recipients)
+	}
+}
+
+func TestLateFailureOfAnOlderRoundDoesNotStopPermits(t *testing.T) {
+	var health roundHealth
+	for index, step := range []struct {
+		round                  uint64
+		hasReplies, isExpected bool
+	}{{10, false, false}, {11, false, true}, {15, true, false}, {12, false, false}, {13, false, false}, {16, false, false}, {17, false, true}} {
+		if health.recordPass(step.round, step.hasReplies); health.isFailing() != step.isExpected {
+			t.Errorf("isFailing is %t after step %d, expected %t", !step.isExpected, index, step.isExpected)
+		}
+	}
+}
