@@ -122,10 +122,12 @@ func (x *GetChunkMarkerResponse) GetHasMarker() bool {
 }
 
 type ReadChunksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          uint64                 `protobuf:"varint,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Addresses     [][]byte               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AsOf      uint64                 `protobuf:"varint,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Addresses [][]byte               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Shard     uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The replica answers from its own state, without a commit. Only the chunks that it finds are then final.
+	IsProvisional bool `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *ReadChunksRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *ReadChunksRequest) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
 }
 
 type ChunkList struct {
@@ -1085,11 +1094,12 @@ const file_hush_v1_chunk_store_proto_rawDesc = "" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\"7\n" +
 	"\x16GetChunkMarkerResponse\x12\x1d\n" +
 	"\n" +
-	"has_marker\x18\x01 \x01(\bR\thasMarker\"\\\n" +
+	"has_marker\x18\x01 \x01(\bR\thasMarker\"\x83\x01\n" +
 	"\x11ReadChunksRequest\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x04R\x04asOf\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\fR\taddresses\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"9\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12%\n" +
+	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\"9\n" +
 	"\tChunkList\x12,\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x14.hush.v1.StoredChunkR\x06chunks\"Q\n" +
 	"\vStoredChunk\x12\x18\n" +

@@ -276,8 +276,19 @@ func TestChunksOutlastADrainAndAnAddedShard(t *testing.T) {
 	// Shard 2 now owns half of the addresses, and holds none of their chunks.
 	setDraining(false, false, 512)
 	file.messageRound = member.sendMessage()
+	getCommitIndex := func() uint64 {
+		groups := cluster.GetNode(nodeNames[0]).GetStatus().Groups
+		return groups[len(groups)-1].CommitIndex
+	}
 	joinCluster(t, cluster).requireDownload(file) // A member who has just come online has the most read slots.
 	waitForChunkCount(t, cluster, 0, nodeNames[3:]...)
+
+	// An election commits too.
+	nodetest.WaitUntil(t, "a download from the other shard needs no commit", func() bool {
+		commitIndex := getCommitIndex()
+		joinCluster(t, cluster).requireDownload(file)
+		return getCommitIndex() == commitIndex
+	})
 }
 
 // setClockOffset returns once moderation's agreed time has followed. An invite from before that would have expired.

@@ -74,34 +74,53 @@ func (l *lookup) searchShards(ctx context.Context) (isComplete bool) {
 			l.addChunks(chunks)
 		}
 	}
+	// A chunk that is found is final. So only an absent one waits for a commit, and a slow log stops no download.
+	l.askOtherShards(ctx, true)
+	hasAnswered := l.askOtherShards(ctx, false)
+	return l.askShard(ctx, s.Env.Topology().FindShard(s.Shard), l.listMissing(), false) && hasAnswered
+}
+
+func (l *lookup) askOtherShards(ctx context.Context, isProvisional bool) (haveAllAnswered bool) {
+	s := l.store
 	others := slices.DeleteFunc(slices.Clone(s.Env.Topology().Shards), func(shard *hushpb.Shard) bool { return shard.Number == s.Shard })
 	hasAnswered, missing := make([]bool, len(others)), l.listMissing()
 	var calls sync.WaitGroup
 	for index, shard := range others {
-		calls.Go(func() { hasAnswered[index] = l.askShard(ctx, shard, missing) })
+		calls.Go(func() { hasAnswered[index] = l.askShard(ctx, shard, missing, isProvisional) })
 	}
 	calls.Wait()
-	return l.askShard(ctx, s.Env.Topology().FindShard(s.Shard), l.listMissing()) && !slices.Contains(hasAnswered, false)
+	return !slices.Contains(hasAnswered, false)
 }
 
-func (l *lookup) askShard(ctx context.Context, shard *hushpb.Shard, addresses [][]byte) (hasAnswered bool) {
-	s := l.store
+// silenceKey is a key of Store.silentShards.
+type silenceKey struct {
+	shard         uint32
+	isProvisional bool
+}
+
+func (l *lookup) askShard(ctx context.Context, shard *hushpb.Shard, addresses [][]byte, isProvisional bool) (hasAnswered bool) {
+	s, key := l.store, silenceKey{shard.GetNumber(), isProvisional}
 	for batch := range slices.Chunk(addresses, maxCallAddresses) {
-		if until, isListed := s.silentShards.Load(shard.GetNumber()); ctx.Err() != nil || isListed && time.Now().Before(until.(time.Time)) {
+		if ctx.Err() != nil || s.isSilent(key) || s.isSilent(silenceKey{key.shard, true}) {
 			return false
 		}
 		list, err := transport.Call(ctx, s.Env.Pool, transport.PreferNode(shard.GetReplicas(), s.Env.NodeName),
 			func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.ChunkList, error) {
-				request := &hushpb.ReadChunksRequest{Shard: shard.GetNumber(), AsOf: l.asOf, Addresses: batch}
+				request := &hushpb.ReadChunksRequest{Shard: shard.GetNumber(), AsOf: l.asOf, Addresses: batch, IsProvisional: isProvisional}
 				return hushrpc.NewChunkStoreClient(connection).ReadChunks(ctx, request)
 			})
 		if err != nil {
-			s.silentShards.Store(shard.GetNumber(), time.Now().Add(silenceDuration))
+			s.silentShards.Store(key, time.Now().Add(silenceDuration))
 			return false
 		}
 		l.addChunks(list.Chunks)
 	}
 	return true
+}
+
+func (s *Store) isSilent(key silenceKey) bool {
+	until, isListed := s.silentShards.Load(key)
+	return isListed && time.Now().Before(until.(time.Time))
 }
 
 func (l *lookup) listMissing() (addresses [][]byte) {

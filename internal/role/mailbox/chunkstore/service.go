@@ -43,7 +43,7 @@ func (s service) GetChunkMarker(_ context.Context, request *hushpb.GetChunkMarke
 	return &hushpb.GetChunkMarkerResponse{HasMarker: current.Ready || hasOtherVoters}, nil
 }
 
-// ReadChunks first closes the round, so that no later command changes the answer (invariant I5).
+// ReadChunks first closes the round, unless the request is provisional, so that no later command changes the answer (invariant I5).
 func (s service) ReadChunks(ctx context.Context, request *hushpb.ReadChunksRequest) (*hushpb.ChunkList, error) {
 	if len(request.Addresses) > maxCallAddresses {
 		return nil, status.Errorf(codes.InvalidArgument, "addresses has %d elements, the limit is %d", len(request.Addresses), maxCallAddresses)
@@ -52,9 +52,11 @@ func (s service) ReadChunks(ctx context.Context, request *hushpb.ReadChunksReque
 	if err = cmp.Or(s.checkShard(request.Shard), err); err != nil {
 		return nil, err
 	}
-	if running.head.Load().ClosedRound >= request.AsOf {
+	switch {
+	case request.IsProvisional:
+	case running.head.Load().ClosedRound >= request.AsOf:
 		err = running.ReadBarrier(ctx)
-	} else {
+	default:
 		_, err = running.proposeCommand(ctx, &chunkstate.Command{Command: &hushpb.ChunkCommand_CloseRound{CloseRound: request.AsOf}})
 	}
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/base/steptrace"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/hushrpc"
@@ -72,7 +73,7 @@ type Store struct {
 	rules     chunkstate.Config
 	metrics   metrics
 	health    health
-	// silentShards maps a shard number to the time.Time until which lookups skip it.
+	// silentShards maps a silenceKey to the time.Time until which lookups skip those calls.
 	silentShards sync.Map
 	// current is nil while the replica does not run.
 	current atomic.Pointer[instance]
@@ -234,10 +235,12 @@ func (s *Store) StoreRound(ctx context.Context, round uint64, chunks []*chunksta
 	}
 	startTime := time.Now()
 	var isRefused bool
+	endCommit := steptrace.StartActivity(ctx, steptrace.Commit)
 	err = s.addChunks(ctx, running, func() (err error) {
 		isRefused, err = s.proposeRound(ctx, running, round, chunks)
 		return err
 	})
+	endCommit()
 	if err == nil && !isRefused {
 		err = running.readState(func(reader *kv.Reader) {
 			for index, chunk := range chunks {
