@@ -25,6 +25,13 @@ const (
 	probeSize = 3 << 10
 	// Below minReprobedRate, a further probe of that size would delay the write slots too much.
 	minReprobedRate = 6000
+	// A handshake that takes slowHandshakeExcess longer than the session's round trip is followed by a smaller probe first.
+	slowHandshakeExcess = 120 * time.Millisecond
+	smallProbeSize      = 1 << 10
+	// A delay is relative to the shortest frame's time, which the Hello shows roughly. On an uplink that may be slow, a lone Ping
+	// precedes one of basePingInterval fragments. After baseFrameGap, no proxy merges the next fragment into the packet of either.
+	basePingInterval = 8
+	baseFrameGap     = 10 * time.Millisecond
 	// The bytes in flight grow from initialWindowSize as in TCP's slow start, until they carry fullWindowRate. A throttled
 	// uplink looks fast until its token bucket is empty, and the write slots then wait behind all of them.
 	initialWindowSize = 12 << 10
@@ -57,7 +64,10 @@ type uploadPacer struct {
 	inFlight                    []fragment
 	lastSent                    fragment
 	inFlightSize, deliveredSize int
-	deliveredCount              int
+	// sentCount counts the fragments, of which pingedCount preceded the last lone Ping.
+	sentCount, pingedCount int
+	// baseSentAt is when the Hello or the last lone Ping left.
+	baseSentAt instant
 }
 
 type fragment struct {
@@ -82,22 +92,34 @@ func computeWindowSize(deliveredSize int, roundTrip time.Duration) int {
 }
 
 // startConnection keeps the rate of a slow uplink. A fast one is measured again, because the device may have left it.
-func (p *uploadPacer) startConnection(now instant) {
+func (p *uploadPacer) startConnection(now instant, handshakeExcess time.Duration) {
 	isExpired := p.rate == 0 || now-p.lastSent.sentAt > pacerLifetime
 	if isExpired {
 		p.arrivalMargin = 0
 	}
 	if isExpired || p.getFragmentSize() >= probeSize {
-		p.rate, p.delayCount = probeSize/fragmentPeriod.Seconds(), 0
+		if p.rate, p.delayCount = probeSize/fragmentPeriod.Seconds(), 0; handshakeExcess > slowHandshakeExcess {
+			p.rate = smallProbeSize / fragmentPeriod.Seconds()
+		}
 	} else if p.isTooSlow() {
 		p.delayCount = 0
 	}
-	p.inFlight, p.inFlightSize, p.deliveredSize, p.deliveredCount = nil, 0, 0, 0
+	p.inFlight, p.inFlightSize, p.deliveredSize, p.sentCount, p.pingedCount, p.baseSentAt = nil, 0, 0, 0, 0, now
 }
 
 // needsProbe repeats a delayed probe once, because a lost packet would otherwise postpone the first submission's round by seconds.
 func (p *uploadPacer) needsProbe() bool {
-	return p.deliveredCount == 0 || p.deliveredCount == 1 && p.delayCount == 1 && p.rate >= minReprobedRate
+	return p.deliveredSize == 0 || p.delayCount == 0 && p.deliveredSize < probeSize ||
+		p.delayCount == 1 && p.deliveredSize <= probeSize && p.rate >= minReprobedRate
+}
+
+func (p *uploadPacer) needsBasePing() bool {
+	return (p.delayCount > 0 || p.needsProbe()) && p.sentCount%basePingInterval == 1 && p.pingedCount != p.sentCount
+}
+
+// recordBasePing adds an empty fragment.
+func (p *uploadPacer) recordBasePing(now instant) {
+	p.baseSentAt, p.pingedCount, p.inFlight = now, p.sentCount, append(p.inFlight, fragment{sentAt: now})
 }
 
 func (p *uploadPacer) getProbeSize() int {
@@ -129,13 +151,16 @@ func (p *uploadPacer) planFragment(remainingSize int, roundTrip time.Duration) (
 
 func (p *uploadPacer) recordSend(now instant, size int) {
 	p.lastSent = fragment{sentAt: now, size: size, rate: p.rate}
-	p.inFlight, p.inFlightSize = append(p.inFlight, p.lastSent), p.inFlightSize+size
+	p.inFlight, p.inFlightSize, p.sentCount = append(p.inFlight, p.lastSent), p.inFlightSize+size, p.sentCount+1
 }
 
 // recordDelivery takes by how much longer than the shortest frame the oldest fragment in flight took to reach the entry.
 func (p *uploadPacer) recordDelivery(delay time.Duration) {
 	delivered := p.inFlight[0]
 	p.inFlight, p.inFlightSize, p.deliveredSize = p.inFlight[1:], p.inFlightSize-delivered.size, p.deliveredSize+delivered.size
+	if delivered.size == 0 {
+		return
+	}
 	// The last fragment of a submission can be short, and its delay is then mostly that of others.
 	size := max(float64(delivered.size), min(delivered.rate*fragmentPeriod.Seconds(), probeSize))
 	arrival := delivered.sentAt + delay
@@ -143,7 +168,7 @@ func (p *uploadPacer) recordDelivery(delay time.Duration) {
 	p.deliveries[0], p.lastArrival = delivery{size, delay, min(delay, max(arrival-p.lastArrival, 0))}, arrival
 	isPrompt := func(recent delivery) bool { return computeRate(recent.size, recent.delay) >= p.rate }
 	isStartup, gain := p.delayCount == 0, steadyRateGain
-	if p.deliveredCount++; delay.Seconds() > uplinkShare*fragmentPeriod.Seconds() && (isStartup || delivered.sentAt >= p.delayedAt) {
+	if delay.Seconds() > uplinkShare*fragmentPeriod.Seconds() && (isStartup || delivered.sentAt >= p.delayedAt) {
 		p.delayCount, p.delayedAt = p.delayCount+1, arrival
 	}
 	if p.delayCount == 1 && delivered.size >= probeSize { // The delay of a smaller fragment is too imprecise.

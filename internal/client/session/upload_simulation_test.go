@@ -70,6 +70,7 @@ func simulateUploads(t *testing.T, link linkModel, seed uint64, run func(*testin
 		config := entry.configureMember(NewShared(), 0)
 		config.Handler, config.Shared.Dial = newRecordingHandler(fillNothing), s.dialReplica
 		s.session = testutil.RequireValue(New(config))
+		s.session.clock.addSample(time.Now().Add(-link.roundTrip/2).UnixNano(), readMonotonic()-link.roundTrip, readMonotonic())
 		go s.sendTexts()
 		defer time.Sleep(time.Hour) // The packets in flight arrive.
 		defer cancel()

@@ -83,12 +83,10 @@ func (t *uploadTransfer) sendChunks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The probe needs a TLS record of its own, so that the entry reads the Hello earlier.
 	helloSentAt := readMonotonic()
 	t.connection.sendFrames(hello)
 	t.requestPermit(len(t.listUnsent()))
-	t.pacer.startConnection(helloSentAt)
-	t.sendProbe()
+	t.pacer.startConnection(helloSentAt, t.measureHandshakeExcess())
 
 	frames, stopped := make(chan *hushpb.ServerFrame), make(chan struct{})
 	defer close(stopped)
@@ -125,6 +123,16 @@ func (t *uploadTransfer) sendChunks(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// measureHandshakeExcess returns 0 if the session has measured no round trip.
+func (t *uploadTransfer) measureHandshakeExcess() time.Duration {
+	t.connector.mutex.Lock()
+	defer t.connector.mutex.Unlock()
+	if !t.connector.clock.isKnown {
+		return 0
+	}
+	return t.connection.minRoundTrip - t.connector.clock.estimateRoundTrip()
 }
 
 // updateFailureDetector pings less often the longer a permit takes.
@@ -198,10 +206,7 @@ func (t *uploadTransfer) submitIfDue() (delay time.Duration, _ error) {
 		return 0, err
 	}
 	if t.pacer.needsProbe() {
-		if len(t.pacer.inFlight) == 0 {
-			t.sendProbe()
-		}
-		return network.RoundInterval, nil
+		return t.probeIfDue(now), nil
 	}
 	if t.sending == nil {
 		if t.failedCount >= maxFailedAttempts || t.pacer.isTooSlow() {
@@ -309,6 +314,10 @@ func (t *uploadTransfer) continueSubmission() time.Duration {
 		return t.member.network.RoundInterval
 	case dueAt > now:
 		return dueAt - now
+	}
+	switch delay := t.measureBase(now); {
+	case delay > 0:
+		return delay
 	case size < len(onions):
 		t.sendFragment(&hushpb.ClientFrame{ChunkFragment: onions[:size], ChunkOffset: uint32(sending.offset)}, size)
 		sending.message.Onions, sending.offset = onions[size:], sending.offset+size
@@ -320,10 +329,25 @@ func (t *uploadTransfer) continueSubmission() time.Duration {
 	return 0
 }
 
-// sendProbe sends a fragment that the next submission discards.
-func (t *uploadTransfer) sendProbe() {
-	size := t.pacer.getProbeSize()
-	t.sendFragment(&hushpb.ClientFrame{ChunkFragment: make([]byte, size)}, size)
+// probeIfDue sends a fragment that the next submission discards. It returns the longest time until its next call.
+func (t *uploadTransfer) probeIfDue(now instant) time.Duration {
+	if t.pacer.inFlightSize > 0 {
+		return t.member.network.RoundInterval
+	}
+	delay, size := t.measureBase(now), t.pacer.getProbeSize()
+	if delay == 0 {
+		t.sendFragment(&hushpb.ClientFrame{ChunkFragment: make([]byte, size)}, size)
+	}
+	return delay
+}
+
+// measureBase precedes a fragment that is due. It may send a lone Ping, and returns how long the fragment must wait.
+func (t *uploadTransfer) measureBase(now instant) time.Duration {
+	if t.pacer.needsBasePing() {
+		t.pacer.recordBasePing(now)
+		t.connection.sendFrames(t.connection.startPing())
+	}
+	return max(t.pacer.baseSentAt+baseFrameGap-now, 0)
 }
 
 func (t *uploadTransfer) sendFragment(frame *hushpb.ClientFrame, size int) {
