@@ -119,7 +119,9 @@ type sliceState struct {
 	roundInterval             time.Duration
 	isComplete                bool
 	lastEventAt, lastCommitAt time.Duration
-	members                   map[int]*memberState
+	// firstUnansweredSendAt is the time of the first send after lastCommitAt, if it is the later of the two.
+	firstUnansweredSendAt time.Duration
+	members               map[int]*memberState
 	// messages holds the unfinished messages. Numbers ascend, so any other up to lastMessage is finished.
 	messages    map[uint64]*message
 	lastMessage uint64

@@ -38,8 +38,15 @@ func (c *Checker) getMember(number int) *memberState {
 
 // checkStatus requires that a member who sends during an outage is not told that all is well.
 func (c *Checker) checkStatus(send history.Event) {
-	status := c.getMember(send.Member).status
-	if stalledTime := send.Time - max(c.lastCommitAt, status.Time); status.State == "online" && !status.IsStalled && stalledTime > stallTimeout {
+	status, stallStart := c.getMember(send.Member).status, c.lastCommitAt
+	if c.load.Members.IsLowData && c.load.Flood.Members == 0 {
+		// Such members learn only the decisions of their own writes, so a time without a send shows no outage.
+		if c.firstUnansweredSendAt <= c.lastCommitAt {
+			c.firstUnansweredSendAt = send.Time
+		}
+		stallStart = max(stallStart, c.firstUnansweredSendAt)
+	}
+	if stalledTime := send.Time - max(stallStart, status.Time); status.State == "online" && !status.IsStalled && stalledTime > stallTimeout {
 		c.addViolation("false_online", "member %d is online and not stalled, but no round has committed for %v", send.Member, stalledTime.Round(time.Second))
 	}
 }
