@@ -47,7 +47,12 @@ func (p *Pool) isHealthy(attempt *Attempt) bool {
 
 // Call runs a short idempotent call on any of the named replicas, as Hedge does. It starts in this node's site.
 func Call[T any](ctx context.Context, pool *Pool, nodeNames []string, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
-	return Hedge(ctx, pool, pool.PreferOwnSite(nodeNames), nil, func(ctx context.Context, attempt *Attempt) (T, error) {
+	return CallInOrder(ctx, pool, pool.PreferOwnSite(nodeNames), call)
+}
+
+// CallInOrder is Call without the preference for this node's site.
+func CallInOrder[T any](ctx context.Context, pool *Pool, nodeNames []string, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
+	return Hedge(ctx, pool, nodeNames, nil, func(ctx context.Context, attempt *Attempt) (T, error) {
 		defer time.AfterFunc(hedgeDelay, attempt.MarkSlow).Stop()
 		return call(ctx, attempt.Connection)
 	})

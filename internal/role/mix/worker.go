@@ -15,8 +15,8 @@
 package mix
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -94,13 +94,25 @@ func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyP
 	})
 }
 
+// listControlReplicas begins with the last known leader, even in another site. A follower would forward the binding,
+// and answer only after its own sync, so a stage would wait for the slowest replica instead of a quorum.
+func (w *Worker) listControlReplicas() []string {
+	replicas := w.env.Pool.PreferOwnSite(transport.PreferNode(w.env.Topology().Control, w.env.NodeName))
+	if leader := w.controlLeader.Load(); leader != nil {
+		if index := slices.Index(replicas, *leader); index > 0 {
+			return slices.Concat([]string{*leader}, replicas[:index], replicas[index+1:])
+		}
+	}
+	return replicas
+}
+
 // requestBinding fails with a final error once every control replica has started too late to add
 // binding, so that the round aborts before its timeout.
 func (w *Worker) requestBinding(ctx context.Context, binding *hushpb.Binding) error {
 	var mutex sync.Mutex
 	lateReplicas := map[grpc.ClientConnInterface]bool{}
-	replicas := transport.PreferNode(w.env.Topology().Control, *cmp.Or(w.controlLeader.Load(), &w.env.NodeName))
-	response, err := transport.Call(ctx, w.env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
+	replicas := w.listControlReplicas()
+	response, err := transport.CallInOrder(ctx, w.env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
 		response, err := hushrpc.NewHopControlClient(connection).Bind(ctx, binding)
 		if status.Code(err) == codeStartedAfterRound {
 			mutex.Lock()
