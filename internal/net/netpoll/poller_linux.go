@@ -52,7 +52,7 @@ func (p *Poller) startPolling(socket *Socket, readAvailable func() error, handle
 	reading, stopReader := context.WithCancelCause(socket.lifetime)
 	socket.setReader(readAvailable, stopReader)
 	// A layer above socket may have buffered bytes, and an event may have preceded the reader.
-	socket.runReader()
+	socket.runReader(time.Now())
 	shard.rearmSocket(id, socket)
 	context.AfterFunc(reading, func() {
 		socket.setReader(nil, nil)
@@ -85,13 +85,13 @@ func (s *Socket) setReader(readAvailable func() error, stopReader context.Cancel
 }
 
 // runReader reports whether it may have left bytes in the kernel's buffer.
-func (s *Socket) runReader() (hasRemainder bool) {
+func (s *Socket) runReader(earliestArrival time.Time) (hasRemainder bool) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
 	if s.readAvailable == nil {
 		return false
 	}
-	s.readBudget, s.isEmpty = maxPassReadSize, false
+	s.readBudget, s.isEmpty, s.earliestArrival = maxPassReadSize, false, earliestArrival
 	if err := s.readAvailable(); !errors.Is(err, ErrWouldBlock) {
 		s.readAvailable = nil
 		s.stopReader(err)
@@ -174,8 +174,13 @@ func (p *pollerShard) removeSocket(id int32, socket *Socket) {
 func (p *pollerShard) runPasses(epoll int) {
 	defer closeDescriptor(epoll)
 	events, readable := make([]unix.EpollEvent, maxPassSocketCount), make([]*Socket, 0, maxPassSocketCount)
-	for {
-		eventCount, _ := unix.EpollWait(epoll, events, idleTimeoutMs) // After an error, it is -1.
+	// Each event's bytes have arrived after drainTime, when the shard last had or took all events.
+	for drainTime := time.Now(); ; {
+		eventCount, _ := unix.EpollWait(epoll, events, 0) // After an error, it is -1.
+		if eventCount <= 0 {
+			eventCount, _ = unix.EpollWait(epoll, events, idleTimeoutMs)
+			drainTime = time.Now()
+		}
 		startTime := time.Now()
 		sockets, isRunning := p.appendSockets(readable, events[:max(eventCount, 0)])
 		if !isRunning {
@@ -183,11 +188,12 @@ func (p *pollerShard) runPasses(epoll int) {
 		}
 		for index, socket := range sockets {
 			// A short read empties the buffer, unless it stopped at the end of the stream or at an urgent byte.
-			if event := events[index]; socket != nil && (socket.runReader() || event.Events != unix.EPOLLIN) {
+			if event := events[index]; socket != nil && (socket.runReader(drainTime) || event.Events != unix.EPOLLIN) {
 				p.rearmSocket(event.Fd, socket)
 			}
 		}
 		if clear(sockets); eventCount < len(events) {
+			drainTime = startTime
 			time.Sleep(passInterval - time.Since(startTime))
 		}
 	}

@@ -56,13 +56,15 @@ type Socket struct {
 	// writer is the handle of the latest blocking write. Close closes it to interrupt that write.
 	writer blockingWriter
 
-	// readMutex is held during each call of readAvailable. It guards the next four fields.
+	// readMutex is held during each call of readAvailable. It guards the next five fields.
 	readMutex     sync.Mutex
 	readAvailable func() error // nil outside Poller.Serve
 	// readBudget is the number of bytes that Read may still take in this pass of the Poller.
 	readBudget int
 	// isEmpty means that a read in this pass was short, so that another would fail.
 	isEmpty bool
+	// earliestArrival precedes the arrival of the bytes of this pass. It is zero unless a Poller reads the socket.
+	earliestArrival time.Time
 	// stopReader takes the error that ends Poller.Serve.
 	stopReader context.CancelCauseFunc
 
@@ -148,6 +150,15 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	size, err := readDescriptor(s.descriptor, buffer)
 	s.readBudget, s.isEmpty = s.readBudget-size, size < len(buffer)
 	return size, err
+}
+
+// BoundReadDelay returns delay, or the longest time for which a busy Poller can have left the bytes of this pass unread, if
+// that is known and shorter. The peer cannot influence it. Only readAvailable may call it.
+func (s *Socket) BoundReadDelay(delay time.Duration) time.Duration {
+	if s.earliestArrival.IsZero() {
+		return delay
+	}
+	return min(delay, time.Since(s.earliestArrival))
 }
 
 // FlushAck is for a reader that will not answer what it has read, but will answer the next data at once. It sends TCP's

@@ -26,6 +26,9 @@ import (
 // maxClockError is how much more than a round interval before its round opens a submission may arrive.
 const maxClockError = time.Second
 
+// minBacklogDelay exceeds the time for which a replica that keeps up leaves bytes in a socket.
+const minBacklogDelay = 100 * time.Millisecond
+
 // submission is a Submission on its way to exactly one call of conn.finishSubmission.
 type submission struct {
 	// Slots is nil once the submission has been proposed.
@@ -113,7 +116,7 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 	}
 	if request.FirstAttempt && conn.lastReadRound != currentRound {
 		conn.lastReadRound = currentRound
-		a.load.addRead(currentRound, min(now.Sub(network.CloseTime(min(sub.Round, lastRound))), network.RoundTimeout))
+		a.load.addRead(currentRound, attributeLateness(conn, min(now.Sub(network.CloseTime(min(sub.Round, lastRound))), network.RoundTimeout)))
 	}
 	isEarly := sub.Round <= lastRound && a.log.state.IsPending(sub.Round) && now.Sub(network.CloseTime(sub.Round)) < a.timer.getMaxLateness()
 	switch {
@@ -125,6 +128,18 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 	case a.queue.holdEarly(sub):
 		a.workers.Go(func() { a.releaseEarlySubmissions(ctx, request.Round) })
 	}
+}
+
+// attributeLateness returns the part of a submission's lateness that it may have spent in this replica's socket. Members
+// who send late would otherwise look like a backlog, and lower everybody's slot allowance.
+func attributeLateness(conn *connection, lateness time.Duration) time.Duration {
+	if lateness <= 0 {
+		return 0
+	}
+	if readDelay := conn.socket.BoundReadDelay(lateness + minBacklogDelay); readDelay >= minBacklogDelay {
+		return min(lateness, readDelay)
+	}
+	return 0
 }
 
 // releaseEarlySubmissions returns once round has opened, or can no longer open.
