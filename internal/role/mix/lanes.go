@@ -44,7 +44,9 @@ func (p *pipeline) bindLanes(ctx context.Context, plan *hushpb.RoundPlan, partit
 			continue
 		}
 		// A whole site is not suspected falsely, and every member's reads wait for this round's failure.
-		mayReturn := func() bool { return time.Now().Before(deadline) && !p.env.Pool.IsInDownSite(plan.Lanes[index].NodeName) }
+		mayReturn := func() bool {
+			return time.Now().Before(deadline) && !p.env.Pool.IsInDownSite(plan.Lanes[index].NodeName)
+		}
 		for parts[index].Manifest == nil && mayReturn() && notify.Sleep(ctx, health.ProbeInterval) == nil {
 			dataflow.ReportIsolation(ctx) // The node that bound the lane may still have it.
 			if parts[index], err = p.engine.Fetch(ctx, plan, task, &hushpb.Selector{Index: partition}); err != nil {
