@@ -80,9 +80,12 @@ func (o *Outbox) RetransmitEnvelope(sent schema.SentEnvelope) {
 	}
 }
 
-// SplitBacklog returns the entries that are written in the outbox's order, and the backlog of retransmissions, newest first. The loss
-// of a whole shard queues retransmissions of 30 days, of which recipients lack mostly the newest. Up to readpolicy.MaxBacklogCount
-// fragments are no backlog. While a contact has over readpolicy.MaxOvertakenCount retransmissions, the entries that its ratchet may be
+// maxOrderedFragmentCount is the most fragments of retransmissions for which a new text waits: 2 s, or 4 s with low data.
+const maxOrderedFragmentCount = 4
+
+// SplitBacklog returns the entries that are written in the outbox's order, and the backlog of retransmissions. The loss of a whole
+// shard queues retransmissions of 30 days, of which recipients lack mostly the newest. So a backlog of over readpolicy.MaxBacklogCount
+// fragments is newest first. While a contact has over readpolicy.MaxOvertakenCount retransmissions, the entries that its ratchet may be
 // unable to skip to keep their order, and follow the others.
 func (o *Outbox) SplitBacklog() (ordered, backlog []*schema.OutboxEntry) {
 	fragmentCount, backlogCounts := 0, map[schema.ID]int{}
@@ -92,7 +95,7 @@ func (o *Outbox) SplitBacklog() (ordered, backlog []*schema.OutboxEntry) {
 			backlogCounts[entry.ConversationID]++
 		}
 	}
-	if fragmentCount <= readpolicy.MaxBacklogCount {
+	if fragmentCount <= maxOrderedFragmentCount {
 		return o.Entries, nil
 	}
 	var sequential []*schema.OutboxEntry
@@ -106,8 +109,10 @@ func (o *Outbox) SplitBacklog() (ordered, backlog []*schema.OutboxEntry) {
 			backlog = append(backlog, entry)
 		}
 	}
-	slices.SortStableFunc(backlog, compareOriginalRounds)
-	slices.Reverse(backlog)
+	if fragmentCount > readpolicy.MaxBacklogCount {
+		slices.SortStableFunc(backlog, compareOriginalRounds)
+		slices.Reverse(backlog)
+	}
 	return append(ordered, sequential...), backlog
 }
 
