@@ -31,3 +31,30 @@ The cost: a member whose round is skipped anyway learns so one interval later, a
 | After | 1 | 2.4% | 2.6 s |
 
 The p99 is set by the messages in the stalled rounds, which this does not help.
+
+## Opening the waiting rounds in order
+
+With a tenth of the CPU time withheld, 23 to 29% of the writes were refused. There were two causes: skipped rounds, and late rounds that were sealed before their submissions had been admitted.
+
+**Skipped rounds.** A round may now open up to five intervals late, oldest first. Three rounds are still the most that are undecided, and a submission gets no receipt while it waits, so the first promise is unchanged.
+The objection above, that stale rounds take all three places, holds only if the backlog cannot drain. So the opener skips as before if the mean delay is three intervals or more, if the network is throttled, or if the stall was longer than the wait.
+
+| Option | Result |
+| --- | --- |
+| Always open in order | On paper: at a delay of over three intervals, as many rounds are skipped, and every other is 2 s later |
+| Open in order while the third fastest of eight rounds takes under three intervals | In the model, heavy jitter raised the median decision from 1.45 to 1.8 s, and refused as much |
+| The same with the mean of 16 rounds (chosen) | [The model's table](overload-signal.md#the-model). At that jitter the median is 1.6 to 1.75 s |
+| A wait of four intervals | A stall of 2.5 s still refused a tenth of the 20 s around it, in some runs |
+| Run more rounds, and withhold their receipts until at most two earlier ones are undecided | On paper. It keeps the wording of "within three rounds of a receipt", but not the published limit on undecided rounds |
+
+**Early seals.** At full size, rounds that opened 100 to 350 ms late had 45,000 to 52,000 of 57,000 writes. Their 2,400 to 3,600 held submissions enter a replica's queue together, and the seal waited at most 200 ms.
+It now waits while the queue makes progress, or the previous round is unsealed, for up to two intervals.
+
+On real processes, 2,500 members on `low` met six pauses of a whole operator, of 1.5 to 2.5 s, in 70 s. This is one run each, on a machine with a load of about 70.
+
+| | Refused | Send to read p50; p99; longest |
+| --- | --- | --- |
+| Commit 4d3d27e5 | 2.66% | 1.70; 4.35; 5.5 s |
+| After | 0.03% | 1.80; 4.60; 5.2 s |
+
+So the gain is in slots, and not in latency: the rounds after a stall wait for the backlog, which is mostly cover.
