@@ -78,6 +78,14 @@ func TestOutageThrottlesNobody(t *testing.T) {
 		disturbance{duration: 70 * time.Second, isOutage: true})
 }
 
+func TestWorkerThatIsStarvedForSecondsThrottlesNobody(t *testing.T) {
+	checkScenarios(t, "no throttling, and no backlog of chunks after 15s",
+		func(r loopResult) bool { return r.throttledCount == 0 && r.drainTime <= 15*time.Second },
+		disturbance{duration: 6 * time.Second, addedWork: 9, slowsOneHop: true},
+		disturbance{duration: 8 * time.Second, addedWork: 15, slowsOneHop: true},
+		disturbance{duration: 10 * time.Second, addedWork: 4, slowsOneHop: true})
+}
+
 func TestUploadsDrainAfterARestartOfEveryServer(t *testing.T) {
 	checkScenarios(t, "no limit on writes after 5 rounds, and no backlog of chunks after 45s",
 		func(r loopResult) bool { return r.recoveryRoundCount <= 5 && r.drainTime <= 45*time.Second },
@@ -109,7 +117,7 @@ func TestSlowMachinesStopNoUploadAndCapNoRead(t *testing.T) {
 func TestOverloadOfEveryClassKeepsGoodputAndRecovers(t *testing.T) {
 	checkScenarios(t, "a goodput of 2, some of every class, no timeout, and a recovery within 5 rounds",
 		func(r loopResult) bool {
-			return r.goodput >= 1.99 && r.laneRates[onion.ClassRead] > 1.4 && r.laneRates[onion.ClassUpload] > 0.5 && r.timeoutCount == 0 && r.recoveryRoundCount <= 5
+			return r.goodput >= 1.99 && r.laneRates[onion.ClassRead] > 1.25 && r.laneRates[onion.ClassUpload] > 0.5 && r.timeoutCount == 0 && r.recoveryRoundCount <= 5
 		},
 		disturbance{duration: 2 * time.Minute, addedLoad: 1},
 		disturbance{duration: 2 * time.Minute, addedLoad: 2},

@@ -149,10 +149,10 @@ func (c *Control) GetLoadSignal() lane.LoadSignal {
 	return c.governor.getLoadSignal(undecidedDelay)
 }
 
-func (c *Control) canCatchUp() bool {
+func (c *Control) computeMaxLateness() time.Duration {
 	c.governorMutex.Lock()
 	defer c.governorMutex.Unlock()
-	return c.governor.canCatchUp(c.env.Network.RoundInterval)
+	return c.governor.computeMaxLateness(c.env.Network.RoundInterval)
 }
 
 // planLimits gives the governor the rounds that have finished, and returns its limits for the next one.

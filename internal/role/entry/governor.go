@@ -74,7 +74,9 @@ type governor struct {
 	provenSize health.Estimator[float64]
 	// isLimited means that the last plan had a slot allowance.
 	isLimited bool
-	// meanDelay counts a stall as at most getMaxToleratedDelay.
+	// slowCount consecutive rounds took so long that a third of the rounds are skipped, and severeCount a third of the timeout.
+	slowCount, severeCount int
+	// meanDelay counts a stall as at most twice the undecided period.
 	meanDelay health.Estimator[time.Duration]
 	delays    delayHistory
 	probe     delayProbe
@@ -98,7 +100,7 @@ func (g *governor) observeRound(sample roundSample) {
 	}
 	g.finishedSize = sample.onionCount
 	g.delays.addSample(sample.delay)
-	g.meanDelay.AddSample(min(max(sample.delay, 0), g.getMaxToleratedDelay()), health.Mean(maxFutileRoundCount))
+	g.countSlowRounds(sample)
 	g.probe.fixedDelay = min(g.probe.fixedDelay, g.delays.findTypical())
 	g.baseDelay = min(g.baseDelay, max(sample.delay, g.probe.fixedDelay, 0))
 	congestion := max(float64(sample.delay-g.baseDelay)/float64(g.computeDelayBudget()), idleCongestion)
@@ -118,7 +120,7 @@ func (g *governor) observeRound(sample roundSample) {
 		g.deficitCount = 0
 	}
 	// A failover throttles nobody, because the capacity from before it still covers the demand.
-	if !g.isThrottling && g.deficitCount > 0 && g.deficitCount <= g.countToleratedRounds(sample) {
+	if !g.isThrottling && g.deficitCount > 0 && g.isDeficitTolerated() {
 		g.capacity.Value = max(g.capacity.Value, estimate)
 	} else {
 		if g.capacity.AddSample(estimate, health.Mean(capacityRoundCount)); !g.isThrottling && g.deficitCount > 0 && g.isDemandUnchanged() {
@@ -132,7 +134,7 @@ func (g *governor) observeRound(sample roundSample) {
 		g.capacity.Value, g.isThrottling = min(g.capacity.Value, estimate), true
 	case congestion == idleCongestion:
 		g.isThrottling = false
-	case !g.isThrottling && quotaMargin*g.capacity.Value < g.sustainedDemand.slotCount && (congestion > 1 && !g.isDemandUnchanged() || g.deficitCount > g.countToleratedRounds(sample)):
+	case !g.isThrottling && quotaMargin*g.capacity.Value < g.sustainedDemand.slotCount && (congestion > 1 && !g.isDemandUnchanged() || !g.isDeficitTolerated()):
 		if g.isThrottling = true; g.isDemandUnchanged() {
 			g.probe.startSeries()
 		}
@@ -161,18 +163,22 @@ func (g *governor) isOversized(sample roundSample) bool {
 	return g.meanDelay.Value > 0 && sample.onionCount > burstFactor*max(usualSize, minCapacity)
 }
 
-// getMaxToleratedDelay returns the delay at which every second round is skipped.
-func (g *governor) getMaxToleratedDelay() time.Duration {
-	return 2 * directory.MaxUndecidedRounds * g.roundInterval
+// isDeficitTolerated reports whether the slow rounds so far throttle nobody. Without a rise of the demand, their cause is a failure or a
+// slow machine. MaxUndecidedRounds then sheds load in proportion, and an allowance could only trade more goodput for a lower delay.
+func (g *governor) isDeficitTolerated() bool {
+	return g.deficitCount <= failoverRoundCount || g.isDemandUnchanged() && g.slowCount <= maxFutileRoundCount && g.severeCount <= failoverRoundCount
 }
 
-// countToleratedRounds returns how many consecutive slow rounds, up to sample, throttle nobody. Without a rise of the
-// demand, their cause is a failure or a slow machine. MaxUndecidedRounds then sheds load in proportion to the delay.
-func (g *governor) countToleratedRounds(sample roundSample) int {
-	if g.isDemandUnchanged() && sample.delay <= g.getMaxToleratedDelay() {
-		return maxFutileRoundCount
+// countSlowRounds updates slowCount and severeCount.
+func (g *governor) countSlowRounds(sample roundSample) {
+	period := directory.MaxUndecidedRounds * g.roundInterval
+	if g.slowCount++; sample.delay <= period*3/2 {
+		g.slowCount = 0
 	}
-	return failoverRoundCount
+	if g.severeCount++; sample.delay <= g.roundTimeout/3 {
+		g.severeCount = 0
+	}
+	g.meanDelay.AddSample(min(max(sample.delay, 0), 2*period), health.Mean(maxFutileRoundCount))
 }
 
 // updateLoadScore starts a rotation of sites only at a delay at which rounds are skipped anyway, because the rotation

@@ -36,17 +36,17 @@ func TestHeldRoundsOpenInOrderIfTheyCanCatchUp(t *testing.T) {
 	for _, test := range []struct {
 		lastRound     uint64
 		slotAllowance uint32
-		canCatchUp    bool
+		maxLateness   time.Duration
 		expected      uint64
 	}{
-		{10, directory.MaxSlotAllowance, true, 11},
-		{5, directory.MaxSlotAllowance, true, 6},
-		{4, directory.MaxSlotAllowance, true, 10},
-		{5, directory.MaxSlotAllowance, false, 10},
-		{5, directory.MaxSlotAllowance / 2, true, 11},
+		{10, directory.MaxSlotAllowance, time.Minute, 11},
+		{5, directory.MaxSlotAllowance, time.Minute, 6},
+		{4, directory.MaxSlotAllowance, time.Minute, 10},
+		{5, directory.MaxSlotAllowance, 2 * time.Second, 10},
+		{5, directory.MaxSlotAllowance / 2, time.Minute, 11},
 	} {
 		state := &hushpb.EntryControlState{LastRound: test.lastRound, SlotAllowance: test.slotAllowance}
-		if actual := selectHeldRound(network, state, network.CloseTime(10).Add(300*time.Millisecond), 0, test.canCatchUp); actual != test.expected {
+		if actual := selectHeldRound(network, state, network.CloseTime(10).Add(300*time.Millisecond), 0, test.maxLateness); actual != test.expected {
 			t.Errorf("%+v: selected round %d", test, actual)
 		}
 	}

@@ -15,7 +15,8 @@ const (
 	delaySampleCount = 2 * failoverRoundCount
 	typicalDelayRank = 2
 	// delayRiseFactor is the rise of the typical delay over the usual one that other classes may cause.
-	delayRiseFactor = 1.25
+	delayRiseFactor    = 1.25
+	catchUpPeriodCount = 8
 )
 
 // usualDelayGains accept a doubled delay after about 30 rounds.
@@ -59,7 +60,8 @@ func (g *governor) getLoadSignal(undecidedDelay time.Duration) lane.LoadSignal {
 	}
 }
 
-// canCatchUp reports whether rounds are decided faster than they close, so that a backlog of them drains.
-func (g *governor) canCatchUp(roundInterval time.Duration) bool {
-	return g.meanDelay.Value < directory.MaxUndecidedRounds*roundInterval
+// computeMaxLateness returns the backlog of late rounds that drains within catchUpPeriodCount periods of MaxUndecidedRounds. Each
+// round until then waits for it, which costs more than a refusal if the delay is near that period.
+func (g *governor) computeMaxLateness(roundInterval time.Duration) time.Duration {
+	return catchUpPeriodCount * (directory.MaxUndecidedRounds*roundInterval - g.meanDelay.Value)
 }

@@ -37,7 +37,7 @@ func newModelControllers() *modelControllers {
 
 func (c *modelControllers) selectRound(now time.Duration, lastRound uint64, slotAllowance uint32) uint64 {
 	state := &hushpb.EntryControlState{LastRound: lastRound, SlotAllowance: slotAllowance}
-	return selectHeldRound(c.network, state, c.network.OpenTime(0).Add(now), 0, c.governor.canCatchUp(modelInterval))
+	return selectHeldRound(c.network, state, c.network.OpenTime(0).Add(now), 0, c.governor.computeMaxLateness(modelInterval))
 }
 
 func (c *modelControllers) observeWrites(round uint64, sample roundSample, lateness time.Duration) {

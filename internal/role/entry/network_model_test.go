@@ -38,6 +38,8 @@ type disturbance struct {
 	addedDelay, sealJitter time.Duration
 	// isOutage stops one hop. losesState ends it with new controllers, and changesLeader with new ones for the lanes.
 	isOutage, losesState, changesLeader bool
+	// slowsOneHop applies addedWork to one hop, which then waits for a starved worker.
+	slowsOneHop bool
 }
 
 // modelPass is one round of one class.
@@ -222,12 +224,12 @@ func (m *networkModel) advancePasses() {
 			totalWeights[hop] += weight
 		}
 	}
-	work := float64(modelTick)
-	if m.isDisturbed() {
-		work /= 1 + m.addedWork
-	}
 	for _, pass := range m.passes {
 		if hop, weight := m.findHop(pass); hop >= 0 {
+			work := float64(modelTick)
+			if m.isDisturbed() && (!m.slowsOneHop || hop == hopCount/2) {
+				work /= 1 + m.addedWork
+			}
 			if pass.remainingWork -= work * weight / totalWeights[hop]; pass.remainingWork <= 0 {
 				m.finishStep(pass)
 			}

@@ -41,8 +41,11 @@ func (o *opener) openRounds(ctx context.Context) {
 		o.observeDecisions()
 		now := o.env.Clock.Now()
 		state, currentRound := o.state.GetState(), o.env.Network.RoundAt(now)
-		canCatchUp := o.canCatchUp() && o.uptime.coversRound(state.LastRound+1)
-		round := selectHeldRound(o.env.Network, state, now, o.openings.computeExcessDelay(o.env.Network), canCatchUp)
+		var maxLateness time.Duration
+		if o.uptime.coversRound(state.LastRound + 1) {
+			maxLateness = o.computeMaxLateness()
+		}
+		round := selectHeldRound(o.env.Network, state, now, o.openings.computeExcessDelay(o.env.Network), maxLateness)
 		if err := o.openRound(ctx, round); err != nil && ctx.Err() == nil {
 			o.env.Logger.Warn("cannot open round", "round", round, "error", err)
 		}
@@ -68,12 +71,12 @@ func selectRound(network *directory.Network, state *hushpb.EntryControlState, no
 	return currentRound
 }
 
-// selectHeldRound returns the round after the last opened one, if the shards still hold its submissions and the rounds can
-// catch up. Otherwise it is selectRound. An onion is bound to its round, so the submissions to a skipped round are refused.
-func selectHeldRound(network *directory.Network, state *hushpb.EntryControlState, now time.Time, excessDelay time.Duration, canCatchUp bool) uint64 {
+// selectHeldRound returns the round after the last opened one, if the shards still hold its submissions and it is at most
+// maxLateness late. Otherwise it is selectRound. An onion is bound to its round, so the submissions to a skipped round are refused.
+func selectHeldRound(network *directory.Network, state *hushpb.EntryControlState, now time.Time, excessDelay, maxLateness time.Duration) uint64 {
 	round, nextRound := selectRound(network, state, now, excessDelay), state.LastRound+1
-	maxLateness := computeMaxHoldTime(network) - network.RoundInterval/3 - excessDelay
-	if canCatchUp && state.SlotAllowance == directory.MaxSlotAllowance && now.Sub(network.CloseTime(nextRound)) < maxLateness {
+	maxLateness = min(maxLateness, computeMaxHoldTime(network)-network.RoundInterval/3-excessDelay)
+	if state.SlotAllowance == directory.MaxSlotAllowance && now.Sub(network.CloseTime(nextRound)) < maxLateness {
 		return min(round, nextRound)
 	}
 	return round

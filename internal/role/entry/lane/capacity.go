@@ -36,8 +36,7 @@ const (
 	writesPerChunk           = 24
 	congestedWritesPerChunk  = 32
 	overloadedWritesPerChunk = 128
-	// From ampleHeadroom, the write rounds show that the network can carry each class's share. Only then may uploads exceed
-	// theirs, because they delay everybody's pages long before their own passes are too long.
+	// Uploads exceed their share only from ampleHeadroom, because they delay everybody's pages long before their own passes are too long.
 	ampleHeadroom = 1.5
 )
 
@@ -120,9 +119,6 @@ func (c *CapacityController) updateCapacity(load RoundLoad) {
 	for _, sample := range load.Samples {
 		onionCount, reachedCapacity = onionCount+uint64(sample.GetOnionCount()), max(reachedCapacity, uint64(sample.GetReachedCapacity()))
 	}
-	if load.Signal.Headroom >= ampleHeadroom && !load.Signal.IsOverloaded && !c.isRecovering(load.Round) {
-		c.capacity = max(c.capacity, min(c.computeShare(load), load.Signal.WriteCount*3/4))
-	}
 	byDuration := slices.SortedFunc(slices.Values(load.Samples), func(a, b *hushpb.LaneSample) int {
 		return cmp.Compare(a.GetDurationNs(), b.GetDurationNs())
 	})
@@ -130,7 +126,13 @@ func (c *CapacityController) updateCapacity(load RoundLoad) {
 	peak := c.recordLoad(loadTotals{load.Round, onionCount, load.Signal.PeakDelay})
 	// A slow machine or an outage delays the passes of every class, and a smaller round would be no faster.
 	maxDuration, duration := max(peak.writeDelay+min(peak.writeDelay, c.maxDuration), c.maxDuration), time.Duration(median.GetDurationNs())
+	// A pass fails soon after twice c.maxDuration, so from there a smaller excess counts.
+	maxDuration = min(maxDuration, max(peak.writeDelay+c.maxDuration/2, 2*c.maxDuration))
 	maxStallDuration := max(maxDuration, c.maxDuration*3/2)
+	// The write rounds have shown that the network carries about this much.
+	if duration <= maxDuration*3/4 && !c.isRecovering(load.Round) {
+		c.capacity = max(c.capacity, min(c.computeShare(load), load.Signal.WriteCount*3/4))
+	}
 	if duration > maxDuration {
 		c.firstSlowRound = cmp.Or(c.firstSlowRound, median.Round)
 	} else if !median.GetRunning() {
