@@ -37,13 +37,15 @@ The p99 is set by the messages in the stalled rounds, which this does not help.
 With a tenth of the CPU time withheld, 23 to 29% of the writes were refused. There were two causes: skipped rounds, and late rounds that were sealed before their submissions had been admitted.
 
 **Skipped rounds.** A round may now open up to five intervals late, oldest first. Three rounds are still the most that are undecided, and a submission gets no receipt while it waits, so the first promise is unchanged.
-The objection above, that stale rounds take all three places, holds only if the backlog cannot drain. So the opener skips as before if the mean delay is three intervals or more, if the network is throttled, or if the stall was longer than the wait.
+The objection above, that stale rounds take all three places, holds only if the backlog cannot drain. So the lateness is at most eight times the margin by which the mean delay is below three intervals. Beyond that, or if the network is throttled, the opener skips as before.
 
 | Option | Result |
 | --- | --- |
 | Always open in order | On paper: at a delay of over three intervals, as many rounds are skipped, and every other is 2 s later |
 | Open in order while the third fastest of eight rounds takes under three intervals | In the model, heavy jitter raised the median decision from 1.45 to 1.8 s, and refused as much |
-| The same with the mean of 16 rounds (chosen) | [The model's table](overload-signal.md#the-model). At that jitter the median is 1.6 to 1.75 s |
+| The same with the mean of 16 rounds | At that jitter the median is 1.6 to 1.75 s. At full size, behind a starved replica, ten consecutive rounds opened 1.3 to 1.8 s late |
+| A lateness of at most four times the margin | A jitter of 250 ms refused 4 to 12%, as without the change |
+| Eight times (chosen) | 1 to 5%, and a median of 1.5 to 1.65 s at the heavy jitter. [The model's table](overload-signal.md#the-model) has the rest |
 | A wait of four intervals | A stall of 2.5 s still refused a tenth of the 20 s around it, in some runs |
 | Run more rounds, and withhold their receipts until at most two earlier ones are undecided | On paper. It keeps the wording of "within three rounds of a receipt", but not the published limit on undecided rounds |
 

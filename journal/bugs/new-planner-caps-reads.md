@@ -6,7 +6,7 @@ Found by a model, in a run of the alert at full size.
 
 **Cause.** A new leader started at the initial 8,192 pages, of a demand of 25,700, and then cut that for the rounds that the failure had delayed. The returning leader cut its stale capacity to 1,024, from the size of the few lanes that had joined.
 
-**Fix.** A term starts from 1.5 times the lanes' last sizes, and no round of an earlier term lowers the capacity. While the write rounds are fast, the capacity is at least 1.5 pages for each submission.
+**Fix.** A term starts from 1.5 times the lanes' last sizes, and no round of an earlier term lowers the capacity. While its own passes are fast, the capacity is at least 1.5 pages for each submission.
 
 **Cost.** A leader that takes over during an overload of reads admits too many for one pass.
 
