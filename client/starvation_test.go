@@ -105,3 +105,20 @@ func TestRunAfterAPausedOneProbesNoQuietGroup(t *testing.T) {
 	s.runUntilIdle()
 	expectGroupIssue(t, "the first run after a one-shot command probes every group", readCount, 0)
 }
+
+func TestDownloadTakesFewPagesFromABacklog(t *testing.T) {
+	countFrames := func(hasPhoto bool) (frameCount, chunkPageCount int) {
+		s, phone, chatIDs, groupIDs := newBusyPhone(t, 1, 1)
+		s.enableChunkStore()
+		posts := s.returnToGroupBacklog(phone, s.members[0], groupIDs[0], 100)
+		if hasPhoto {
+			s.members[0].sendFile(chatIDs[0], generatePhoto(1), "")
+		}
+		return s.runUntil(func() bool { return len(phone.listTexts(groupIDs[0])) == len(posts) }), s.chunkStore.readCounts[phone]
+	}
+	plainCount, _ := countFrames(false)
+	frameCount, chunkPageCount := countFrames(true)
+	if maxCount := plainCount + plainCount/7; frameCount > maxCount || chunkPageCount == 0 {
+		t.Errorf("the backlog took %d frames and the photo got %d pages, expected at most %d and at least 1", frameCount, chunkPageCount, maxCount)
+	}
+}

@@ -45,6 +45,13 @@ func (q *frameQueue) startFrame(flows, deferred []Flow, pageSize int) (candidate
 			candidates = append(candidates, newCandidate(flow, class, q.frameCount-startFrame, pageSize))
 		}
 	}
+	if _, hasBacklog := q.startFrames[waitKey{class: classBacklog}]; hasBacklog {
+		for _, c := range candidates {
+			if c.IsDownload {
+				c.pageValue *= backlogDownloadShare
+			}
+		}
+	}
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return int(a.class - b.class) })
 	return candidates
 }

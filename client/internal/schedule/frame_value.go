@@ -45,6 +45,9 @@ var valueFunctions = [valueClassCount]valueFunction{
 	// classSpare may read nothing, and has no value.
 }
 
+// backlogDownloadShare multiplies the value of a download while texts of a backlog wait, which have little value themselves.
+const backlogDownloadShare = 0.3
+
 func (c valueClass) sharesWait() bool { return c >= classCongested }
 
 // classifyFlow returns the class of flow, which isDeferred or not.
