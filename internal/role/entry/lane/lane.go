@@ -175,7 +175,9 @@ func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, request
 	if keptCount < slotCount {
 		onions = bytes.Clone(onions[:keptCount*onionSize])
 	}
-	l.bufferedSize += len(onions)
+	if l.bufferedSize += len(onions); l.SendPermit != nil {
+		l.permits.recordUse(slotCount)
+	}
 	open.members[member] = true
 	open.submissions = append(open.submissions, submission[R]{member, answer.Recipient, published, onions})
 	return hushpb.LaneReplies_OUTCOME_ANSWERED

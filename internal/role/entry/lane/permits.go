@@ -22,23 +22,21 @@ const (
 	grantsPerRound = 8
 	// probeIntervalRounds is the least distance between two empty rounds.
 	probeIntervalRounds = 2
+	// Permits cost nothing, and may stay unused. If requests have waited for usageRounds in which the submissions used under
+	// half of the quota, permits are granted twice as fast, up to maxOverbooking times.
+	usageRounds    = 4
+	maxOverbooking = 64
 )
 
 // roundHealth summarizes a lane's newest rounds.
 type roundHealth struct {
-	// quota is that of closedRound, or 0 if that had no plan.
+	// quota is that of the round that closed last, or 0 if that had no plan. A wrong clock can leave closedRound in the future.
 	quota       int
 	closedRound uint64
 	// failedCount counts the rounds without replies since answeredRound.
 	failedCount   int
 	answeredRound uint64
 	probeRound    uint64
-}
-
-func (h *roundHealth) recordQuota(round uint64, quota int) {
-	if round >= h.closedRound {
-		h.closedRound, h.quota = round, quota
-	}
 }
 
 func (h *roundHealth) recordPass(round uint64, hasReplies bool) {
@@ -64,6 +62,9 @@ type permitQueue[R comparable] struct {
 	// tokens is the number of slots that could be granted at refillTime. One grant may overdraw it.
 	tokens     float64
 	refillTime time.Time
+	// overbooking multiplies the quota. Requests have waited since usageStart, and usedCount slots have arrived.
+	overbooking, usedCount int
+	usageStart             time.Time
 }
 
 type permit[R any] struct {
@@ -83,10 +84,33 @@ func (q *permitQueue[R]) addRequest(recipient R, slotCount int) {
 	q.slotCounts[recipient] = slotCount
 }
 
+func (q *permitQueue[R]) recordUse(slotCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.usedCount += slotCount
+}
+
+// adaptOverbooking requires mutex.
+func (q *permitQueue[R]) adaptOverbooking(now time.Time, quota int, interval time.Duration) {
+	switch {
+	case quota == 0 || q.tokens > 0 || now.Sub(q.refillTime) > interval: // No request has waited for the rate.
+		q.overbooking = 1
+	case now.Sub(q.usageStart) < usageRounds*interval:
+		return
+	case 2*q.usedCount < usageRounds*quota:
+		q.overbooking = min(2*q.overbooking, maxOverbooking)
+	case q.usedCount > usageRounds*quota:
+		q.overbooking = max(q.overbooking*usageRounds*quota/q.usedCount, 1)
+	}
+	q.usageStart, q.usedCount = now, 0
+}
+
 // takePermits grants quota slots in each interval, and at most half of them at once.
 func (q *permitQueue[R]) takePermits(now time.Time, quota int, interval time.Duration) (permits []permit[R]) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.adaptOverbooking(now, quota, interval)
+	quota *= q.overbooking
 	q.tokens = min(q.tokens+float64(quota)*max(now.Sub(q.refillTime), 0).Seconds()/interval.Seconds(), float64(quota)/2)
 	for q.refillTime = now; q.tokens > 0 && len(q.recipients) > 0; q.recipients = q.recipients[1:] {
 		next := permit[R]{q.recipients[0], q.slotCounts[q.recipients[0]]}

@@ -23,6 +23,7 @@ func TestPermitsFollowTheRequestsOrderAndTheQuota(t *testing.T) {
 			now = now.Add(interval / grantsPerRound)
 			for _, granted := range queue.takePermits(now, quota, interval) {
 				recipients = append(recipients, granted.recipient)
+				queue.recordUse(granted.slotCount)
 			}
 		}
 		if excess := len(recipients)*slotCount - round*quota; excess > slotCount || excess < 0 && queue.hasRequests() {
@@ -44,4 +45,22 @@ func TestLateFailureOfAnOlderRoundDoesNotStopPermits(t *testing.T) {
 			t.Errorf("isFailing is %t after step %d, expected %t", !step.isExpected, index, step.isExpected)
 		}
 	}
+}
+
+func TestUnusedPermitsDoNotHoldUpAnUpload(t *testing.T) {
+	const idlerCount, slotCount, quota, interval = 1000, 12, 60, 500 * time.Millisecond
+	var queue permitQueue[int]
+	for recipient := range idlerCount + 1 {
+		queue.addRequest(recipient, slotCount)
+	}
+	now := time.Unix(1e9, 0)
+	for end := now.Add(15 * time.Second); now.Before(end); now = now.Add(interval / grantsPerRound) {
+		for _, granted := range queue.takePermits(now, quota, interval) {
+			if granted.recipient == idlerCount {
+				return
+			}
+			queue.addRequest(granted.recipient, slotCount)
+		}
+	}
+	t.Errorf("a request has no permit after 15 s behind %d that are never used", idlerCount)
 }

@@ -164,7 +164,7 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan) (refusals, ans
 	if plan != nil {
 		quota = int(plan.Lanes[dataflow.FindLane(plan, l.Env.NodeName)].Quota)
 	}
-	l.health.recordQuota(r.number, quota)
+	l.health.closedRound, l.health.quota = r.number, quota
 	// Permits keep the offered slots near the quota, and the requests that wait show the further demand.
 	if plan != nil && (capEqually(slotCounts, quota) || 2*offeredCount > quota && l.permits.hasRequests()) {
 		for _, planned := range plan.Lanes {
