@@ -25,7 +25,7 @@ var ErrUploadCancelled = errors.New("the upload is cancelled")
 const (
 	// A connection that has spent chunks in vain, or has found the uplink too slow, is followed by a longer backoff than a failed dial.
 	minAttemptBackoff = time.Second
-	slowUplinkBackoff = time.Minute
+	slowUplinkBackoff = 30 * time.Second
 	maxAttemptBackoff = 5 * time.Minute
 	// uploadHedgeDelay lets a slow uplink finish one handshake before it gets a second.
 	uploadHedgeDelay = 700 * time.Millisecond
@@ -222,7 +222,7 @@ func (u *uploader) runUpload(ctx context.Context, upload *Upload, hasConnected *
 	var cause error
 	wastedCount := 0 // It counts the connections since progressAt that have sent chunks.
 	for !upload.isFinished() {
-		if err := retries.waitForRetry(ctx); err != nil {
+		if err := u.waitForRetry(ctx, &retries, errors.Is(cause, errSlowUplink)); err != nil {
 			return errors.Join(err, cause)
 		}
 		connection, err := u.dialReplica(ctx, dialer)
@@ -249,9 +249,6 @@ func (u *uploader) runUpload(ctx context.Context, upload *Upload, hasConnected *
 		if transfer.hasSubmitted && !transfer.hasProgress {
 			wastedCount++
 		}
-		if errors.Is(err, errSlowUplink) && u.pacer.isTooSlow() { // A handshake is a burden on such an uplink.
-			retries.limit = max(retries.limit, slowUplinkBackoff)
-		}
 		if wastedCount >= maxFailedAttempts && transfer.hasSubmitted || errors.Is(err, errSlowUplink) || errors.Is(err, errAttemptsFailed) {
 			retries.limit, retries.maxLimit = max(retries.limit, minAttemptBackoff), maxAttemptBackoff
 		} else {
@@ -262,6 +259,31 @@ func (u *uploader) runUpload(ctx context.Context, upload *Upload, hasConnected *
 		return ErrChunkRefused
 	}
 	return nil
+}
+
+// waitForRetry waits longer on an uplink that also delays the session's slots, to which a handshake is a burden.
+// That wait ends once they are no longer delayed.
+func (u *uploader) waitForRetry(ctx context.Context, retries *backoff, isSlow bool) error {
+	if !isSlow || !u.isSessionDelayed() {
+		return retries.waitForRetry(ctx)
+	}
+	retries.limit = min(max(2*retries.limit, slowUplinkBackoff), maxAttemptBackoff)
+	for end := readMonotonic() + retries.limit; readMonotonic() < end; {
+		if err := notify.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		if !u.isSessionDelayed() {
+			u.pacer, retries.limit = uploadPacer{}, 0
+			break
+		}
+	}
+	return nil
+}
+
+func (u *uploader) isSessionDelayed() bool {
+	u.connector.mutex.Lock()
+	defer u.connector.mutex.Unlock()
+	return u.connector.uplink.timing.transitDelay.Value > u.connector.clock.estimateRoundTrip()+releaseDelay+fragmentPeriod/2
 }
 
 // dialReplica prefers the replica of the session's connection, which has shown that it works, and how long a round trip takes.

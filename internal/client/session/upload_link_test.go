@@ -63,7 +63,7 @@ func TestUplinkWithoutRoomIsReportedAndSpared(t *testing.T) {
 			t.Errorf("%d bytes left in an hour, expected at most 400,000", s.getSentSize()-earlierSize)
 		}
 		s.update(func() { s.link, s.idleTime = fastLink, time.Now() })
-		testutil.RequireNoError(t, waitForUpload(t, result, maxAttemptBackoff+time.Minute))
+		testutil.RequireNoError(t, waitForUpload(t, result, 20*time.Second))
 		s.expectProblem(t, UploadProblemNone)
 	})
 }
@@ -145,5 +145,31 @@ func TestEntrySeesTheSameFramesForAFileACancelledFileAndCover(t *testing.T) {
 	}
 	if slices.ContainsFunc(stored, func(operation onion.Operation) bool { return operation.Kind == onion.OperationStoreChunk }) {
 		t.Error("a chunk left after the cancellation, expected only no-ops")
+	}
+}
+
+func TestUploadKeepsItsRateOnAPathThatBecomesLonger(t *testing.T) {
+	t.Parallel()
+	for _, addedDelay := range []time.Duration{160 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		simulateUploads(t, fastLink, 1, func(t *testing.T, s *uploadSimulation) {
+			result := s.startUpload(Upload{Operations: buildChunks(96)})
+			time.Sleep(1500 * time.Millisecond)
+			s.update(func() { s.link.addedDelay = addedDelay })
+			testutil.RequireNoError(t, waitForUpload(t, result, 25*time.Second+30*addedDelay))
+		})
+	}
+}
+
+func TestUploadSpeedsUpWithItsUplink(t *testing.T) {
+	t.Parallel()
+	for _, kbits := range []int{12, 14, 16, 24, 64} {
+		for _, duration := range []time.Duration{5 * time.Second, 20 * time.Second} {
+			simulateUploads(t, linkModel{kbits: kbits, roundTrip: fastLink.roundTrip}, 1, func(t *testing.T, s *uploadSimulation) {
+				result := s.startUpload(Upload{Operations: buildChunks(photoSlotCount)})
+				time.Sleep(duration)
+				s.update(func() { s.link, s.idleTime = fastLink, time.Now() })
+				testutil.RequireNoError(t, waitForUpload(t, result, 25*time.Second))
+			})
+		}
 	}
 }

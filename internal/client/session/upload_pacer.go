@@ -18,6 +18,8 @@ const (
 	// These bound the growth of the rate in one round trip, after one delay, which may be a lost packet, and after several.
 	recoveryRateGain = 4
 	steadyRateGain   = 1.25
+	// Below idleRate, fragments are so far apart that doubling the rate builds no queue.
+	idleRate = 1000
 	// rateSampleCount consecutive delayed fragments lower the rate. Jitter, a write slot or one lost packet delay fewer.
 	rateSampleCount = 4
 
@@ -32,6 +34,14 @@ const (
 	// precedes one of basePingInterval fragments. After baseFrameGap, no proxy merges the next fragment into the packet of either.
 	basePingInterval = 8
 	baseFrameGap     = 10 * time.Millisecond
+	// After maxDelayedCount consecutive delayed fragments, the upload pauses, and sends up to pausePingCount lone Pings. A delay that
+	// outlasts those is not its own queue, but a longer path or another program's. Below minReprobedRate, a fragment is
+	// often delayed by its own size, and the pause follows maxSlowDelayedCount.
+	maxSlowDelayedCount = 8 * rateSampleCount
+	maxDelayedCount     = 2 * rateSampleCount
+	pausePingCount      = 8
+	maxEmptyQueueDelay  = 50 * time.Millisecond
+	pausePingInterval   = 250 * time.Millisecond
 	// The bytes in flight grow from initialWindowSize as in TCP's slow start, until they carry fullWindowRate. A throttled
 	// uplink looks fast until its token bucket is empty, and the write slots then wait behind all of them.
 	initialWindowSize = 12 << 10
@@ -41,9 +51,12 @@ const (
 
 	// A transit of up to predictableTransit needs little slack. Each further second gets one more.
 	predictableTransit = 500 * time.Millisecond
-	maxArrivalMargin   = 30 * time.Second
+	// The margin that late submissions have earned is at most maxMarginFactor times the transit, plus minMarginLimit.
+	maxMarginFactor  = 4
+	minMarginLimit   = 2 * time.Second
+	maxArrivalMargin = 30 * time.Second
 	// pacerLifetime is how long the measurements of a slow uplink apply to later connections.
-	pacerLifetime = 5 * time.Minute
+	pacerLifetime = 30 * time.Second
 )
 
 // uploadPacer decides when the bytes of an upload leave, so that the uplink's queue stays short. Each fragment has a Ping behind
@@ -68,13 +81,26 @@ type uploadPacer struct {
 	sentCount, pingedCount int
 	// baseSentAt is when the Hello or the last lone Ping left.
 	baseSentAt instant
+	// pathDelay is by how much the shortest frame's time has risen for good. delayedCount counts the consecutive delayed fragments,
+	// which began at promptRate.
+	promptRate   float64
+	pathDelay    time.Duration
+	delayedCount int
+	pause        pingPause
+}
+
+// pingPause counts the lone Pings of a pause, and holds the least of their delays.
+type pingPause struct {
+	sentCount, answeredCount int
+	minDelay                 time.Duration
 }
 
 type fragment struct {
 	sentAt instant
 	size   int
 	// rate is the pacer's at sentAt.
-	rate float64
+	rate      float64
+	isOfPause bool
 }
 
 type delivery struct {
@@ -105,6 +131,7 @@ func (p *uploadPacer) startConnection(now instant, handshakeExcess time.Duration
 		p.delayCount = 0
 	}
 	p.inFlight, p.inFlightSize, p.deliveredSize, p.sentCount, p.pingedCount, p.baseSentAt = nil, 0, 0, 0, 0, now
+	p.pathDelay, p.delayedCount, p.pause = 0, 0, pingPause{}
 }
 
 // needsProbe repeats a delayed probe once, because a lost packet would otherwise postpone the first submission's round by seconds.
@@ -113,13 +140,37 @@ func (p *uploadPacer) needsProbe() bool {
 		p.delayCount == 1 && p.deliveredSize <= probeSize && p.rate >= minReprobedRate
 }
 
-func (p *uploadPacer) needsBasePing() bool {
+func (p *uploadPacer) isPaused() bool {
+	return p.delayedCount >= maxSlowDelayedCount || p.delayedCount >= maxDelayedCount && p.promptRate >= minReprobedRate
+}
+
+func (p *uploadPacer) needsBasePing(now instant) bool {
+	if p.isPaused() {
+		return p.inFlightSize == 0 && p.pause.sentCount < pausePingCount && now >= p.baseSentAt+pausePingInterval
+	}
 	return (p.delayCount > 0 || p.needsProbe()) && p.sentCount%basePingInterval == 1 && p.pingedCount != p.sentCount
 }
 
 // recordBasePing adds an empty fragment.
 func (p *uploadPacer) recordBasePing(now instant) {
-	p.baseSentAt, p.pingedCount, p.inFlight = now, p.sentCount, append(p.inFlight, fragment{sentAt: now})
+	p.baseSentAt, p.pingedCount, p.inFlight = now, p.sentCount, append(p.inFlight, fragment{sentAt: now, isOfPause: p.isPaused()})
+	if p.isPaused() {
+		p.pause.sentCount++
+	}
+}
+
+// recordPausePing ends the pause once the queue has drained, or has shown that it does not.
+func (p *uploadPacer) recordPausePing(delay time.Duration) {
+	if p.pause.answeredCount++; p.pause.answeredCount == 1 || delay < p.pause.minDelay {
+		p.pause.minDelay = delay
+	}
+	if delay > maxEmptyQueueDelay {
+		if p.pause.answeredCount < pausePingCount {
+			return
+		}
+		p.pathDelay, p.delayCount = p.pathDelay+p.pause.minDelay, 1
+	}
+	p.delayedCount, p.pause = 0, pingPause{}
 }
 
 func (p *uploadPacer) getProbeSize() int {
@@ -158,7 +209,15 @@ func (p *uploadPacer) recordSend(now instant, size int) {
 func (p *uploadPacer) recordDelivery(delay time.Duration) {
 	delivered := p.inFlight[0]
 	p.inFlight, p.inFlightSize, p.deliveredSize = p.inFlight[1:], p.inFlightSize-delivered.size, p.deliveredSize+delivered.size
+	if delay < 0 {
+		p.pathDelay, delay = max(p.pathDelay+delay, 0), 0
+	}
 	if delivered.size == 0 {
+		if delivered.isOfPause && p.isPaused() && p.pause.answeredCount < p.pause.sentCount {
+			p.recordPausePing(delay)
+		} else if delay <= maxEmptyQueueDelay {
+			p.delayedCount = 0
+		}
 		return
 	}
 	// The last fragment of a submission can be short, and its delay is then mostly that of others.
@@ -167,12 +226,19 @@ func (p *uploadPacer) recordDelivery(delay time.Duration) {
 	copy(p.deliveries[1:], p.deliveries[:])
 	p.deliveries[0], p.lastArrival = delivery{size, delay, min(delay, max(arrival-p.lastArrival, 0))}, arrival
 	isPrompt := func(recent delivery) bool { return computeRate(recent.size, recent.delay) >= p.rate }
-	isStartup, gain := p.delayCount == 0, steadyRateGain
-	if delay.Seconds() > uplinkShare*fragmentPeriod.Seconds() && (isStartup || delivered.sentAt >= p.delayedAt) {
+	isStartup, isDelayed, gain := p.delayCount == 0, delay.Seconds() > uplinkShare*fragmentPeriod.Seconds(), steadyRateGain
+	if p.delayedCount++; !isDelayed {
+		p.delayedCount = 0
+	} else if p.delayedCount == 1 {
+		p.promptRate = delivered.rate
+	}
+	if isDelayed && (isStartup || delivered.sentAt >= p.delayedAt) {
 		p.delayCount, p.delayedAt = p.delayCount+1, arrival
 	}
 	if p.delayCount == 1 && delivered.size >= probeSize { // The delay of a smaller fragment is too imprecise.
 		gain = recoveryRateGain
+	} else if delay <= maxEmptyQueueDelay && p.rate < idleRate {
+		gain = 2
 	}
 	switch sample := computeRate(size, delay); {
 	case isStartup:
@@ -197,7 +263,8 @@ func (p *uploadPacer) predictTransit(size int, roundTrip time.Duration) (transit
 	for sentSize := computeWindowSize(p.deliveredSize, roundTrip); sentSize < size; transit += roundTrip {
 		sentSize += computeWindowSize(p.deliveredSize+sentSize, roundTrip)
 	}
-	return transit, max(transit/4+max(transit+roundTrip-predictableTransit, 0), p.arrivalMargin)
+	margin := min(p.arrivalMargin, maxMarginFactor*(transit+roundTrip)+minMarginLimit)
+	return transit, max(transit/4+max(transit+roundTrip-predictableTransit, 0), margin)
 }
 
 // recordLateness takes by how much a submission has arrived, or would have, after its predicted transit. That may be negative.

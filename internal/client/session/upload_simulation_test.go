@@ -38,6 +38,8 @@ type linkModel struct {
 	// A packet has up to jitter of further delay. A lost one arrives a round trip and 200 ms later.
 	jitter   time.Duration
 	lossRate float64
+	// addedDelay lengthens the uplink's path.
+	addedDelay time.Duration
 }
 
 // uploadSimulation runs a session's uploads against a modeled link and entry, in virtual time.
@@ -99,7 +101,10 @@ func (s *uploadSimulation) sendTexts() {
 	for notify.Sleep(s.ctx, time.Second+137) == nil {
 		s.update(func() {
 			s.textDelays = append(s.textDelays, max(time.Until(s.idleTime), 0))
-			s.enqueuePacket(textFrameSize)
+			delay := time.Until(s.enqueuePacket(textFrameSize))
+			s.session.mutex.Lock()
+			defer s.session.mutex.Unlock()
+			addDelaySample(&s.session.timing.transitDelay, s.link.roundTrip+min(delay, s.network.RoundInterval))
 		})
 	}
 }
@@ -153,7 +158,7 @@ func (s *uploadSimulation) shapeUplink(destination io.WriteCloser, source io.Rea
 		s.update(func() {
 			s.sentSize += size + packetHeaderSize
 			dueTime = s.enqueuePacket(size + packetHeaderSize).Add(time.Duration(s.random.Float64() * float64(s.link.jitter)))
-			if s.random.Float64() < s.link.lossRate {
+			if dueTime = dueTime.Add(s.link.addedDelay); s.random.Float64() < s.link.lossRate {
 				dueTime = dueTime.Add(s.link.roundTrip + 200*time.Millisecond)
 			}
 		})

@@ -24,6 +24,8 @@ const (
 	// The wait for a permit is a problem after permitProblemDelay. After permitTimeout, the upload tries another replica.
 	permitProblemDelay = 5 * time.Second
 	permitTimeout      = 2 * time.Minute
+	// A submission that the entry holds is sent again only if that saves over minRepetitionGain.
+	minRepetitionGain = 10 * time.Second
 	// maxFailedAttempts consecutive attempts without an acknowledgement end a connection. The last has one slot.
 	maxFailedAttempts = 3
 )
@@ -69,7 +71,7 @@ type chunkSubmission struct {
 	replyKeys []onion.ReplyKeys
 	// message has the onions from offset on. It is nil once they have left, at sentAt.
 	message           *hushpb.LaneSubmission
-	offset            int
+	offset, size      int
 	startedAt, sentAt instant
 	// predictedArrival has no slack. isFromStartup means that it assumes an uplink that has delayed no fragment.
 	predictedArrival time.Time
@@ -144,7 +146,7 @@ func (t *uploadTransfer) updateFailureDetector() {
 	if t.pacer.delayCount == 0 {
 		queueDelay = min(time.Duration(t.pacer.inFlightSize)*time.Second/assumedSlowRate, maxAssumedQueueDelay)
 	}
-	t.connection.expectAnswer(probeDelay, minUploadSuspicionTimeout+4*t.connection.minRoundTrip+queueDelay+t.pacer.arrivalMargin)
+	t.connection.expectAnswer(probeDelay, minUploadSuspicionTimeout+4*t.connection.minRoundTrip+t.pacer.pathDelay+queueDelay+t.pacer.arrivalMargin)
 }
 
 func (t *uploadTransfer) awaitsPermit() bool {
@@ -184,7 +186,11 @@ func (t *uploadTransfer) handleFrame(frame *hushpb.ServerFrame, helloSentAt inst
 
 // predictArrival returns the entry's time at which the shortest frame arrives if it leaves at sentAt.
 func (t *uploadTransfer) predictArrival(sentAt instant) time.Time {
-	return time.Unix(0, int64(sentAt+t.clock.maxOffset))
+	return time.Unix(0, int64(sentAt+t.clock.maxOffset+t.pacer.pathDelay))
+}
+
+func (t *uploadTransfer) estimateRoundTrip() time.Duration {
+	return t.clock.estimateRoundTrip() + t.pacer.pathDelay
 }
 
 // handlePong takes the entry's time at the arrival of the Ping that left at sentAt.
@@ -205,6 +211,10 @@ func (t *uploadTransfer) submitIfDue() (delay time.Duration, _ error) {
 	if err := t.checkTimeouts(now); err != nil {
 		return 0, err
 	}
+	if t.pacer.isPaused() {
+		t.measureBase(now)
+		return pausePingInterval, nil
+	}
 	if t.pacer.needsProbe() {
 		return t.probeIfDue(now), nil
 	}
@@ -212,6 +222,7 @@ func (t *uploadTransfer) submitIfDue() (delay time.Duration, _ error) {
 		if t.failedCount >= maxFailedAttempts || t.pacer.isTooSlow() {
 			return network.RoundInterval, t.findCloseCause()
 		}
+		t.dropDistantSubmissions(now)
 		if delay, t.failure = t.startSubmission(now); t.sending == nil {
 			return delay, t.failure
 		}
@@ -220,7 +231,7 @@ func (t *uploadTransfer) submitIfDue() (delay time.Duration, _ error) {
 }
 
 func (t *uploadTransfer) checkTimeouts(now instant) error {
-	network, roundTrip := t.member.network, t.clock.estimateRoundTrip()
+	network, roundTrip := t.member.network, t.estimateRoundTrip()
 	isOverdue := func(sent *chunkSubmission) bool {
 		return t.clock.estimateTime(now).Sub(network.CloseTime(sent.round)) > network.RoundTimeout+roundTrip
 	}
@@ -258,9 +269,17 @@ func (t *uploadTransfer) requestPermit(unsentCount int) {
 	}
 }
 
+// dropDistantSubmissions leaves slots to a nearer round if the uplink has become much faster since their round was chosen.
+func (t *uploadTransfer) dropDistantSubmissions(now instant) {
+	t.pending = slices.DeleteFunc(t.pending, func(sent *chunkSubmission) bool {
+		transit, slack := t.pacer.predictTransit(sent.size, t.estimateRoundTrip())
+		return t.member.network.CloseTime(sent.round).Sub(t.predictArrival(now)) > minRepetitionGain+4*(transit+slack)
+	})
+}
+
 // startSubmission sets sending, or else returns the longest time until its next call.
 func (t *uploadTransfer) startSubmission(now instant) (delay time.Duration, _ error) {
-	network, unsent, roundTrip := t.member.network, t.listUnsent(), t.clock.estimateRoundTrip()
+	network, unsent, roundTrip := t.member.network, t.listUnsent(), t.estimateRoundTrip()
 	t.requestPermit(len(unsent))
 	current := t.member.store.FindNewestDirectory(network.RoundAt(t.clock.estimateTime(now)))
 	if min(len(unsent), t.permittedCount) == 0 || len(t.pending) >= memberlink.MaxPendingChunkSubmissions || current == nil {
@@ -308,7 +327,7 @@ func (t *uploadTransfer) continueSubmission() time.Duration {
 		t.recordFailure(sending)
 		return 0
 	}
-	size, dueAt := t.pacer.planFragment(len(onions), t.clock.estimateRoundTrip())
+	size, dueAt := t.pacer.planFragment(len(onions), t.estimateRoundTrip())
 	switch {
 	case size == 0:
 		return t.member.network.RoundInterval
@@ -343,7 +362,7 @@ func (t *uploadTransfer) probeIfDue(now instant) time.Duration {
 
 // measureBase precedes a fragment that is due. It may send a lone Ping, and returns how long the fragment must wait.
 func (t *uploadTransfer) measureBase(now instant) time.Duration {
-	if t.pacer.needsBasePing() {
+	if t.pacer.needsBasePing(now) {
 		t.pacer.recordBasePing(now)
 		t.connection.sendFrames(t.connection.startPing())
 	}
@@ -384,6 +403,7 @@ func (t *uploadTransfer) buildSubmission(keys *directory.Directory, round uint64
 	if err := built.layout.BuildOnions(t.member.network.ID, requests, built.message.Onions, built.replyKeys); err != nil {
 		return nil, fmt.Errorf("build the onions of round %d: %w", round, err)
 	}
+	built.size = len(built.message.Onions)
 	return built, nil
 }
 
