@@ -59,6 +59,15 @@ func (p *Pool) CheckSuspicion(nodeName string) {
 	}
 }
 
+// IsAvoided reports whether the named node is another one that asks to be avoided, and still answers.
+func (p *Pool) IsAvoided(nodeName string) bool {
+	if nodeName == p.NodeName {
+		return false
+	}
+	link, err := p.getLink(nodeName)
+	return err == nil && link.detector.IsAvoided() && !link.detector.HasFailedProbe()
+}
+
 // IsAvailable reports whether new work should go to the named node: it is neither unresponsive, avoided nor warming up.
 func (p *Pool) IsAvailable(nodeName string) bool {
 	link, err := p.getLink(nodeName)

@@ -147,7 +147,12 @@ func computeMaxHoldTime(network *directory.Network) time.Duration {
 
 // computeMaxExtension returns how long a seal may wait for admissions.
 func (t *sealTimer) computeMaxExtension() time.Duration {
-	return max(min(maxSealExtension, t.env.Network.RoundInterval/2), admissionCommitCount*t.openings.getDelay(t.env.Network))
+	usual, scaled := min(maxSealExtension, t.env.Network.RoundInterval/2), admissionCommitCount*t.openings.getDelay(t.env.Network)
+	// An outlier shows that only this shard's commits are slow. A longer wait for its members would delay those of all others.
+	if scaled <= usual || slices.ContainsFunc(t.env.Topology().FindShard(t.log.number).GetReplicas(), t.env.Pool.IsAvoided) {
+		return usual
+	}
+	return scaled
 }
 
 // computeAdmissionLimit returns the time after a round's close until which this replica proposes first attempts.
