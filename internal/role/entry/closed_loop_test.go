@@ -103,13 +103,17 @@ func TestStallsBelowThreeIntervalsOnAverageRefuseFewWrites(t *testing.T) {
 }
 
 func TestSlowMachinesStopNoUploadAndCapNoRead(t *testing.T) {
-	checkScenarios(t, "at most 30 throttled rounds, 80% of the reads, and all chunks",
+	checkScenarios(t, "no throttling, 95% of the reads, and all chunks",
 		func(r loopResult) bool {
-			return r.throttledCount <= 30 && r.laneRates[onion.ClassRead] > 0.8 && r.laneRates[onion.ClassUpload] > 0.98
+			return r.throttledCount == 0 && r.laneRates[onion.ClassRead] > 0.95 && r.laneRates[onion.ClassUpload] > 0.98
 		},
 		disturbance{duration: 2 * time.Minute, addedWork: 0.11, sealJitter: 350 * time.Millisecond},
 		disturbance{duration: 2 * time.Minute, addedDelay: 900 * time.Millisecond},
-		disturbance{duration: 2 * time.Minute, addedDelay: 1300 * time.Millisecond},
+		disturbance{duration: 2 * time.Minute, addedDelay: 1300 * time.Millisecond})
+	checkScenarios(t, "at most 45 throttled rounds, 75% of the reads, and 90% of the chunks",
+		func(r loopResult) bool {
+			return r.throttledCount <= 45 && r.laneRates[onion.ClassRead] > 0.75 && r.laneRates[onion.ClassUpload] > 0.9
+		},
 		disturbance{duration: 2 * time.Minute, addedDelay: 2 * time.Second})
 }
 

@@ -29,6 +29,10 @@ type delayProbe struct {
 	fixedDelay time.Duration
 	// futileCount is the number of consecutive rounds that were slow at half of the proven size.
 	futileCount int
+	// isSuspected means that throttling began at an unchanged demand. excessCount is then the number of
+	// consecutive rounds that exceeded the target delay although they were smaller.
+	isSuspected bool
+	excessCount int
 	// isDue holds from the start of a series, and isRunning from its first probe.
 	isDue, isRunning bool
 	sampleCount      int
@@ -63,6 +67,9 @@ func (g *governor) detectFixedDelay(sample roundSample, congestion float64) {
 		sample.onionCount > max(g.provenSize.Value/2, quotaMargin*minCapacity) {
 		p.futileCount = 0
 	}
+	if p.excessCount++; !p.isSuspected || congestion <= 1 || sample.onionCount > g.provenSize.Value*3/4 {
+		p.excessCount = 0
+	}
 	if p.isRunning && sample.isCommitted && p.isProbeSample(sample) {
 		p.sampleCount++
 	}
@@ -74,7 +81,7 @@ func (g *governor) detectFixedDelay(sample roundSample, congestion float64) {
 		p.fixedDelay, p.futileCount = g.baseDelay, 0
 	case p.sampleCount >= verdictSampleCount && !isSlow:
 		g.provenSize.Value = g.capacity.Value
-	case p.futileCount >= maxFutileRoundCount/2 && g.isThrottling:
+	case g.isThrottling && (p.futileCount >= maxFutileRoundCount/2 || p.excessCount > failoverRoundCount):
 		p.startSeries()
 		return
 	case g.isThrottling:
@@ -83,7 +90,7 @@ func (g *governor) detectFixedDelay(sample roundSample, congestion float64) {
 	if p.isRunning {
 		p.waitCount = probeIntervalRounds
 	}
-	p.isDue, p.isRunning, p.sampleCount = false, false, 0
+	p.isSuspected, p.isDue, p.isRunning, p.sampleCount = false, false, false, 0
 }
 
 // outageDetector tells the timeouts of an outage from those of a chain that has lost almost all of its throughput.

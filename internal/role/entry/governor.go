@@ -135,9 +135,7 @@ func (g *governor) observeRound(sample roundSample) {
 	case congestion == idleCongestion:
 		g.isThrottling = false
 	case !g.isThrottling && quotaMargin*g.capacity.Value < g.sustainedDemand.slotCount && (congestion > 1 && !g.isDemandUnchanged() || !g.isDeficitTolerated()):
-		if g.isThrottling = true; g.isDemandUnchanged() {
-			g.probe.startSeries()
-		}
+		g.isThrottling, g.probe.isSuspected = true, g.isDemandUnchanged()
 		// The delay may have risen with the demand, so that no round of this size was fast. Halving it must still show a gain.
 		g.provenSize.Value = max(g.provenSize.Value, min(sample.onionCount, quotaMargin*g.capacity.Value))
 		g.capacity.Value *= float64(g.computeDelayBudget()) / float64(g.delayBudget)

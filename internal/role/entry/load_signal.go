@@ -55,6 +55,7 @@ func (g *governor) getLoadSignal(undecidedDelay time.Duration) lane.LoadSignal {
 	return lane.LoadSignal{
 		IsOverloaded: g.isLimited,
 		Headroom:     maxDelay / float64(max(g.delays.findTypical(), 1)),
+		IsSkipping:   g.meanDelay.Value > period-period/overheadDivisor,
 		PeakDelay:    max(slices.Max(g.delays.samples[:]), undecidedDelay),
 		WriteCount:   uint64(g.finishedSize),
 	}

@@ -57,6 +57,7 @@ func (c *modelControllers) planWrites(skippedCount uint64, reported demand) (quo
 func (c *modelControllers) planLane(class onion.Class, round uint64, sample *hushpb.LaneSample, submissionCount float64, delay time.Duration) float64 {
 	load := lane.RoundLoad{
 		Round: round, Samples: []*hushpb.LaneSample{sample}, SubmissionCount: uint64(submissionCount), Signal: c.governor.getLoadSignal(delay),
+		AreReadsSaturated: c.lanes[onion.ClassRead].IsSaturated(round),
 	}
 	return float64(c.lanes[class].PlanCapacity(load, modelMaxCapacity))
 }

@@ -47,6 +47,8 @@ type RoundLoad struct {
 	Samples         []*hushpb.LaneSample
 	SubmissionCount uint64
 	Signal          LoadSignal
+	// AreReadsSaturated makes uploads yield as they do to limited writes, until the write rounds are fast again.
+	AreReadsSaturated bool
 }
 
 // CapacityController limits the size of one class's rounds. It reads no clock.
@@ -60,6 +62,8 @@ type CapacityController struct {
 	yieldLimit uint64
 	// loweredRound is the first round that had the last lowered capacity, or 0.
 	loweredRound uint64
+	// saturatedRound is the last round before which the passes kept coming close to failure, or 0.
+	saturatedRound uint64
 	// This leader has planned the rounds from firstRound to plannedRound. Both are 0 at first.
 	firstRound, plannedRound uint64
 	// firstSlowRound is the first of the consecutive rounds whose passes were too long, or 0.
@@ -101,6 +105,11 @@ func (c *CapacityController) isRecovering(round uint64) bool {
 	return c.loweredRound != 0 && round < c.loweredRound+recoveryRounds
 }
 
+// IsSaturated reports whether the class's passes kept coming close to failure shortly before round, although the write rounds were faster.
+func (c *CapacityController) IsSaturated(round uint64) bool {
+	return c.saturatedRound != 0 && round < c.saturatedRound+recoveryRounds
+}
+
 // PlanCapacity returns the most onions of a round.
 func (c *CapacityController) PlanCapacity(load RoundLoad, limit uint32) uint32 {
 	if c.plannedRound == 0 || load.Round > c.plannedRound+maxSampleAge {
@@ -129,10 +138,15 @@ func (c *CapacityController) updateCapacity(load RoundLoad) {
 	// A pass fails soon after twice c.maxDuration, so from there a smaller excess counts.
 	maxDuration = min(maxDuration, max(peak.writeDelay+c.maxDuration/2, 2*c.maxDuration))
 	maxStallDuration := max(maxDuration, c.maxDuration*3/2)
-	// The write rounds have shown that the network carries about this much.
-	if duration <= maxDuration*3/4 && !c.isRecovering(load.Round) {
-		c.capacity = max(c.capacity, min(c.computeShare(load), load.Signal.WriteCount*3/4))
+	// The write rounds have shown that the network carries about this much. Only passes that keep coming close to failure refute that.
+	provenCount := min(c.computeShare(load), load.Signal.WriteCount*3/4)
+	if duration > max(maxDuration, 2*c.maxDuration) && c.firstSlowRound != 0 && median.Round > c.firstSlowRound+maxStalledRounds {
+		c.saturatedRound = load.Round
 	}
+	if c.IsSaturated(load.Round) {
+		provenCount = 0
+	}
+	c.capacity = max(c.capacity, provenCount)
 	if duration > maxDuration {
 		c.firstSlowRound = cmp.Or(c.firstSlowRound, median.Round)
 	} else if !median.GetRunning() {
@@ -144,7 +158,7 @@ func (c *CapacityController) updateCapacity(load RoundLoad) {
 		c.capacity = max(c.capacity, uint64(adoptionFactor*float64(onionCount)))
 	case duration > maxStallDuration, duration > maxDuration && (median.ReachedCapacity > 0 || median.Round >= c.firstSlowRound+maxStalledRounds):
 		if onionCount > c.floor {
-			c.capacity, c.loweredRound = max(min(c.capacity, peak.onionCount)*3/4, c.floor), load.Round
+			c.capacity, c.loweredRound = max(min(c.capacity, peak.onionCount)*3/4, provenCount, c.floor), load.Round
 		}
 	case !median.Running:
 		growth := min(float64(maxDuration)*3/4/float64(duration), maxGrowth, load.Signal.Headroom)
@@ -164,9 +178,9 @@ func (c *CapacityController) computeShare(load RoundLoad) uint64 {
 	switch signal := load.Signal; {
 	case c.class != onion.ClassUpload:
 		return max(uint64(protectedPageFactor*float64(load.SubmissionCount)), c.floor)
-	case signal.IsOverloaded:
+	case signal.IsOverloaded, load.AreReadsSaturated && signal.Headroom < ampleHeadroom:
 		return max(signal.WriteCount/overloadedWritesPerChunk, c.floor)
-	case signal.Headroom < 1:
+	case signal.Headroom < 1, signal.IsSkipping:
 		return max(signal.WriteCount/congestedWritesPerChunk, c.floor)
 	default:
 		return max(signal.WriteCount/writesPerChunk, c.floor)
@@ -175,8 +189,9 @@ func (c *CapacityController) computeShare(load RoundLoad) uint64 {
 
 // updateYieldLimit makes room for the writes at once, and takes it back at the rate that their headroom allows.
 func (c *CapacityController) updateYieldLimit(load RoundLoad) {
+	isDelayed := load.Signal.Headroom < ampleHeadroom || load.Signal.IsSkipping
 	switch share := c.computeShare(load); {
-	case load.Signal.IsOverloaded, load.Signal.Headroom < 1, c.class == onion.ClassUpload && load.Signal.Headroom < ampleHeadroom:
+	case load.Signal.IsOverloaded, load.Signal.Headroom < 1, c.class == onion.ClassUpload && isDelayed:
 		c.yieldLimit = share
 	case c.yieldLimit > 0:
 		// The write rounds show the effect of a step about MaxUndecidedRounds later.

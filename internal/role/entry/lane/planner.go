@@ -163,6 +163,7 @@ func (p *Planner) buildPlan(classNumber uint32, round uint64, joins map[string]j
 		return nil
 	}
 	limit := min(cmp.Or(p.env.Topology().RoundCapacity, network.Parameters.MaxRoundSize), network.Parameters.MaxRoundSize)
+	load.AreReadsSaturated = p.classes[uint32(onion.ClassRead)].controller.IsSaturated(round)
 	capacity := class.controller.PlanCapacity(load, limit)
 	class.capacityGauge.Set(float64(capacity))
 	plan.TrafficClass, plan.AsOf = classNumber, class.asOf

@@ -51,6 +51,7 @@ func TestUploadsYieldToAFloorAndReturn(t *testing.T) {
 	}{
 		{"idle", LoadSignal{Headroom: 2, WriteCount: 64_000}, 5, 6000},
 		{"delayed", LoadSignal{Headroom: 1.25, WriteCount: 64_000}, 1, 2666},
+		{"skipping", LoadSignal{Headroom: 1.25, WriteCount: 64_000, IsSkipping: true}, 1, 2000},
 		{"congested", LoadSignal{Headroom: 0.9, WriteCount: 64_000}, 1, 2000},
 		{"overloaded", LoadSignal{Headroom: 1, WriteCount: 64_000, IsOverloaded: true}, 1, 500},
 		{"overloaded by few writes", LoadSignal{Headroom: 1, WriteCount: 2, IsOverloaded: true}, 100, 128},
@@ -65,6 +66,29 @@ func TestUploadsYieldToAFloorAndReturn(t *testing.T) {
 		}
 		if actual != step.expected {
 			t.Errorf("%s: capacity is %d, expected %d", step.name, actual, step.expected)
+		}
+	}
+}
+
+// Stalls of the machines make some passes slow at any size.
+func TestSlowPassesLeaveTheShareUnlessTheyKeepNearlyFailing(t *testing.T) {
+	const share = 64_000 / writesPerChunk
+	for _, test := range []struct {
+		duration       time.Duration
+		slowRoundCount uint64
+		expectsShare   bool
+	}{{3500 * time.Millisecond, 30, true}, {4500 * time.Millisecond, 3, true}, {4500 * time.Millisecond, 30, false}} {
+		controller, capacity := NewCapacityController(onion.ClassUpload, modelMaxDuration), uint32(share)
+		for round := uint64(100); round < 110+test.slowRoundCount; round++ {
+			sample := &hushpb.LaneSample{Round: round - 8, OnionCount: capacity, ReachedCapacity: capacity, DurationNs: int64(modelMaxDuration * 3 / 4)}
+			if round >= 110 {
+				sample.DurationNs = int64(test.duration)
+			}
+			signal := LoadSignal{Headroom: 1.25, WriteCount: 64_000, PeakDelay: time.Second}
+			capacity = controller.PlanCapacity(RoundLoad{Round: round, Samples: []*hushpb.LaneSample{sample}, Signal: signal}, 1<<20)
+		}
+		if (capacity == share) != test.expectsShare {
+			t.Errorf("%+v: capacity is %d, and the share %d", test, capacity, share)
 		}
 	}
 }
