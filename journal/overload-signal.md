@@ -18,10 +18,11 @@ A delay has three causes, and only load falls with the rounds' size:
 The governor alone judges the write rounds, and gives the lanes a `LoadSignal`. A lane controls only the load that the writes do not feel: a pass that is far longer than the write rounds of its time.
 
 - **The delay excludes a late opening,** which is the delay of earlier rounds. It had made each stall count several times.
-- **An unchanged demand is throttled only after 17 consecutive rounds of over 2.25 s,** or 5 of over 3.3 s. Throttling cannot raise the goodput then, and only lowers the delay. It starts with five probes of a quarter of the size, whose median becomes the base delay unless it is low.
+- **An unchanged demand is throttled only after 17 consecutive rounds of over 2.25 s,** or 5 of over 3.3 s. Throttling cannot raise the goodput then, and only lowers the delay. If five smaller rounds are still too slow, five probes of a quarter of the size follow, whose median becomes the base delay unless it is low.
 - **A timeout counts as load** only if the round was 1.5 times the usual size, or followed a commit of over 5 s. A chain that has lost 30 times its throughput commits nothing, and so looks like an outage.
   So from the fourth timeout, one round in three is a small probe. A timeout directly after its commit is load.
-- **Lanes yield to a share, and never to zero.** Reads keep 1.5 pages for each submission. Uploads keep one chunk for 24 writes, for 32 if rounds are about to be skipped, and for 128 under a slot allowance.
+- **Lanes yield to a share, and never to zero.** Reads keep 1.5 pages for each submission. Uploads keep one chunk for 24 writes, for 32 if rounds are skipped, and for 128 under a slot allowance or saturated reads.
+  A class's own passes take it below its share only if five in a row come close to failure.
 - **A new leader** starts from 1.5 times the lanes' last sizes, and cuts nothing for its predecessor's rounds.
 
 ## The model
@@ -37,16 +38,16 @@ Each cell is the range of five seeds. Rates are multiples of the alert, and *dra
 | A stall of 2.5 s, and a new leader | Refused; reads; drain | 8 to 10%; 0.55; 26 to 49 s | 8 to 10%; 0.89; 0 s | 0%; 0.88; 0 s |
 | An outage of 70 s | Throttled rounds after it; drain | 8; 24 to 26 s | 0; 24 to 26 s | The same |
 | A restart of 15 s | Limited rounds after it; drain | 4; 8 s | 5; 12 to 13 s | The same |
-| Jitter of 150 ms | Refused; uploads | 0.4 to 3.3%; 0.9 to 1 | 0.4 to 3.7%; 1 | 0 to 2.1%; 1 |
+| Jitter of 150 ms | Refused; uploads | 0.4 to 3.3%; 0.9 to 1 | 0.4 to 3.7%; 1 | 0%; 1 |
 | Jitter of 250 ms | The same | 7 to 11%; 0.03 to 0.46 | 6 to 12%; 1 | 1.2 to 5.4%; 1 |
 | Jitter of 350 ms | The same | 12 to 22%; 0.01 to 0.14 | 11 to 18%; 1 | **9 to 14%**; 1 |
-| Jitter of 450 ms | The same | 21 to 25%; 0.01 to 0.06 | 19 to 29%; 1 | **21 to 27%**; 1 |
+| Jitter of 450 ms | The same | 21 to 25%; 0.01 to 0.06 | 19 to 29%; 1 | **23 to 28%**; 1 |
 | 1.3 s more delay | Writes; reads; uploads | 0.53; 0.6; 0.03 | 0.67; 0.96; 1 | 0.7; 1; 1 |
-| Twice the load | The same | 2; 1.7 to 1.8; 0.3 to 0.9 | 2; **1.5 to 1.6**; 2 | The same |
-| Three times | The same | 2.5; 1.7; 0.05 | **2.15**; 1.65; 1.1 to 2.3 | **2.25; 1.3 to 1.6**; 2.9 |
-| A third of the CPU time, for a minute | The same; drain | 0.83; 0.56; 0.04; 35 s | **0.72**; 0.48; 0.4 to 0.9; 5 to 18 s | 0.78; 0.44; 1; 0 s |
+| Twice the load | The same | 2; 1.7 to 1.8; 0.3 to 0.9 | 2; 1.5 to 1.6; 2 | 2; 1.7; 1.8 to 2 |
+| Three times | The same | 2.5; 1.7; 0.05 | **2.15**; 1.65; 1.1 to 2.3 | **2.2; 1.4 to 1.6**; 1 to 1.4 |
+| A third of the CPU time, for a minute | The same; drain | 0.83; 0.56; 0.04; 35 s | **0.72**; 0.48; 0.4 to 0.9; 5 to 18 s | 0.79; **0.4**; 0.5; 20 s |
 
-Under real overload, the uploads that now end cost the writes up to 14%, and the reads up to a quarter. At three times the load, the delay is near the governor's own target, so it seldom throttles, and uploads do not yield. Every such run ends its throttling within 5 rounds.
+Under real overload, the uploads that now end cost the writes up to 14%, and the reads up to 30%. Every such run ends its throttling within 5 rounds.
 
 ## What failed
 
@@ -56,6 +57,8 @@ Under real overload, the uploads that now end cost the writes up to 14%, and the
 | Every timeout at an unchanged demand is an outage | After a loss of 16 times the throughput, rounds timed out for 40 s. Slow commits between the timeouts now show the load |
 | An unchanged demand tolerates 16 rounds of over 1.5 s, but only 4 if the last took over 3 s | The model had no starved worker. At full size, one took 1.5 s for each peel for about 4 s. The samples arrived after it had recovered, and started probes at a fifth of the demand, with an allowance of 13. That happened three times in one run |
 | Reads get 1.5 pages for each submission only while the write rounds take under 0.9 s | After a restart at full size they took 1 to 1.2 s, the capacity grew by 15% in each pass, and 60% of the pages were refused for 20 s |
+| A single slow pass may cut a class below its share | With every server stalled for a tenth of the time, passes took 2.5 to 4 s at any size. Uploads stayed at about 500 chunks a round, of 1,400, and 34% ended during the stalls |
+| Probe as soon as an unchanged demand is throttled | It ends the throttling of a fixed delay after 28 rounds, and not 41. But every episode at full size was a starved machine that recovered, and the probes refused three quarters of the members for up to 13 rounds |
 | The count of slow rounds survives the end of throttling | The small rounds after an overload started probes, and the recovery took 16 rounds |
 | Uploads grow as reads do, while their own passes are fast | In the model this was harmless. At full size, with the old controllers, a backlog reached 5,300 to 7,800 chunks a round, and pages took 2.5 to 4 s in place of 1.2. Uploads now exceed their share by an eighth in each pass, and only while the delay is under 0.9 s |
 | A cut starts from at least half of the capacity, in case few lanes have joined | Reads fell from 1.7 to 1.3 under a sudden overload. Ignoring the rounds of an earlier leader covers the same case |
@@ -75,6 +78,6 @@ The benchmark now has buckets for its message rate. The limit remains for a netw
 
 | Obstacle | Measurement | What would remove it |
 | --- | --- | --- |
-| At most three rounds may be undecided, so a mean decision of over 1.35 s skips rounds, whatever the controllers do | The model refuses 14% at 1.8 s, and 30% at 2.2 s | Faster decisions, or a longer `round_interval_ms` |
+| At most three rounds may be undecided, so a mean decision of over 1.35 s skips rounds, whatever the controllers do | The model refuses 14% at 1.8 s, and 30% at 2.2 s. At full size, with an eighth of the CPU time withheld, the median decision took 1.44 s, and 20% of the writes were refused | Faster decisions, or a longer `round_interval_ms` |
 | An onion and its tag are bound to their round | | The entry could announce that only every second round opens, since a phone on `low` uses only one in two. That changes the slot schedule |
-| A fixed delay of over 2.25 s still costs one series of probes | 25 to 31 throttled rounds, against 70 to 78 | A direct measure of each round's work |
+| A fixed delay of over 2.25 s still costs one series of probes | 39 to 43 throttled rounds, against 70 to 78 | A direct measure of each round's work |
