@@ -36,6 +36,18 @@ what it costs a worker, and [moving its bytes](live-reads-servers.md#where-the-t
 The usual Four Russians method builds tables from the rows, and indexes them with the vector, which is the secret. The portable backend exchanges the operands: it builds parity tables from 64 vectors, and indexes
 them with the public rows. No backend branches on a vector or derives an address from one. The price is that the portable backend always works on 64 vectors, so 16 cost as much.
 
+## Full batches with AVX2
+
+Without GFNI, the products were 7.5% of the servers' samples on `normal`, and 85% of that work was in batches of over 224 vectors. The nibble kernel takes 5.5 operations for 8 rows and 256 bits of product.
+The portable backend's method takes one, if a register holds a bit of each of 256 vectors. It costs as much for fewer vectors, so it runs only from 160. A test compares it with the portable backend.
+
+| µs for one product, in batches of 256 | Nibbles | Parities |
+| --- | --- | --- |
+| Machine B, 512 rows | 2.12 to 2.16 | 1.18 to 1.30 |
+| Machine B, 1,536 rows | 5.3 to 6.2 | 3.4 to 3.7 |
+
+The estimate was 2 to 2.5 times as fast, which a Xeon with a level 1 cache of 48 KB reached. Machine B has 32 KB, which the four tables fill, and gains 1.6 to 1.8 times. Fewer tables in a pass were not tried.
+
 ## What went wrong
 
 In the first profile of a worker, the AES kernel took as long as the multiplication. It was the first to touch each chunk's new buffer of vectors, and the time was page faults. The buffer now comes from a pool.
