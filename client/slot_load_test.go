@@ -106,7 +106,7 @@ func runPhoneLoad(t *testing.T, load phoneLoad, hasDownload bool) (waits []int, 
 
 func TestWaitIsBoundedAtAnyLoadThatTheSlotsCarry(t *testing.T) {
 	const frameCount, scheduleWaitFrameCount, slotShare, maxWaitFrameCount = 240, 4, 0.85, 20
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			load, hasDownload := drawCarriedLoad(rand.New(rand.NewPCG(seed, 0)), frameCount, scheduleWaitFrameCount, slotShare), seed%2 == 1
