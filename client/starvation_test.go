@@ -122,3 +122,21 @@ func TestDownloadTakesFewPagesFromABacklog(t *testing.T) {
 		t.Errorf("the backlog took %d frames and the photo got %d pages, expected at most %d and at least 1", frameCount, chunkPageCount, maxCount)
 	}
 }
+
+// Such an absence has hints and no digest.
+func TestNewPostOvertakesTheBacklogOfAShortAbsence(t *testing.T) {
+	s, phone, _, groupIDs := newBusyPhone(t, 1, 3)
+	phone.isOffline = true
+	for _, id := range groupIDs {
+		s.sendBacklog(s.members[0], id, 25)
+	}
+	s.reconnectMember(phone)
+	phone.slotCount = 1
+	s.runRounds(8)
+	for _, id := range groupIDs {
+		s.expectShownText(phone, id, "old 24")
+	}
+	s.members[0].sendText(groupIDs[0], "new")
+	s.runRounds(3)
+	s.expectShownText(phone, groupIDs[0], "new")
+}

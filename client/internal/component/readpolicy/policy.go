@@ -114,7 +114,8 @@ func (p *Policy) IsBehind(r *readers.Reader) bool {
 // LacksManyRecords reports whether r's later texts overtake its earlier ones. Those of an absence's backlog do if they would wait
 // for over 3 s. Otherwise the oldest record has the longest wait, so only a flood is overtaken.
 func (p *Policy) LacksManyRecords(r *readers.Reader) bool {
-	if slices.ContainsFunc(r.Cursors, (*channel.Cursor).HasBacklog) {
+	if slices.ContainsFunc(r.Cursors, (*channel.Cursor).HasBacklog) ||
+		p.Profile.DataUsage == schema.DataLow && r.HasPendingRecord(p.Connection.Status.SyncRound) { // A short absence has only hints.
 		return r.CountMissing() > MaxInOrderCount
 	}
 	return r.CountMissing() > MaxBacklogCount

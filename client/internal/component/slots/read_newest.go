@@ -49,7 +49,11 @@ func (s *readScheduler) appendNewRecordsFlow(
 		return flows
 	}
 	newest.StartTask, newest.NeedsPage = func(plan *schedule.Plan) *schedule.Task { return s.startNewestRead(r, plan) }, true
-	if records.Count <= readpolicy.MaxBacklogCount { // Any more join the backlog.
+	maxInOrderCount := uint64(readpolicy.MaxBacklogCount)
+	if records.FirstRound <= s.Connection.Status.SyncRound { // They may be those of an absence.
+		maxInOrderCount = readpolicy.MaxInOrderCount
+	}
+	if records.Count <= maxInOrderCount { // Any more join the backlog.
 		reads.StartTask, newest.StartTask, newest.NeedsPage = startBacklogRead, startNewRead, false
 	}
 	newest.RecordCount = int(min(records.Count, uint64(pageSize)))
