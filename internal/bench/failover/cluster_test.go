@@ -140,18 +140,27 @@ func (c *cluster) countReadOnions(names []string) (count float64) {
 	return count
 }
 
-// measureSteps returns the latest end, from its round's close, of the steps called stepName on the named nodes, in the
-// rounds of class that closed after start. It also returns the number of those rounds in which such a step has ended.
-func (c *cluster) measureSteps(names []string, class onion.Class, stepName string, start time.Time) (latestEnd time.Duration, roundCount int) {
-	rounds := map[uint64]bool{}
+// listStepEnds maps each round of class that closed after start to the latest end, from its close, of the steps
+// called stepName on the named nodes. It omits a round without such a step.
+func (c *cluster) listStepEnds(names []string, class onion.Class, stepName string, start time.Time) map[uint64]time.Duration {
+	ends := map[uint64]time.Duration{}
 	for _, name := range names {
 		for _, record := range c.nodes[name].ListSteps(0) {
 			if record.Class == class.String() && record.Name == stepName && c.store.Network.CloseTime(record.Round).After(start) {
-				latestEnd, rounds[record.Round] = max(latestEnd, record.End), true
+				ends[record.Round] = max(ends[record.Round], record.End)
 			}
 		}
 	}
-	return latestEnd, len(rounds)
+	return ends
+}
+
+// measureSteps returns the greatest value of listStepEnds, and its length.
+func (c *cluster) measureSteps(names []string, class onion.Class, stepName string, start time.Time) (latestEnd time.Duration, roundCount int) {
+	ends := c.listStepEnds(names, class, stepName, start)
+	for _, end := range ends {
+		latestEnd = max(latestEnd, end)
+	}
+	return latestEnd, len(ends)
 }
 
 func (c *cluster) listSiteNodes(site string) (names []string) {

@@ -80,3 +80,33 @@ func TestReadRoundsEndSoonAfterTheLossOfASite(t *testing.T) {
 		report("%d read rounds ended up to %v after their close, expected at most %v", roundCount, latestEnd, maxDuration)
 	})
 }
+
+func TestShardWithoutAFastReplicaDelaysFewRounds(t *testing.T) {
+	runSimulationWithUsage(t, provision.Shape{DedicatedControl: true, EntryShardCount: 3, ExtraWorkerCount: 2}, nil, client.DataLow, func(t *testing.T, s *simulation) {
+		const duration, minTimelyShare = 15 * time.Second, 0.4
+		shards := s.store.Topology(directory.Entry).Shards
+		for _, name := range shards[0].Replicas {
+			s.network.hostDelays.Store(name, 150*time.Millisecond)
+		}
+		time.Sleep(3 * settleTime)
+		start := time.Now()
+		time.Sleep(duration)
+		timelyCount, roundCount := 0, int(s.store.Network.CountRounds(duration))
+		for _, end := range s.listStepEnds(shards[1].Replicas, onion.ClassWrite, dataflow.IndexStep, start) {
+			if end < time.Second {
+				timelyCount++
+			}
+		}
+		report := t.Logf
+		if float64(timelyCount) < minTimelyShare*float64(roundCount) {
+			report = t.Errorf
+		}
+		report("%d of %d rounds were decided within 1 s, expected a share of at least %v", timelyCount, roundCount, minTimelyShare)
+		if _, sealedCount := s.measureSteps(shards[0].Replicas, onion.ClassWrite, dataflow.FormatStage(dataflow.Sealed), start); sealedCount == 0 {
+			t.Error("the slow shard took part in no round")
+		}
+		s.network.hostDelays.Clear()
+		time.Sleep(4 * settleTime)
+		s.expectTimelyTexts(t)
+	})
+}

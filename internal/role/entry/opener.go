@@ -97,6 +97,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	}
 	reports := o.reports.listReports(exclusionTimeout)
 	shards := slices.DeleteFunc(topology.ListActiveShards(), func(shard uint32) bool { return len(reports[shard]) == 0 })
+	shards = o.reports.lateness.omitLateShards(shards, time.Now())
 	roundDirectory := o.env.Store.FindNewestDirectory(round)
 	mailboxRound := o.roundOpenedBeforeStart.Load()
 	if len(shards) == 0 || roundDirectory == nil || mailboxRound == nil {
@@ -134,6 +135,9 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	if plan := command.Plan; plan.PartitionCount != previous.GetPartitionCount() || !slices.Equal(plan.UnavailableWorkers, previous.GetUnavailableWorkers()) {
 		o.env.Logger.Info("round has other workers than the previous one", "round", round, "partition_count", plan.PartitionCount,
 			"unavailable_workers", plan.UnavailableWorkers, "slow_workers", plan.SlowWorkers)
+	}
+	if previous != nil && !slices.Equal(shards, previous.EntryShards) {
+		o.env.Logger.Warn("round has other entry shards than the previous one", "round", round, "entry_shards", shards)
 	}
 	o.metrics.partitionCount.Set(float64(command.Plan.PartitionCount))
 	o.metrics.unavailableWorkers.Set(float64(len(command.Plan.UnavailableWorkers)))

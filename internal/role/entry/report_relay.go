@@ -69,6 +69,7 @@ func (t *reportTable) mergeReports(response *hushpb.ListShardReportsResponse, re
 	for _, entry := range response.GetEntries() {
 		if received := requested.Add(-time.Duration(entry.AgeNs)); entry.Report != nil && received.After(t.byNode[entry.NodeName].received) {
 			t.byNode[entry.NodeName] = timedReport{ShardReport: entry.Report, received: received, isRelayed: true}
+			t.lateness.observeReport(entry.Report, received)
 		}
 	}
 }

@@ -66,6 +66,12 @@ func (m *openingMeter) observeCommit(start time.Time) {
 	m.delay.Store(int64(sorted[openingSampleCount-2]))
 }
 
+// discardSamples follows a plan that omits the shard. The waits that old samples cause would make its next seals late again.
+func (m *openingMeter) discardSamples() {
+	clear(m.samples[:])
+	m.delay.Store(0)
+}
+
 func (m *openingMeter) getDelay(network *directory.Network) time.Duration {
 	return min(time.Duration(m.delay.Load()), network.RoundTimeout/maxOpeningDelayDivisor)
 }

@@ -138,7 +138,9 @@ func (s *Shard) followPlans(ctx context.Context) {
 		slotAllowance := s.runner.load.limitAllowance(plan.Round, response.SlotAllowance)
 		s.port.front.AddPlan(plan, slotAllowance)
 		s.registry.publishSlotAllowance(slotAllowance)
-		if slices.Contains(plan.EntryShards, s.log.number) && s.log.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
+		if !slices.Contains(plan.EntryShards, s.log.number) {
+			s.timer.openings.discardSamples()
+		} else if s.log.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
 			defer s.timer.openings.observeCommit(time.Now())
 			return s.log.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}})
 		}

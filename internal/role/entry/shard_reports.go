@@ -13,6 +13,8 @@ import (
 type reportTable struct {
 	mutex  sync.Mutex
 	byNode map[string]timedReport
+	// lateness observes every report.
+	lateness lateShardFilter
 }
 
 type timedReport struct {
@@ -29,6 +31,7 @@ func (t *reportTable) addReport(nodeName string, report *hushpb.ShardReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.byNode[nodeName] = timedReport{ShardReport: report, received: time.Now()}
+	t.lateness.observeReport(report, time.Now())
 }
 
 // listReports returns the reports that are younger than maxAge.
