@@ -27,7 +27,30 @@ Each row is one run. The medians are those of single seconds, from 7 s after the
 Without the ejection, the last row still skipped 3 rounds in 8. With an ejection from 200 ms, the third row's p99 around the start was 12.7 s in place of 7.6, because the seal waits for the members who move.
 The reads' own change took hop 1 of a read round from 465 to 363 ms in the third row, and from 265 to 222 in the second. The cost is a third call in each sample of a shard's replica, about 1.25 a second.
 
-## Why no round leaves a shard behind
+A seal's waits no longer grow with the commit time while a replica of its shard is an outlier. Before that, 4 of 9 runs of the test with 200 ms waited 540 ms in place of 196, for a slow replica's empty lane.
+
+## A shard without a fast quorum
+
+At full size, the loss of a site then left one shard with a healthy replica and one whose host withheld 60% of its CPU time. Its seals were 0.7 to 2.2 s late, even in throttled rounds of a tenth of the size, and 16 to 63% of all members' writes were refused.
+No move of work helps there, because the healthy replica cannot serve 13,000 phones either.
+
+**Change.** A shard that a plan omits signs no receipt for that round, which is how a silent shard was already treated. The opener now also omits one that has sealed over 1 s after the median shard twice within 10 s: for 2 s, and then for 4 s at a time.
+One late seal, as in an election, has no effect. Between omissions the shard has about three rounds, which everybody waits for. So its members keep about a quarter of their write slots, and all of their pages.
+
+On real processes, with 2,400 members on `low` in 8 shards, and 350 ms added to each sync of one shard's three replicas for 25 of 45 s. Every delivery counts, those of the slow shard too. The machine's load average was 50 to 90.
+
+| Build | Send to read: p50, s | p99 | Submissions refused, % |
+| --- | --- | --- | --- |
+| Before | 3.1 | 9.6 | 13.5 |
+| With the omission | 2.2 | 7.1 | 5.5 |
+
+- **The first version kept omitting a shard that had recovered,** for over 12 s. Its waits followed commit times from before, and an omitted shard measures none. An omission now discards them.
+- **The slow shard's members pay.** In the model, with a threshold of 750 ms and 300 ms between a shard's replicas, the median fell from 5.1 to 4.0 s, but the p99 rose from 9.0 to 14.7 s. The threshold was raised to 1 s for that reason.
+- With 600 ms between its replicas, the shard's elections fail for seconds at a time. One run with the omission then had a gap of 10.5 s, and one without it 4.4 s. Omission cannot end the rounds that already have the shard.
+- **Privacy.** A round without a shard has an anonymity set that is smaller by that shard, and the plan shows which. The exit could test whether a busy mailbox pauses in those rounds, as it could already during a shard's outage.
+  So at most a quarter of the shards, or one of at least three, are omitted.
+
+## Why no round leaves a shard of its plan behind
 
 A receipt says that a quorum has synced the submission, and that its round includes it or does not commit. So once a shard may have signed one receipt, only its seal or an abort can end the round.
 
@@ -37,7 +60,7 @@ A receipt says that a quorum has synced the submission, and that its round inclu
 | Move its writes to one of the next two rounds | An onion's keys and its tag are bound to the round, so only the member can build it again. That is a retry, and the receipt's round would have committed without the write |
 | Mix the late shard's onions separately | Their anonymity set is then one shard's members, at the entry's choice. A hop would bind two inputs for one round, against I4, and the round would be partial |
 | Sign receipts only after hop 1's control group has bound the lane, and bind a late lane as omitted | This is safe, and the only option that hides an election. But every receipt then waits for the close, up to 230 ms longer, and members detect a silent replica by its receipts. Every round gets back the commit that [the seal replaced](forward-pass.md). Hosts stall for 100 ms, so the timeout must be about 300 ms, which saves 0.2 s of an election's 0.5. A shard that stays slow would have no service at all |
-| Omit a slow shard from two plans in three | It is safe, because a shard without a plan signs nothing. But decisions are in order, so a round that is 1.3 s late still delays the next two by 0.8 and 0.3 s, and that shard's members lose two thirds of their slots |
+| Omit a slow shard from two plans in three, evenly | Decisions are in order, so a round that is 1.3 s late still delays the next two by 0.8 and 0.3 s. Its rounds are therefore consecutive |
 | The slow shard closes earlier, and its members send earlier | Safe, and not built. A round opens only 500 ms before its close, and members accept a lead of 125 ms, which bounds the gain. The read lanes would be as late as before |
 
 These were judged on paper.
@@ -45,5 +68,5 @@ These were judged on paper.
 ## What stands in the way
 
 - One commit of the slowest shard is on every round's path, and so is an election: about 0.5 s, in one or two rounds.
-- A shard with three slow replicas, or a network with one shard, has no faster node to move work to. Two slow disks are not detected, because the leader does not matter then.
+- A shard that is less than 1 s late and has no fast replica delays everybody by that much, as does any late shard in a network of one or two. A starved replica's read lane delays the read rounds even while its shard is omitted.
 - A shard that loses its quorum stops all rounds until they abort, after 4 s.

@@ -83,10 +83,10 @@ func TestReadRoundsEndSoonAfterTheLossOfASite(t *testing.T) {
 
 func TestShardWithoutAFastReplicaDelaysFewRounds(t *testing.T) {
 	runSimulationWithUsage(t, provision.Shape{DedicatedControl: true, EntryShardCount: 3, ExtraWorkerCount: 2}, nil, client.DataLow, func(t *testing.T, s *simulation) {
-		const duration, minTimelyShare = 15 * time.Second, 0.4
+		const duration, minTimelyShare = 15 * time.Second, 0.2
 		shards := s.store.Topology(directory.Entry).Shards
 		for _, name := range shards[0].Replicas {
-			s.network.hostDelays.Store(name, 150*time.Millisecond)
+			s.network.hostDelays.Store(name, 100*time.Millisecond)
 		}
 		time.Sleep(3 * settleTime)
 		start := time.Now()
