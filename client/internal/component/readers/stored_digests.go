@@ -65,7 +65,8 @@ func (t *Table) probeUnlistedDays(r *Reader, firstRound, lastRound uint64) {
 			continue
 		}
 		t.probeDays(r, firstRound, max(stored.FirstRound, 1)-1)
-		t.MatchDigest(r, session.Index{FirstRound: stored.FirstRound, LastRound: stored.LastRound, Digest: stored.Hints}, firstRound, lastRound, true)
+		index := session.Index{FirstRound: stored.FirstRound, LastRound: stored.LastRound, Digest: stored.Hints}
+		t.MatchDigest(r, index, firstRound, lastRound, true)
 		firstRound = stored.LastRound + 1
 	}
 	t.probeDays(r, firstRound, lastRound)
