@@ -119,7 +119,7 @@ func TestDownloadTakesFewPagesFromABacklog(t *testing.T) {
 	plainCount, _ := countFrames(false)
 	frameCount, chunkPageCount := countFrames(true)
 	if maxCount := plainCount + plainCount/7; frameCount > maxCount || chunkPageCount == 0 {
-		t.Errorf("the backlog took %d frames and the photo got %d pages, expected at most %d and at least 1", frameCount, chunkPageCount, maxCount)
+		t.Errorf("the backlog took %d frames and the photo %d pages, expected at most %d and at least 1", frameCount, chunkPageCount, maxCount)
 	}
 }
 

@@ -43,7 +43,7 @@ The order of the texts gains 0.8 s of the p99, and the previews spend it. The we
 
 The real client then ran random loads in its simulation, 16 of 400 s for each row. Each load fills a share of a valid schedule that has no wait over 4 s. A cell has the p99, and the longest wait.
 
-| Share of the slots | The old rules | Values | Without the value of further pages |
+| Share of the slots | The old rules | Values | Without the value of further pages, and with earlier weights |
 | --- | --- | --- | --- |
 | 85% | 91; 439 s | 7; 12 s | 7; 12 s |
 | 85%, and a photo | 93; 439 s | 7; 16 s | 8; 19 s |
