@@ -39,10 +39,10 @@ One late seal, as in an election, has no effect. Between omissions the shard has
 
 On real processes, with 2,400 members on `low` in 8 shards, and 350 ms added to each sync of one shard's three replicas for 25 of 45 s. Every delivery counts, those of the slow shard too. The machine's load average was 50 to 90.
 
-| Build | Send to read: p50, s | p99 | Submissions refused, % |
-| --- | --- | --- | --- |
-| Before | 3.1 | 9.6 | 13.5 |
-| With the omission | 2.2 | 7.1 | 5.5 |
+| Build, alternating on three seeds | Send to read: p50, s | p99 | Maximum | Submissions refused, % |
+| --- | --- | --- | --- | --- |
+| Before | 3.1, 2.9, 2.9 | 9.6, 9.8, 10.2 | 18, 15, 14 | 13.5, 10.7, 12.5 |
+| With the omission | 2.2, 2.2, 2.2 | 7.1, 9.2, 7.1 | 14, 21, 12 | 5.5, 10.9, 5.7 |
 
 - **The first version kept omitting a shard that had recovered,** for over 12 s. Its waits followed commit times from before, and an omitted shard measures none. An omission now discards them.
 - **The slow shard's members pay.** In the model, with a threshold of 750 ms and 300 ms between a shard's replicas, the median fell from 5.1 to 4.0 s, but the p99 rose from 9.0 to 14.7 s. The threshold was raised to 1 s for that reason.
