@@ -45,7 +45,8 @@ The objection above, that stale rounds take all three places, holds only if the 
 | Open in order while the third fastest of eight rounds takes under three intervals | In the model, heavy jitter raised the median decision from 1.45 to 1.8 s, and refused as much |
 | The same with the mean of 16 rounds | At that jitter the median is 1.6 to 1.75 s. At full size, behind a starved replica, ten consecutive rounds opened 1.3 to 1.8 s late |
 | A lateness of at most four times the margin | A jitter of 250 ms refused 4 to 12%, as without the change |
-| Eight times (chosen) | 1 to 5%, and a median of 1.5 to 1.65 s at the heavy jitter. [The model's table](overload-signal.md#the-model) has the rest |
+| Eight times | 1 to 5%. But the mean lags a sudden delay. With slow links, 0.86 of the texts of `TestSlowLinksLeaveRoundsOpenToSubmissions` were timely, against 0.96, and one run in 15 failed |
+| Also no backlog after four slow decisions in a row, and a wait of one interval while a commit takes over 100 ms (chosen) | 2 to 10% in the model. That test has 0.96 again, and at least 0.83 in 20 runs. Either rule alone left it at 0.85 and 0.93. [The model's table](overload-signal.md#the-model) has the rest |
 | A wait of four intervals | A stall of 2.5 s still refused a tenth of the 20 s around it, in some runs |
 | Run more rounds, and withhold their receipts until at most two earlier ones are undecided | On paper. It keeps the wording of "within three rounds of a receipt", but not the published limit on undecided rounds |
 

@@ -38,10 +38,10 @@ Each cell is the range of five seeds. Rates are multiples of the alert, and *dra
 | A stall of 2.5 s, and a new leader | Refused; reads; drain | 8 to 10%; 0.55; 26 to 49 s | 8 to 10%; 0.89; 0 s | 0%; 0.88; 0 s |
 | An outage of 70 s | Throttled rounds after it; drain | 8; 24 to 26 s | 0; 24 to 26 s | The same |
 | A restart of 15 s | Limited rounds after it; drain | 4; 8 s | 5; 12 to 13 s | The same |
-| Jitter of 150 ms | Refused; uploads | 0.4 to 3.3%; 0.9 to 1 | 0.4 to 3.7%; 1 | 0%; 1 |
-| Jitter of 250 ms | The same | 7 to 11%; 0.03 to 0.46 | 6 to 12%; 1 | 1.2 to 5.4%; 1 |
-| Jitter of 350 ms | The same | 12 to 22%; 0.01 to 0.14 | 11 to 18%; 1 | **9 to 14%**; 1 |
-| Jitter of 450 ms | The same | 21 to 25%; 0.01 to 0.06 | 19 to 29%; 1 | **23 to 28%**; 1 |
+| Jitter of 150 ms | Refused; uploads | 0.4 to 3.3%; 0.9 to 1 | 0.4 to 3.7%; 1 | 0 to 0.8%; 1 |
+| Jitter of 250 ms | The same | 7 to 11%; 0.03 to 0.46 | 6 to 12%; 1 | 2 to 10%; 1 |
+| Jitter of 350 ms | The same | 12 to 22%; 0.01 to 0.14 | 11 to 18%; 1 | **9 to 16%**; 1 |
+| Jitter of 450 ms | The same | 21 to 25%; 0.01 to 0.06 | 19 to 29%; 1 | **22 to 26%**; 1 |
 | 1.3 s more delay | Writes; reads; uploads | 0.53; 0.6; 0.03 | 0.67; 0.96; 1 | 0.7; 1; 1 |
 | Twice the load | The same | 2; 1.7 to 1.8; 0.3 to 0.9 | 2; 1.5 to 1.6; 2 | 2; 1.7; 1.8 to 2 |
 | Three times | The same | 2.5; 1.7; 0.05 | **2.15**; 1.65; 1.1 to 2.3 | **2.2; 1.4 to 1.6**; 1 to 1.4 |

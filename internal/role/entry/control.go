@@ -40,9 +40,9 @@ type Control struct {
 	roundOpenedBeforeStart atomic.Pointer[uint64]
 
 	// Every replica runs the governor, so a new leader continues with its predecessor's estimates.
-	governorMutex    sync.Mutex
-	governor         *governor
-	lastSampledRound uint64
+	governorMutex                    sync.Mutex
+	governor                         *governor
+	lastSampledRound, lastTimedRound uint64
 	// recentOpenings is indexed by round, modulo its length.
 	recentOpenings [meteredRoundCount]roundOpening
 }
@@ -121,7 +121,7 @@ func (c *Control) recordOpenings(ctx context.Context) {
 		for _, plan := range c.state.GetState().Undecided {
 			if opening := &c.recentOpenings[plan.Round%meteredRoundCount]; opening.round != plan.Round {
 				lateness := c.env.Clock.Now().Sub(c.env.Network.CloseTime(plan.Round))
-				*opening = roundOpening{plan.Round, min(max(lateness, 0), computeMaxHoldTime(c.env.Network))}
+				*opening = roundOpening{plan.Round, min(max(lateness, 0), computeMaxHoldTime(c.env.Network, 0))}
 			}
 		}
 		return false
@@ -136,6 +136,11 @@ func (c *Control) findLateness(round uint64) time.Duration {
 	return 0
 }
 
+// measureDelay returns the time since round's close, or its later opening. It runs under governorMutex.
+func (c *Control) measureDelay(round uint64) time.Duration {
+	return c.env.Clock.Now().Sub(c.env.Network.CloseTime(round)) - c.findLateness(round)
+}
+
 // GetLoadSignal implements lane.Leader.
 func (c *Control) GetLoadSignal() lane.LoadSignal {
 	c.governorMutex.Lock()
@@ -143,15 +148,23 @@ func (c *Control) GetLoadSignal() lane.LoadSignal {
 	var undecidedDelay time.Duration
 	for _, plan := range c.state.GetState().Undecided {
 		if !c.decisions.isSettled(plan.Round) {
-			undecidedDelay = max(undecidedDelay, c.env.Clock.Now().Sub(c.env.Network.CloseTime(plan.Round))-c.findLateness(plan.Round))
+			undecidedDelay = max(undecidedDelay, c.measureDelay(plan.Round))
 		}
 	}
 	return c.governor.getLoadSignal(undecidedDelay)
 }
 
+// computeMaxLateness first gives the governor the new decisions. The leader calls it as soon as one arrives.
 func (c *Control) computeMaxLateness() time.Duration {
 	c.governorMutex.Lock()
 	defer c.governorMutex.Unlock()
+	recent := c.decisions.listRecent()
+	for _, decided := range recent[max(len(recent)-directory.MaxUndecidedRounds, 0):] {
+		if decided.Round > c.lastTimedRound {
+			c.lastTimedRound = decided.Round
+			c.governor.observeDecision(c.measureDelay(decided.Round), c.env.Network.RoundInterval)
+		}
+	}
 	return c.governor.computeMaxLateness(c.env.Network.RoundInterval)
 }
 

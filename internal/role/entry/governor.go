@@ -76,6 +76,8 @@ type governor struct {
 	isLimited bool
 	// slowCount consecutive rounds took so long that a third of the rounds are skipped, and severeCount a third of the timeout.
 	slowCount, severeCount int
+	// slowDecisionCount consecutive rounds were undecided for so long that a backlog of late rounds grew.
+	slowDecisionCount int
 	// meanDelay counts a stall as at most twice the undecided period.
 	meanDelay health.Estimator[time.Duration]
 	delays    delayHistory

@@ -65,3 +65,24 @@ func TestSealsOfLateRoundsFollowTheAdmissionQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowCommitsShortenTheHold(t *testing.T) {
+	s := newUnstartedShard(t)
+	before := s.timer.getMaxLateness()
+	if observeSlowCommits(&s.timer.openings, 2); s.timer.getMaxLateness() > before/2 {
+		t.Errorf("slow commits changed the longest hold from %v to %v, expected at most half", before, s.timer.getMaxLateness())
+	}
+}
+
+func TestRoundsOpenLateAfterAStallAndNotDuringALastingDelay(t *testing.T) {
+	g := newSteadyGovernor(500 * time.Millisecond)
+	for index, step := range []struct {
+		milliseconds time.Duration
+		expectsHold  bool
+	}{{3000, true}, {2500, true}, {2000, true}, {700, true}, {2200, true}, {2200, true}, {2200, true}, {2200, false}, {700, true}} {
+		g.observeDecision(step.milliseconds*time.Millisecond, modelInterval)
+		if maxLateness := g.computeMaxLateness(modelInterval); (maxLateness > 0) != step.expectsHold {
+			t.Errorf("after decision %d, %+v, maxLateness is %v", index, step, maxLateness)
+		}
+	}
+}

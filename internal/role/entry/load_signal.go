@@ -61,8 +61,19 @@ func (g *governor) getLoadSignal(undecidedDelay time.Duration) lane.LoadSignal {
 	}
 }
 
+// observeDecision takes the time from a round's close, or its later opening, to its decision. It shows
+// a lasting delay several rounds before meanDelay does.
+func (g *governor) observeDecision(delay, roundInterval time.Duration) {
+	if g.slowDecisionCount++; delay < directory.MaxUndecidedRounds*roundInterval {
+		g.slowDecisionCount = 0
+	}
+}
+
 // computeMaxLateness returns the backlog of late rounds that drains within catchUpPeriodCount periods of MaxUndecidedRounds. Each
 // round until then waits for it, which costs more than a refusal if the delay is near that period.
 func (g *governor) computeMaxLateness(roundInterval time.Duration) time.Duration {
+	if g.slowDecisionCount >= failoverRoundCount {
+		return 0
+	}
 	return catchUpPeriodCount * (directory.MaxUndecidedRounds*roundInterval - g.meanDelay.Value)
 }

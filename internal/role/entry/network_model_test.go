@@ -247,6 +247,7 @@ func (m *networkModel) decideRound(pass *modelPass) {
 		return
 	}
 	pass.decisionTime, record.delay, m.undecided = m.now, m.now-getCloseTime(pass.number), m.undecided[1:]
+	m.governor.observeDecision(m.now-pass.startTime, modelInterval)
 	if !record.isTimeout {
 		record.storedCount, m.committedRound = pass.onionCount, pass.number
 	}

@@ -75,7 +75,7 @@ func selectRound(network *directory.Network, state *hushpb.EntryControlState, no
 // maxLateness late. Otherwise it is selectRound. An onion is bound to its round, so the submissions to a skipped round are refused.
 func selectHeldRound(network *directory.Network, state *hushpb.EntryControlState, now time.Time, excessDelay, maxLateness time.Duration) uint64 {
 	round, nextRound := selectRound(network, state, now, excessDelay), state.LastRound+1
-	maxLateness = min(maxLateness, computeMaxHoldTime(network)-network.RoundInterval/3-excessDelay)
+	maxLateness = min(maxLateness, computeMaxHoldTime(network, excessDelay)-network.RoundInterval/3-excessDelay)
 	if state.SlotAllowance == directory.MaxSlotAllowance && now.Sub(network.CloseTime(nextRound)) < maxLateness {
 		return min(round, nextRound)
 	}

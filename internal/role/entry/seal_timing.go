@@ -143,11 +143,16 @@ func (t *sealTimer) getMaxLateness() time.Duration {
 	if t.isThrottled() {
 		return t.openings.computeExcessDelay(t.env.Network)
 	}
-	return computeMaxHoldTime(t.env.Network) + t.openings.computeExcessDelay(t.env.Network)
+	excessDelay := t.openings.computeExcessDelay(t.env.Network)
+	return computeMaxHoldTime(t.env.Network, excessDelay) + excessDelay
 }
 
-// computeMaxHoldTime returns how long after its close a round of an unthrottled network may open. It covers a failover.
-func computeMaxHoldTime(network *directory.Network) time.Duration {
+// computeMaxHoldTime returns how long after its close a round of an unthrottled network may open. It covers a failover, unless
+// excessDelay shows commits so slow that late rounds cannot catch up. A longer wait would then only delay the refusal.
+func computeMaxHoldTime(network *directory.Network, excessDelay time.Duration) time.Duration {
+	if excessDelay > network.RoundInterval/2 {
+		return network.RoundInterval
+	}
 	return max(min(maxHoldRounds*network.RoundInterval, network.RoundTimeout/4), network.RoundInterval)
 }
 
