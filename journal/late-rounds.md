@@ -61,3 +61,6 @@ On real processes, 2,500 members on `low` met six pauses of a whole operator, of
 | After | 0.03% | 1.80; 4.60; 5.2 s |
 
 So the gain is in slots, and not in latency: the rounds after a stall wait for the backlog, which is mostly cover.
+
+At full size, on noisy machines, the chain took 1.0 to 1.3 s for about 20 s. Rounds then stayed 0.2 to 0.8 s late, and under 2% of the writes were refused. A late round's last seal followed its opening by about 300 ms, against 110 ms after
+the close of a timely one, and that keeps the next rounds late. Admitting held submissions to the shard's log before their round opens would remove the difference, but changes the shard's state machine.

@@ -24,6 +24,9 @@ const minLateRoundCount = failoverRoundCount + 1
 // slowStartFactor doubles an allowance in 12 rounds, which is longer than the governor takes to respond.
 const slowStartFactor = 1 + 1.0/16
 
+// fastStartFactor applies instead while no recent round has had late reads. The first such round ends it.
+const fastStartFactor = 1.25
+
 // loadMeter collects one shard replica's inputs to the governor.
 type loadMeter struct {
 	mutex  sync.Mutex
@@ -129,15 +132,33 @@ func (m *loadMeter) sumRecentRounds(lastRound uint64) (total demand, wasBehind b
 	return total, lateRoundCount >= minLateRoundCount
 }
 
+// isKeepingUp reports whether the replica read submissions in the backlogRoundCount rounds up to lastRound, and was behind in none.
+// It runs under mutex.
+func (m *loadMeter) isKeepingUp(lastRound uint64) bool {
+	readCount := 0
+	for _, round := range m.rounds {
+		if round.number <= lastRound && lastRound-round.number < backlogRoundCount {
+			if readCount += round.readCount; round.computeReadDelay() > 0 {
+				return false
+			}
+		}
+	}
+	return readCount > 0
+}
+
 // limitAllowance takes each plan's slot allowance, and returns the one to publish. If that was reduced while the replica was
-// behind, it rises by slowStartFactor at most. The governor leaves a burst to the quota, which saves no reads.
+// behind, it rises gradually. The governor leaves a burst to the quota, which saves no reads.
 func (m *loadMeter) limitAllowance(round uint64, planned uint32) uint32 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if _, wasBehind := m.sumRecentRounds(round); !wasBehind && m.allowanceLimit == 0 {
 		return planned
 	}
-	limit := min(cmp.Or(slowStartFactor*m.allowanceLimit, directory.MaxSlotAllowance), float64(planned))
+	factor := slowStartFactor
+	if m.isKeepingUp(round) {
+		factor = fastStartFactor
+	}
+	limit := min(cmp.Or(factor*m.allowanceLimit, directory.MaxSlotAllowance), float64(planned))
 	if m.allowanceLimit = limit; limit == directory.MaxSlotAllowance {
 		m.allowanceLimit = 0
 	}
