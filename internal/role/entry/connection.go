@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type connection struct {
 	missingDirectoryCount int
 	// chunkFragments holds the leading bytes of the next submission of chunks. The reader owns it.
 	chunkFragments []byte
+	// hasUnansweredChunks means that a chunk has got no reply since the last request for a permit.
+	hasUnansweredChunks atomic.Bool
 
 	mutex sync.Mutex
 	// unsent holds the frames of the next write. If there are any, it is due at flushDeadline.

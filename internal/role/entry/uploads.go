@@ -25,6 +25,9 @@ func newUploadLane(s *Shard) *lane.Lane[*connection] {
 		GetCommittedRound: func() uint64 { return findCommittedRound(s.decisions) },
 		SendAnswers: func(answers []lane.Answer[*connection]) {
 			sendToEach(answers, func(answer lane.Answer[*connection]) {
+				if answer.IsIncomplete() {
+					answer.Recipient.hasUnansweredChunks.Store(true)
+				}
 				answer.Recipient.sendAnswer(&hushpb.ServerFrame{ChunkReplies: answer.BuildMessage()})
 			})
 		},
@@ -41,7 +44,7 @@ func (a *admitter) receiveChunks(ctx context.Context, conn *connection, frame *h
 		if frame.RequestedChunkCount == 0 {
 			return errInvalidFrame
 		}
-		a.uploads.RequestPermit(conn, int(min(frame.RequestedChunkCount, memberlink.MaxPermittedChunks)))
+		a.uploads.RequestPermit(conn, int(min(frame.RequestedChunkCount, memberlink.MaxPermittedChunks)), conn.hasUnansweredChunks.Swap(false))
 		return nil
 	}
 	chunks, err := joinFragments(&conn.chunkFragments, frame)

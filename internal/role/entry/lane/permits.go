@@ -56,7 +56,7 @@ type permitQueue[R comparable] struct {
 	added notify.Signal
 
 	mutex sync.Mutex
-	// recipients holds the keys of slotCounts, oldest first.
+	// recipients holds the keys of slotCounts, in the order of service.
 	recipients []R
 	slotCounts map[R]int
 	// tokens is the number of slots that could be granted at refillTime. One grant may overdraw it.
@@ -72,13 +72,15 @@ type permit[R any] struct {
 	slotCount int
 }
 
-func (q *permitQueue[R]) addRequest(recipient R, slotCount int) {
+func (q *permitQueue[R]) addRequest(recipient R, slotCount int, isRepetition bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.slotCounts == nil {
 		q.slotCounts = map[R]int{}
 	}
-	if _, isQueued := q.slotCounts[recipient]; !isQueued {
+	if _, isQueued := q.slotCounts[recipient]; !isQueued && isRepetition {
+		q.recipients = slices.Insert(q.recipients, 0, recipient)
+	} else if !isQueued {
 		q.recipients = append(q.recipients, recipient)
 	}
 	q.slotCounts[recipient] = slotCount
@@ -141,8 +143,9 @@ func (q *permitQueue[R]) pruneRequests(isWaiting func(R) bool) {
 }
 
 // RequestPermit does not block. Config.SendPermit answers it, or the request that replaces it, while GrantPermits runs.
-func (l *Lane[R]) RequestPermit(recipient R, slotCount int) {
-	l.permits.addRequest(recipient, slotCount)
+// isRepetition follows an incomplete Answer. Those slots have waited for their turn already, and so go first.
+func (l *Lane[R]) RequestPermit(recipient R, slotCount int, isRepetition bool) {
+	l.permits.addRequest(recipient, slotCount, isRepetition)
 	l.permits.added.Broadcast()
 }
 

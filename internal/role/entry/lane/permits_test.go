@@ -10,7 +10,7 @@ func TestPermitsFollowTheRequestsOrderAndTheQuota(t *testing.T) {
 	const requestCount, slotCount, quota, interval = 1000, 12, 60, 500 * time.Millisecond
 	var queue permitQueue[int]
 	for recipient := range 2 * requestCount {
-		queue.addRequest(recipient%requestCount, slotCount) // A second request keeps the position of the first.
+		queue.addRequest(recipient%requestCount, slotCount, false) // A second request keeps the position of the first.
 	}
 	queue.pruneRequests(func(recipient int) bool { return recipient%10 != 0 })
 	now := time.Unix(1e9, 0)
@@ -51,7 +51,7 @@ func TestUnusedPermitsDoNotHoldUpAnUpload(t *testing.T) {
 	const idlerCount, slotCount, quota, interval = 1000, 12, 60, 500 * time.Millisecond
 	var queue permitQueue[int]
 	for recipient := range idlerCount + 1 {
-		queue.addRequest(recipient, slotCount)
+		queue.addRequest(recipient, slotCount, false)
 	}
 	now := time.Unix(1e9, 0)
 	for end := now.Add(15 * time.Second); now.Before(end); now = now.Add(interval / grantsPerRound) {
@@ -59,8 +59,19 @@ func TestUnusedPermitsDoNotHoldUpAnUpload(t *testing.T) {
 			if granted.recipient == idlerCount {
 				return
 			}
-			queue.addRequest(granted.recipient, slotCount)
+			queue.addRequest(granted.recipient, slotCount, false)
 		}
 	}
 	t.Errorf("a request has no permit after 15 s behind %d that are never used", idlerCount)
+}
+
+func TestRepeatedSlotsDoNotWaitForTheBacklogAgain(t *testing.T) {
+	const backlogCount = 100
+	var queue permitQueue[int]
+	for recipient := range backlogCount + 1 {
+		queue.addRequest(recipient, 12, recipient == backlogCount)
+	}
+	if permits := queue.takePermits(time.Unix(1e9, 0), 12, time.Second); len(permits) != 1 || permits[0].recipient != backlogCount {
+		t.Errorf("the permits are %v, expected one for the repetition of recipient %d", permits, backlogCount)
+	}
 }

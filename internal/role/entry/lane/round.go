@@ -174,13 +174,13 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan) (refusals, ans
 	charges = make([]Charge, 0, len(submissions))
 	for index, next := range submissions {
 		answer, slotCount := Answer[R]{Recipient: next.recipient, round: r.number}, slotCounts[index]
-		if slotCount == 0 {
+		class := next.directory.GetClass(l.Class)
+		onionSize := class.Layout.OnionSize(int(directory.Entry))
+		if answer.offeredCount = len(next.onions) / onionSize; slotCount == 0 {
 			answer.outcome = cmp.Or(outcomes[index], hushpb.LaneReplies_OUTCOME_OVERLOADED)
 			refusals = append(refusals, answer)
 			continue
 		}
-		class := next.directory.GetClass(l.Class)
-		onionSize := class.Layout.OnionSize(int(directory.Entry))
 		charges = append(charges, Charge{next.member, class, slotCount})
 		r.onions = slices.AppendSeq(r.onions, slices.Chunk(next.onions[:slotCount*onionSize], onionSize))
 		answer.replies = make([][]byte, slotCount)
