@@ -66,10 +66,18 @@ func (f *lateShardFilter) observeReport(report *hushpb.ShardReport, now time.Tim
 		}
 		times[report.Shard] = now
 		sorted, shardCount := slices.SortedFunc(maps.Values(times), time.Time.Compare), f.countShards()
-		if shardCount >= minComparedShardCount && len(sorted) > shardCount/2 && now.Sub(sorted[shardCount/2]) > maxSealLag {
+		if shardCount >= minComparedShardCount && len(sorted) > shardCount/2 && now.Sub(sorted[shardCount/2]) > f.getMaxLag(report.Shard, now) {
 			f.recordLateSeal(report.Shard, round, now)
 		}
 	}
+}
+
+// getMaxLag is halved for a shard that was just omitted. It is less late at first, and its lag then grows with each round.
+func (f *lateShardFilter) getMaxLag(shard uint32, now time.Time) time.Duration {
+	if last := f.shards[shard]; last != nil && last.omission > 0 && now.Sub(last.omissionEnd) <= lateSealMemory {
+		return maxSealLag / 2
+	}
+	return maxSealLag
 }
 
 // countShards returns the most shards that have sealed one recent round.

@@ -52,6 +52,9 @@ func TestOnlyARepeatedlyLateShardIsOmitted(t *testing.T) {
 		}
 		return max(2*time.Second-time.Duration(round%30)*500*time.Millisecond, 0)
 	}
+	recoverInPart := func(shard uint32, round uint64) time.Duration {
+		return max(delayFirst(1, 1200*time.Millisecond, 10)(shard, round), delayFirst(1, 700*time.Millisecond, 100)(shard, round))
+	}
 	for name, test := range map[string]struct {
 		shardCount uint32
 		getLag     func(uint32, uint64) time.Duration
@@ -60,6 +63,7 @@ func TestOnlyARepeatedlyLateShardIsOmitted(t *testing.T) {
 	}{
 		"one late shard":       {8, delayFirst(1, 1200*time.Millisecond, 100), 25, 40},
 		"it recovers":          {8, delayFirst(1, 1200*time.Millisecond, 20), 75, 95},
+		"it recovers in part":  {8, recoverInPart, 25, 40},
 		"slightly late":        {8, delayFirst(1, 900*time.Millisecond, 100), 100, 100},
 		"an election in 15 s":  {8, stallRarely, 100, 100},
 		"all shards are late":  {8, delayFirst(8, 2*time.Second, 100), 100, 100},
