@@ -70,6 +70,8 @@ These compare fe7083a0 with the same commit and the values, before the two regre
 | 5101 | 2.3 to **3.0**; 74 to 18; 149 to 30 | 5.0 to **7.6** | 162 to 53 | 30 to 15 | 5.9 to 5.1 |
 | 5102 | 2.2 to **2.5**; 30 to 14; 133 to 30 | 4.1 to **5.8** | 2.7 to **3.4** | 16 to 10 | 6.0 to 5.1 |
 
+With both fixes, seed 5102 had 2.5, 14 and 25 s between phones. Its opens' p99 was **4.4 s**, which is the second slowest of 196, and the slowest took 5.3 s against 6.0. We did not trace those.
+
 **The usual load.** The versions alternated three times on an otherwise idle 32-core AMD EPYC VM, with phases of 60 to 65 s. The drain of 10 s was too short for the photos, and for the last 8 messages of one backlog, which showed the first regression.
 
 | Workload | Send to read p50; p99, s | Preview p50; p95, s |
