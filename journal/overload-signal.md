@@ -60,6 +60,7 @@ Under real overload, the uploads that now end cost the writes up to 14%, and the
 | A single slow pass may cut a class below its share | With every server stalled for a tenth of the time, passes took 2.5 to 4 s at any size. Uploads stayed at about 500 chunks a round, of 1,400, and 34% ended during the stalls |
 | Probe as soon as an unchanged demand is throttled | It ends the throttling of a fixed delay after 28 rounds, and not 41. But every episode at full size was a starved machine that recovered, and the probes refused three quarters of the members for up to 13 rounds |
 | A replica that was behind raises its allowance by a sixteenth in each round, to the end | After starved cores had returned, members were shown as throttled for 35 s more. After 16 rounds without late reads it now rises by a quarter, which computes to 17 s from an allowance of 8. Only a unit test has shown that |
+| Any demand that has once been carried counts as unchanged | In a drain at full size, boosts were half of 105,000 writes. They ran unthrottled for 40 s, while 30% or more of all submissions were refused. A demand with a fifth of boosts now gets no tolerance |
 | The count of slow rounds survives the end of throttling | The small rounds after an overload started probes, and the recovery took 16 rounds |
 | Uploads grow as reads do, while their own passes are fast | In the model this was harmless. At full size, with the old controllers, a backlog reached 5,300 to 7,800 chunks a round, and pages took 2.5 to 4 s in place of 1.2. Uploads now exceed their share by an eighth in each pass, and only while the delay is under 0.9 s |
 | A cut starts from at least half of the capacity, in case few lanes have joined | Reads fell from 1.7 to 1.3 under a sudden overload. Ignoring the rounds of an earlier leader covers the same case |

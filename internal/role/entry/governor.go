@@ -33,7 +33,9 @@ const (
 	// Up to unchangedDemandFactor times the size of the rounds that were fast, the demand does not explain a delay. It covers
 	// the members of a lost site, whom their old and new replicas both report for a while.
 	unchangedDemandFactor = 1.5
-	allowanceStepCount    = 32
+	// maxBoostFactor is the demand, as a multiple of the foreground slots, up to which boosts are few. A report flood adds a tenth.
+	maxBoostFactor     = 1.25
+	allowanceStepCount = 32
 	// quotaMargin lets a round exceed the capacity by the rounding of the slot allowance and the variance between shards.
 	quotaMargin = 1.125
 )
@@ -149,9 +151,12 @@ func (g *governor) observeRound(sample roundSample) {
 	g.updateLoadScore(sample, congestion)
 }
 
-// isDemandUnchanged reports whether rounds of about the present demand were fast.
+// isDemandUnchanged reports whether rounds of about the present demand were fast, and it has few boosts. Shedding those saves
+// other members' slots, whatever the cause of a delay.
 func (g *governor) isDemandUnchanged() bool {
-	return g.sustainedDemand.slotCount <= unchangedDemandFactor*g.provenSize.Value
+	offered := g.sustainedDemand
+	foregroundCount := float64(g.schedule.ForegroundSlots) * offered.submissionCount
+	return offered.slotCount <= unchangedDemandFactor*g.provenSize.Value && offered.slotCount <= maxBoostFactor*foregroundCount
 }
 
 // isOversized reports whether a round was large enough to explain its timeout. That is unknown before the first commit.
