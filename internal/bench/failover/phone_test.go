@@ -107,6 +107,13 @@ func TestShardWithoutAFastReplicaDelaysFewRounds(t *testing.T) {
 		}
 		s.network.hostDelays.Clear()
 		time.Sleep(4 * settleTime)
+		start = time.Now()
+		time.Sleep(2 * settleTime)
+		_, sealedCount := s.measureSteps(shards[0].Replicas, onion.ClassWrite, dataflow.FormatStage(dataflow.Sealed), start)
+		if expectedCount := int(s.store.Network.CountRounds(2*settleTime)) - 1; sealedCount < expectedCount {
+			t.Errorf("after its recovery, the shard took part in %d rounds, expected at least %d", sealedCount, expectedCount)
+		}
+		time.Sleep(2 * settleTime) // Its members' backlogs drain at about half of their slot rate.
 		s.expectTimelyTexts(t)
 	})
 }
