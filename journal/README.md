@@ -163,6 +163,11 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [quarter-burst](quarter-burst.md) | The first runs of live reads on 108 machines, and why they missed the target |
 | [live-burst](live-burst.md) | The layouts that led to a p99 of 2.52 s at the full burst; sites, scaling and overload |
 | [alert](alert.md) | 100,000 phones on 336 cores: a collapse, where the time goes, and failures at the peak |
+| [alert-critical-path](alert-critical-path.md) | Thirteen changes of the alert's timing, alternated within one run, and what each gains |
+| [alert-limits](alert-limits.md) | The alert before and after, with lost sites, starved machines and twice the load |
+| [site-recovery](site-recovery.md) | Why deliveries were low for 15 s after the loss of a site, and the order of rounds after a failover |
+| [late-shard](late-shard.md) | Two slow entry replicas, and why no round leaves a late shard behind |
+| [overload-signal](overload-signal.md) | One load signal for the governor and the lanes, its model, and why the overload benchmark never recovered |
 | [where-time-goes](where-time-goes.md) | Each phase of a round against its limit, on one machine |
 | [full-burst](full-burst.md) | Carrying 8,000 messages/s on 360 machines, and why the p99 is 4 s |
 | [round-simulation](round-simulation.md) | Seeded simulation of a round across operators |

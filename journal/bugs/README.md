@@ -77,7 +77,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A restored profile read nothing while a shard was full](restore-waits-for-full-shard.md)
 - [A restore delivered a retried text a second time](retried-text-delivered-twice.md)
 - [A snapshot sent an uploaded file a second time](snapshot-repeats-uploaded-file.md)
-- [A restore returns an expired text whose edit was read after the backup](restore-returns-read-edit.md)
+- [A restore returned an expired text whose edit was read after the backup](restore-returns-read-edit.md)
 
 ## State that was updated in order of arrival
 
@@ -123,12 +123,13 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A cancelled reaction kept a deleted post pinned](deleted-post-pinned-by-reaction.md)
 - [A deleted post stayed pinned, or its unpinning named an admin](deleted-post-stayed-pinned.md)
 - [An edit of a pinned post's caption hid its file from new members](long-caption-edit.md)
-- [Open: a lost action and a backdated timer](open-group-disagreements.md)
+- [Open: a contact backdates the end of a timer](open-group-disagreements.md)
 - [Edits without a target grew a reader's profile without a bound](orphaned-edits-have-no-bound.md)
 - [A later admin could not delete a pinned post](pinned-copy-not-deletable.md)
 - [A timer erased an edit that nobody had read](timer-erases-unread-edit.md)
 - [Timers started for texts that nobody had seen](timers-of-unshown-texts.md)
 - [A contact could fail delivered texts, and remove running timers](unbounded-contact-rounds.md)
+- [An absent member was not told of a lost action](absent-member-misses-lost-action.md)
 
 ## Group joins, departures and removals
 
@@ -200,7 +201,8 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [An addition that was proposed again sent no welcome](reproposed-addition-unwelcomed.md)
 - [A run of one second hid what then expired](short-run-hides-expiry.md)
 - [An admin who was away admitted a member whose decline had expired](expired-decline.md)
-- [A request or its refusal expires, and the requester stays pending](expired-request-or-refusal.md)
+- [A request or its refusal expires, and the requester stayed pending](expired-request-or-refusal.md)
+- [Two skipped rounds made every member probe all of its groups](skipped-rounds-probe-every-group.md)
 
 ## Retransmission after a loss by the servers
 
@@ -222,8 +224,9 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [New texts waited behind over 1,500 copies, and behind copies of snapshots](texts-behind-copies.md)
 - [A removed member's lost edit held for some members](lost-edits-split-members.md)
 - [A post that was written again had another position and timer](rewritten-post-origin.md)
-- [A member who is removed just after an outage shows a post at another position (open)](origin-follows-a-removal.md)
+- [A member who is removed just after an outage showed a post at another position](origin-follows-a-removal.md)
 - [A lost post with many unanswered attempts had two positions](origin-after-pruned-attempts.md)
+- [After an accepted loss, a new text waited behind up to 32 copies](text-behind-a-few-copies.md)
 
 ## Slots, clocks and Data saver in the client
 
@@ -441,6 +444,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [`sync` through a worker forked the topology](sync-through-worker.md)
 - [`cluster up` did not return after an interrupted `cluster apply`](up-after-interrupted-apply.md)
 - [A worker's bundle could hold the identity key](worker-bundle-identity-key.md)
+- [`hush cluster status` named a long-decided round as delayed](status-names-a-decided-round.md)
 
 ## Servers after a rollback or a loss of disks, and key backups
 
@@ -485,7 +489,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [Replacing a mailbox shard's disks as documented lost every file](replaced-disks-lose-every-file.md)
 - [A restore from during a handover erased the only copy of its chunks](restore-during-chunk-handover.md)
 - [A shard's rollback did not announce the chunks that it had imported](rollback-omits-imported-chunks.md)
-- [A restore from during the fourth release's handover loses files unannounced (open)](restore-of-an-earlier-releases-handover.md)
+- [A restore from during the fourth release's handover lost files unannounced](restore-of-an-earlier-releases-handover.md)
 
 ## Partial failures, overload and resource limits of servers
 
@@ -538,7 +542,12 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [One fetch request could exhaust a neighboring hop's memory](plan-exhausts-a-workers-memory.md)
 - [Another operator's documents could fill a node's memory](retained-documents-had-no-size-limit.md)
 - [A small round keeps its partition count (open)](small-round-keeps-its-partitions.md)
-- [A partition between the entry's control leader and a shard can delay a reader (open)](partitioned-leader-delays-a-reader.md)
+- [A partition between the entry's control leader and a shard stopped that shard's reads](partitioned-leader-delays-a-reader.md)
+- [A full shard made a committed round partial](full-shard-splits-round.md)
+- [An outage counted as overload](outage-counts-as-overload.md)
+- [A new leader of the entry capped the reads](new-planner-caps-reads.md)
+- [A late round was sealed before its submissions](late-round-is-sealed-early.md)
+- [Members who sent late lowered everybody's slot allowance](late-members-lower-the-allowance.md)
 
 ## Moderation's rules and server clocks
 
