@@ -10,8 +10,6 @@ import (
 const (
 	// minSlowExcess exceeds the error of two nodes' agreed clocks, and the cost of moving a task to new connections.
 	minSlowExcess = 15 * time.Millisecond
-	// minStallExcess is most of a round interval.
-	minStallExcess = 2 * MaxLag
 	// rankedRoundCount is about the number of rounds that make up a node's excess.
 	rankedRoundCount = 16
 	// An idle node cannot be measured. Its last excess counts idleExcessFactor times, so that two equally slow nodes do
@@ -30,8 +28,6 @@ type rankedNode struct {
 	measured time.Time
 	// isIdle means that the last round had no delay for the node.
 	isIdle bool
-	// hasStalled means that its excess in the last round was at least minStallExcess.
-	hasStalled bool
 }
 
 // SlowNode is a node that is persistently later than the median node, by Excess.
@@ -53,18 +49,13 @@ func (r *Ranking) AddRound(now time.Time, delays map[string]time.Duration) {
 		if node.isIdle && hasWorked {
 			node.excess.Value = node.decayExcess(now)
 		}
-		node.isIdle, node.hasStalled = !hasWorked, node.hasStalled && hasWorked
+		node.isIdle = !hasWorked
 	}
 	median := slices.Sorted(maps.Values(delays))[(len(delays)-1)/2]
 	for name, delay := range delays {
 		node := cmp.Or(r.nodes[name], new(rankedNode))
-		// A node that stalls in consecutive rounds has a queue, and would delay each round until the mean had risen.
-		gains, hasStalled := Mean(rankedRoundCount), delay-median >= minStallExcess
-		if hasStalled && node.hasStalled {
-			gains = Peak(rankedRoundCount)
-		}
-		node.excess.AddSample(min(max(delay-median, -MaxLag), MaxLag), gains)
-		r.nodes[name], node.measured, node.hasStalled = node, now, hasStalled
+		node.excess.AddSample(min(max(delay-median, -MaxLag), MaxLag), Mean(rankedRoundCount))
+		r.nodes[name], node.measured = node, now
 	}
 }
 

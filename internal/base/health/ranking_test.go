@@ -75,18 +75,3 @@ func TestStragglersAreIdleOnlyIfTheNextNodeIsMuchFaster(t *testing.T) {
 		}
 	}
 }
-
-func TestSaturatedNodeIsIdleAfterTwoRounds(t *testing.T) {
-	const firstRound = 40
-	for stallCount, expected := range map[int]string{1: "b", 2: "c"} {
-		idleNames := runRanking(firstRound+3, func(round int, name string) time.Duration {
-			if name == "c" && firstRound <= round && round < firstRound+stallCount {
-				return 3 * MaxLag
-			}
-			return map[string]time.Duration{"b": MaxLag / 2}[name]
-		})
-		if actual := idleNames[firstRound+2]; actual != expected {
-			t.Errorf("after %d stalls of c, the idle node is %s, expected %s", stallCount, actual, expected)
-		}
-	}
-}
