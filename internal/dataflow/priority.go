@@ -59,7 +59,8 @@ func (a *forwardActivity) waitUntilIdle(ctx context.Context, timeout time.Durati
 // getMaxReplyDelay bounds each wait for a forward pass, so a class slows down but never starves.
 func (e *Engine) getMaxReplyDelay() time.Duration { return e.store.Network.RoundInterval / 3 }
 
-func (e *Engine) getUsualWriteCount(stage hushpb.Stage) float64 {
+// GetUsualWriteCount returns the mean input of this node's recent tasks of the write class in stage.
+func (e *Engine) GetUsualWriteCount(stage hushpb.Stage) float64 {
 	write := e.engines[onion.ClassWrite]
 	write.mutex.Lock()
 	defer write.mutex.Unlock()
@@ -70,7 +71,7 @@ func (e *Engine) getUsualWriteCount(stage hushpb.Stage) float64 {
 // a read's Peel could wait for a write's that waits for it.
 func (e *Engine) choosePeelOrder(ctx context.Context, elementCount int) {
 	if running, isTask := ctx.Value(executionKey{}).(*execution); isTask && e.class == onion.ClassRead && running.stage == Peel {
-		running.orderChoice.Do(func() { running.precedesWrites.Store(float64(elementCount) < readsPerWrite*e.getUsualWriteCount(Peel)) })
+		running.orderChoice.Do(func() { running.precedesWrites.Store(float64(elementCount) < readsPerWrite*e.GetUsualWriteCount(Peel)) })
 	}
 }
 
@@ -97,7 +98,7 @@ func (e *Engine) yieldCores(ctx context.Context) {
 func (e *Engine) delayUploads(ctx context.Context, task Task) {
 	if e.class == onion.ClassUpload && task.Operator == directory.Entry && task.Stage == Shuffle {
 		defer StartInputWait(ctx)()
-		delay := time.Duration(e.getUsualWriteCount(Shuffle) * float64(uploadDelayPerWrite))
+		delay := time.Duration(e.GetUsualWriteCount(Shuffle) * float64(uploadDelayPerWrite))
 		_ = notify.Sleep(ctx, min(delay, e.getMaxReplyDelay())) // An error ends the round.
 	}
 }

@@ -3,6 +3,8 @@ package dataflow
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -40,11 +42,13 @@ func ApplyRosters(plan *hushpb.RoundPlan, getTopology func(directory.Operator) *
 		previousCount = plan.PartitionCount
 		for _, topology := range topologies {
 			active, _ := newPlacement(topology, plan).splitWorkers()
-			usable := removeNodes(removeNodes(active, plan.UnavailableWorkers), stragglers)
-			if len(usable) > 0 {
+			if usable := removeNodes(active, plan.UnavailableWorkers); len(usable) > 0 {
 				plan.PartitionCount = min(plan.PartitionCount, uint32(len(usable)))
 			}
 		}
+	}
+	for canOmitStraggler(plan, topologies, stragglers) {
+		plan.PartitionCount--
 	}
 	// Every fetch carries the plan, so it names only the slow workers that it makes idle.
 	var idleNames []string
@@ -53,6 +57,25 @@ func ApplyRosters(plan *hushpb.RoundPlan, getTopology func(directory.Operator) *
 		idleNames = append(idleNames, removeNodes(topology.Workers, append(slices.Concat(placed.standbySites...), placed.assigned...))...)
 	}
 	plan.SlowWorkers = slices.DeleteFunc(plan.SlowWorkers, func(name string) bool { return !slices.Contains(idleNames, name) })
+}
+
+// canOmitStraggler reports whether a straggler has a task in plan, and one partition fewer would use the same sites.
+// The loss of a site's workers would cost more than a straggler does.
+func canOmitStraggler(plan *hushpb.RoundPlan, topologies []*directory.Topology, stragglers []string) (hasStraggler bool) {
+	smaller := proto.CloneOf(plan)
+	smaller.PartitionCount--
+	for _, topology := range topologies {
+		active, _ := newPlacement(topology, plan).splitWorkers()
+		if smaller.PartitionCount == 0 {
+			return false
+		}
+		if remaining, _ := newPlacement(topology, smaller).splitWorkers(); len(remaining) < len(active) {
+			return false
+		}
+		usableCount := len(removeNodes(removeNodes(active, plan.UnavailableWorkers), stragglers))
+		hasStraggler = hasStraggler || 0 < usableCount && usableCount < int(plan.PartitionCount)
+	}
+	return hasStraggler
 }
 
 // filterWorkers returns the distinct nodeNames that are workers of topology, in their order.

@@ -61,6 +61,16 @@ func TestRosterChoosesTheIdleWorkers(t *testing.T) {
 	}
 }
 
+func TestStragglersCostNoSite(t *testing.T) {
+	topology := buildEntryTopology(t, "a", "b", "c")
+	for stragglerCount, expected := range map[uint32]uint32{2: 10, 3: 9, 5: 9} {
+		roster := &hushpb.Roster{SlowWorkers: topology.Workers[:5], StragglerCount: stragglerCount}
+		if actual := buildPlan(topology, 1, 10, roster).PartitionCount; actual != expected {
+			t.Errorf("%d stragglers leave %d partitions, expected %d", stragglerCount, actual, expected)
+		}
+	}
+}
+
 func TestTasksOfOpenRoundsFailOverToSpares(t *testing.T) {
 	topology := buildEntryTopology(t, "")
 	plan := buildPlan(topology, 1, 9, nil)

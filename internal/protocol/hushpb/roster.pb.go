@@ -121,7 +121,9 @@ func (x *Roster) GetStragglerCount() uint32 {
 }
 
 type GetDelaysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The greatest write_count of the hop's workers. An idle worker reserves memory for it.
+	WriteCount    uint32 `protobuf:"varint,1,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,11 +158,20 @@ func (*GetDelaysRequest) Descriptor() ([]byte, []int) {
 	return file_hush_v1_roster_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *GetDelaysRequest) GetWriteCount() uint32 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
 type GetDelaysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By round, for recent rounds: the time from the close until a forward task had processed most of its input parts,
 	// summed over the hop's forward stages.
-	DelaysNs      map[uint64]int64 `protobuf:"bytes,1,rep,name=delays_ns,json=delaysNs,proto3" json:"delays_ns,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	DelaysNs map[uint64]int64 `protobuf:"bytes,1,rep,name=delays_ns,json=delaysNs,proto3" json:"delays_ns,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The usual input of this worker's tasks of the write class, or 0 if it is idle.
+	WriteCount    uint32 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +213,13 @@ func (x *GetDelaysResponse) GetDelaysNs() map[uint64]int64 {
 	return nil
 }
 
+func (x *GetDelaysResponse) GetWriteCount() uint32 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
 var File_hush_v1_roster_proto protoreflect.FileDescriptor
 
 const file_hush_v1_roster_proto_rawDesc = "" +
@@ -211,10 +229,14 @@ const file_hush_v1_roster_proto_rawDesc = "" +
 	"\x06Roster\x12/\n" +
 	"\x13unavailable_workers\x18\x01 \x03(\tR\x12unavailableWorkers\x12!\n" +
 	"\fslow_workers\x18\x02 \x03(\tR\vslowWorkers\x12'\n" +
-	"\x0fstraggler_count\x18\x03 \x01(\rR\x0estragglerCount\"\x12\n" +
-	"\x10GetDelaysRequest\"\x97\x01\n" +
+	"\x0fstraggler_count\x18\x03 \x01(\rR\x0estragglerCount\"3\n" +
+	"\x10GetDelaysRequest\x12\x1f\n" +
+	"\vwrite_count\x18\x01 \x01(\rR\n" +
+	"writeCount\"\xb8\x01\n" +
 	"\x11GetDelaysResponse\x12E\n" +
-	"\tdelays_ns\x18\x01 \x03(\v2(.hush.v1.GetDelaysResponse.DelaysNsEntryR\bdelaysNs\x1a;\n" +
+	"\tdelays_ns\x18\x01 \x03(\v2(.hush.v1.GetDelaysResponse.DelaysNsEntryR\bdelaysNs\x12\x1f\n" +
+	"\vwrite_count\x18\x02 \x01(\rR\n" +
+	"writeCount\x1a;\n" +
 	"\rDelaysNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012J\n" +

@@ -37,11 +37,12 @@ const (
 // delayService reports a worker's speed.
 type delayService struct {
 	hushrpc.UnimplementedWorkerDelaysServer
-	env *role.Environment
+	env    *role.Environment
+	memory *spareMemory
 }
 
 // GetDelays implements hushrpc.WorkerDelaysServer. It omits a round in which this node ran a second task of a stage.
-func (s delayService) GetDelays(context.Context, *hushpb.GetDelaysRequest) (*hushpb.GetDelaysResponse, error) {
+func (s delayService) GetDelays(_ context.Context, request *hushpb.GetDelaysRequest) (*hushpb.GetDelaysResponse, error) {
 	delays, taskCounts, expectedCount := map[uint64]int64{}, map[uint64]int{}, 2
 	if s.env.Operator == directory.Entry || s.env.Operator == directory.Exit {
 		expectedCount = 1 // Hop 1's Peel tasks belong to the shard replicas, and the exit does not shuffle.
@@ -53,7 +54,13 @@ func (s delayService) GetDelays(context.Context, *hushpb.GetDelaysRequest) (*hus
 		}
 	}
 	maps.DeleteFunc(delays, func(round uint64, _ int64) bool { return taskCounts[round] != expectedCount })
-	return &hushpb.GetDelaysResponse{DelaysNs: delays}, nil
+	response := &hushpb.GetDelaysResponse{DelaysNs: delays}
+	if s.memory.isIdle(s.env.Network.RoundInterval) {
+		s.memory.resizeReserve(request.WriteCount)
+	} else {
+		response.WriteCount = uint32(max(s.env.Dataflow.GetUsualWriteCount(dataflow.Peel), s.env.Dataflow.GetUsualWriteCount(dataflow.Shuffle)))
+	}
+	return response, nil
 }
 
 // rosterService measures the workers while the entry watches this replica. A new stream starts without measurements.
@@ -101,33 +108,41 @@ type workerMonitor struct {
 
 	mutex     sync.Mutex
 	isPolling map[string]bool
-	// delays holds each worker's last answer.
-	delays map[string]map[uint64]int64
+	// delays and writeCounts hold each worker's last answer.
+	delays      map[string]map[uint64]int64
+	writeCounts map[string]uint32
 	// rankings is keyed by site, because a spare replaces only a worker of its own site.
 	rankings        map[string]*health.Ranking
 	lastRankedRound uint64
 }
 
 func newWorkerMonitor(env *role.Environment) *workerMonitor {
-	return &workerMonitor{env: env, isPolling: map[string]bool{}, delays: map[string]map[uint64]int64{}, rankings: map[string]*health.Ranking{}}
+	return &workerMonitor{
+		env: env, isPolling: map[string]bool{}, delays: map[string]map[uint64]int64{}, writeCounts: map[string]uint32{},
+		rankings: map[string]*health.Ranking{},
+	}
 }
 
 func (m *workerMonitor) startPolls(ctx context.Context) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, name := range m.env.Topology().Workers {
+	workers, request := m.env.Topology().Workers, new(hushpb.GetDelaysRequest)
+	for _, name := range workers {
+		request.WriteCount = max(request.WriteCount, m.writeCounts[name])
+	}
+	for _, name := range workers {
 		if connection, err := m.env.Pool.Dial(name); err == nil && !m.isPolling[name] {
 			m.isPolling[name] = true
 			m.polls.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, health.ProbeTimeout)
 				defer cancel()
-				response, err := hushrpc.NewWorkerDelaysClient(connection).GetDelays(ctx, new(hushpb.GetDelaysRequest))
+				response, err := hushrpc.NewWorkerDelaysClient(connection).GetDelays(ctx, request)
 				if err != nil {
 					m.env.Pool.ProbeNode(name)
 				}
 				m.mutex.Lock()
 				defer m.mutex.Unlock()
-				m.isPolling[name], m.delays[name] = false, response.GetDelaysNs()
+				m.isPolling[name], m.delays[name], m.writeCounts[name] = false, response.GetDelaysNs(), response.GetWriteCount()
 			})
 		}
 	}

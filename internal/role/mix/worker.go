@@ -43,6 +43,7 @@ type Worker struct {
 	env *role.Environment
 	// controlLeader is the leader that the last BindResponse named, or nil.
 	controlLeader atomic.Pointer[string]
+	memory        spareMemory
 }
 
 // pipeline runs the stages of one traffic class.
@@ -57,7 +58,7 @@ type pipeline struct {
 // NewWorker registers the hop's stages of every class.
 func NewWorker(env *role.Environment) *Worker {
 	w := &Worker{keyCache: &keyCache{env: env}, env: env}
-	hushrpc.RegisterWorkerDelaysServer(env.Server.AllowCallers(env.Operator), delayService{env: env})
+	hushrpc.RegisterWorkerDelaysServer(env.Server.AllowCallers(env.Operator), delayService{env: env, memory: &w.memory})
 	for class := range onion.Class(onion.ClassCount) {
 		w.registerPipeline(class)
 	}
@@ -74,12 +75,12 @@ func (w *Worker) registerPipeline(class onion.Class) {
 			Name: dataflow.FormatMetricName(class, "mix_dropped_onions_total"), Help: "Onions that this node has dropped.",
 		}, []string{"reason"}),
 	}
-	p.engine.RegisterStage(dataflow.Peel, p.runPeel)
+	p.engine.RegisterStage(dataflow.Peel, w.memory.wrapHandler(p.runPeel))
 	if w.env.Operator == directory.Exit {
 		p.engine.RegisterStage(dataflow.Wrap, p.runExitWrap)
 		return
 	}
-	p.engine.RegisterStage(dataflow.Shuffle, p.runShuffle)
+	p.engine.RegisterStage(dataflow.Shuffle, w.memory.wrapHandler(p.runShuffle))
 	p.engine.RegisterStage(dataflow.Unshuffle, p.runUnshuffle)
 	p.engine.RegisterStage(dataflow.Wrap, p.runWrap)
 }
