@@ -26,7 +26,7 @@ Single runs on a busy VM, in cores, at 250 ms rounds.
 Tests of commands and pages use 7 nodes. A network takes 1, 2 or 4 slots by its cost, and a machine has at least 4.
 Under the race detector only the tested operator is replicated, deadlines are 6 times as long, and each test has its own process.
 
-The suite is bound by CPU time: [26 minutes on 2 cores](three-versions.md#the-readme-on-2-cores). A package's timeout includes its waits for slots, so the command needs `-timeout 30m`.
+The suite is bound by CPU time: [26 minutes on 2 cores](three-versions.md#the-readme-on-2-cores). A package's timeout includes its waits for slots, so the command needs a long `-timeout`. [CI's limit](chance-failures.md#limits-of-time) follows the number of cores.
 
 ## A flaky failover test
 
