@@ -48,6 +48,8 @@ On real processes, with 2,400 members on `low` in 8 shards, and 350 ms added to 
 - **The slow shard's members pay.** In the model, with a threshold of 750 ms and 300 ms between a shard's replicas, the median fell from 5.1 to 4.0 s, but the p99 rose from 9.0 to 14.7 s. The threshold was raised to 1 s for that reason.
 - In another run at full size without the omission, that shard was 1.2 to 1.8 s late at times, and 0.5 to 1.1 s in between, which still skipped a fifth of the rounds. So half of the threshold renews an omission. The table predates that.
 - With 600 ms between its replicas, the shard's elections fail for seconds at a time. One run with the omission then had a gap of 10.5 s, and one without it 4.4 s. Omission cannot end the rounds that already have the shard.
+- **At full size, it did not bring the loss of a site near its target.** In one run on those machines, the shard was first omitted 12 s after the loss, because one of its stalls took over 4 s, and a seal counts only once it is reported.
+  From 16 s on, the last seals were mostly under 0.3 s after the median. But starved workers, which no longer had spares, kept the rounds at 2 to 3 s, and the p99 was 53 s, against 41 s in the run before. The hosts' noise differed, so neither run shows a gain or a loss.
 - **Privacy.** A round without a shard has an anonymity set that is smaller by that shard, and the plan shows which. The exit could test whether a busy mailbox pauses in those rounds, as it could already during a shard's outage.
   So at most a quarter of the shards, or one of at least three, are omitted.
 

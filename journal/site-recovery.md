@@ -48,6 +48,8 @@ It was not changed: earlier pings or a standby connection cost a phone's data al
 
 ## What stands in the way
 
+- **The target of 8 s was not reached at full size.** Three later runs had hosts that withheld 35 to 60% of the CPU time from several machines, and a p99 of 40 to 53 s around the loss. Commit 4d3d27e5 had 41 s there.
+  With a site down, a starved machine has no spare, and [its shard needs it for each commit](late-shard.md#a-shard-without-a-fast-quorum).
 - Half of a phone's reads use write slots, and the repeated replies of a committed round now come last: after up to 4.0 s in place of 2.9, with those busy workers.
 - The rounds that were planned before the loss keep their P, so a third of their workers have two tasks. With workers that are 75% busy afterwards, that backlog took 8 s to drain. Only spare capacity removes it.
 - A member who sends at its whole slot rate never recovers from an outage. After the restart of every server, 26 such writers of one generator held 20,000 deliveries until the load ended.
