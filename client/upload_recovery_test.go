@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/schema"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/rendition"
@@ -89,4 +90,23 @@ func checkCancellationWithoutProgress(t *testing.T, size int) {
 		time.Sleep(time.Minute)
 		expectEqual(t, "the number of dials after the cancellation", dialCount.Load(), 0)
 	})
+}
+
+// The entry charges the slots that the store refuses.
+func TestFullStoreDoesNotSpendTheQuota(t *testing.T) {
+	const duration, slotCount = 12 * time.Hour, 12
+	s, alice, bob, id := newFilePair(t)
+	bob.isOffline = true
+	alice.sendFile(id, generatePhoto(1), "")
+	attemptCount := 0
+	for range duration / (5 * time.Minute) {
+		if attempt := alice.transfers.Uploads.TakeAttempt(); attempt != nil {
+			alice.transfers.Uploads.FinishAttempt(attempt, session.ErrChunkRefused)
+			attemptCount++
+		}
+		s.skipTime(5 * time.Minute)
+	}
+	if limit := int(duration/s.keys.GetClass(onion.ClassUpload).SlotInterval) / slotCount; attemptCount < limit/3 || attemptCount > limit {
+		t.Errorf("%d attempts were made, expected a third to all of the %d that the budget refills", attemptCount, limit)
+	}
 }

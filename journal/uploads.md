@@ -68,7 +68,7 @@ Only a draining shard moves its chunks. Control first permitted its removal unle
 
 A frame is at most 128 KiB, and the entry buffers one for each of up to 262,144 connections. So a round carries 6 chunks of a member, and a photo takes two rounds instead of a larger frame.
 On the session's connection, those 94 KB would hold a write slot for 750 ms at 1 Mbit/s, and so make its time depend on the upload. A second connection costs three round trips.
-The pacing for slow uplinks has not been measured on a link with limited bandwidth.
+[The flow control](upload-flow-control.md) has since split those frames for slow uplinks.
 
 ### The interval
 

@@ -1,12 +1,12 @@
-# An upload never finishes on a slow link
-
-**Open.** No fix is in the tree. A tester's build that added half of the round trip delivered a photo in 27 s.
+# An upload never finished on a slow link
 
 **Found by** two models, as independent testers, with a proxy and a rate limit.
 
-Texts work on both links. The file stays `queued` with no `problem`, and its retries spend the member's data.
+- **Symptom:** At a round trip of 2 to 5 s, or on an uplink of 64 kbit/s, texts worked. The file stayed `queued` with no `problem`, and its retries spent the member's data.
+- **Cause:** Chunks had to arrive within 2 s of their round. The client added a whole round trip instead of half, and so was too early. On the slow uplink, the connection timed out before the one Pong from which it would have learned the rate.
+- **Fix:** [Paced fragments, and an entry that holds early submissions](../upload-flow-control.md#slow-links). A link without room for chunks has the problem `slow_link`.
+- **Cost:** Each upload sends up to 3 KB of padding, or 6 KB after a delay. A replica holds up to 32 MiB of early chunks.
+- **Test:** `TestChunksOfALongRoundTripArriveWhileTheirRoundIsAdmitted`, `TestUploadShrinksToWhatASlowUplinkCarries` and `TestUplinkWithoutRoomIsReportedAndSpared`
 
-| Link | Cause | Expected failure |
-| --- | --- | --- |
-| A round trip of 2 to 5 s | `submitIfDue` adds a whole round trip, although the chunks arrive after half of one. The entry refuses them as too early, and the pacer does not adapt | `session.TestChunksOfALongRoundTripArriveWhileTheirRoundIsAdmitted` |
-| An uplink of 64 kbit/s | Six slots take 12 s. The connection ends after 10 s, before the Pong from which the pacer would learn | `session.TestUploadShrinksToWhatASlowUplinkCarries` |
+A model, as an independent tester, found two regressions of that fix before its release: a path that became longer collapsed the rate, and a slow period outlasted itself by 77 s.
+`TestUploadKeepsItsRateOnAPathThatBecomesLonger` and `TestUploadSpeedsUpWithItsUplink` cover them.
