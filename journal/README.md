@@ -50,6 +50,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [restore-of-every-server](restore-of-every-server.md) | How clients notice a restore that no server can, and what they send again |
 | [attachments](attachments.md) | Files in the client, and the size of a photo |
 | [uploads](uploads.md) | The upload class, and a chunk store beside the rounds' log |
+| [upload-flow-control](upload-flow-control.md) | Permits, paced fragments, failed rounds that cost nothing, cover and cancellation |
 
 ## Moderation
 
@@ -110,6 +111,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [phone-latency](phone-latency.md) | Send to read on `low`: its stages, four schedules, and compression |
 | [phone-read-capacity](phone-read-capacity.md) | More records from a phone's slots, the rest of its tail, and where its month goes |
 | [phone-tail](phone-tail.md) | The slowest deliveries and opens of phones, traced, and the order of new texts and backlogs |
+| [phone-slot-values](phone-slot-values.md) | Values instead of priorities for a phone's slots, and the best schedule for the same slots |
 | [busy-meetings](busy-meetings.md) | Sharing 12 posts a second between live reads and pages |
 | [web-transport](web-transport.md) | The browser's transport and store |
 | [web-updates](web-updates.md) | Opening the web app offline, updating it, and resuming |
@@ -140,6 +142,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [round-throughput](round-throughput.md) | Stripes, submission timing, and what still limits one machine |
 | [mix-data-path](mix-data-path.md) | Bulk connections, page faults, slices and early bindings |
 | [forward-pass](forward-pass.md) | A round's roofline, early requests, socket options, and two collapses |
+| [hop-tails](hop-tails.md) | Which part of a hop's time is ours: a binding that was not early, and what bounds a worker of two cores |
 | [entry-link](entry-link.md) | What a member connection costs the entry, and why the kernel sets the limit |
 | [member-cost](member-cost.md) | The CPU and packet budget of a member, one write a round, and which runtime tuning still pays |
 | [resident-heap](resident-heap.md) | Page faults, huge pages and the host's speed |
@@ -166,13 +169,14 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [alert-critical-path](alert-critical-path.md) | Thirteen changes of the alert's timing, alternated within one run, and what each gains |
 | [alert-limits](alert-limits.md) | The alert before and after, with lost sites, starved machines and twice the load |
 | [site-recovery](site-recovery.md) | Why deliveries were low for 15 s after the loss of a site, and the order of rounds after a failover |
-| [late-shard](late-shard.md) | Two slow entry replicas, and why no round leaves a late shard behind |
+| [late-shard](late-shard.md) | Slow entry replicas, why a round waits for each shard of its plan, and when a plan omits one |
 | [overload-signal](overload-signal.md) | One load signal for the governor and the lanes, its model, and why the overload benchmark never recovered |
 | [where-time-goes](where-time-goes.md) | Each phase of a round against its limit, on one machine |
 | [full-burst](full-burst.md) | Carrying 8,000 messages/s on 360 machines, and why the p99 is 4 s |
 | [round-simulation](round-simulation.md) | Seeded simulation of a round across operators |
 | [fault-testing](fault-testing.md) | Checking the promises in real processes, under load and faults |
 | [test-networks](test-networks.md) | What a test network costs on 2 cores and under the race detector |
+| [chance-failures](chance-failures.md) | Which tests can fail by chance, how often each was repeated, and CI's limits of time |
 | [ported-checks](ported-checks.md) | Checks whose process-level schedules no longer apply |
 | [input-audit](input-audit.md) | A model's review of the servers' inputs, and fuzzing their sequences |
 

@@ -43,7 +43,7 @@ Times are ms, and a negative one is a gain. Each cell has run 1, and then run 2.
 | A read's Peel does not yield | −13 ± 37 | −112 ± 64 | −154 ± 67 | −220 for pages | No |
 | A write's Peel yields to it | −40 ± 37; 25 ± 14 | −149 ± 65; 3 ± 45 | **−250 ± 68; −159 ± 40** | | Yes, if the read's is shorter |
 | Uploads leave the entry 180 ms later | Run 2: **−32 ± 14** | −56 ± 45 | −33 ± 41 | | Yes, in proportion to the writes |
-| [The binding leaves during the Peel](server-cost.md) | Run 2: **−37 ± 15** | −19 ± 48 | −52 ± 42 | −30 to −40 | Yes |
+| [The binding leaves during the Peel](hop-tails.md) | Run 2: **−37 ± 15** | −19 ± 48 | −52 ± 42 | −30 to −40 | Yes |
 | Other classes also yield cores during a write's exchange | Run 2: 8 ± 14 | 31 ± 45 | 16 ± 41 | | No |
 | P = 15 in place of 17, of 18 workers | 10 ± 27; **−48 ± 15** | 24 ± 46; −82 ± 48 | 33 ± 48; −46 ± 43 | A loss of about 50 | Yes, as before |
 | A spread of 0.2 of a round in place of 0.35 | 5 ± 41; −5 ± 15 | −17 ± 72; −32 ± 49 | | No cost; the lead falls by 37 | Yes, on `low` |

@@ -253,8 +253,9 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A busy phone leaves posts unread, and a photo at 0 bytes](busy-phone-starves-reads.md)
 - [A member was shown as caught up before it had read](caught-up-early.md)
 - [Data saver never uploaded a reported file](data-saver-report-copy.md)
-- [An upload never finishes on a slow link](slow-link-never-uploads.md)
+- [An upload never finished on a slow link](slow-link-never-uploads.md)
 - [A disappearing photo was erased while it waited for its download](timer-ends-before-download.md)
+- [After an interrupted catch-up, each version of a group took 20 to 100 s](interrupted-catch-up-probes-every-day.md)
 
 ## The reporting window, and the reporter's state
 
@@ -538,7 +539,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [Two empty submissions crashed every mailbox control replica](empty-submissions-crash-mailbox-control.md)
 - [A replica on a hung disk counted as ready](hung-disk-counts-as-ready.md)
 - [Members who submit late delay every round (open)](late-members-delay-every-seal.md)
-- [An outage delays uploads, and spends their quota](outage-delays-and-charges-uploads.md)
+- [An outage delayed uploads, and spent their quota](outage-delays-and-charges-uploads.md)
 - [One fetch request could exhaust a neighboring hop's memory](plan-exhausts-a-workers-memory.md)
 - [Another operator's documents could fill a node's memory](retained-documents-had-no-size-limit.md)
 - [A small round keeps its partition count (open)](small-round-keeps-its-partitions.md)
@@ -548,6 +549,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A new leader of the entry capped the reads](new-planner-caps-reads.md)
 - [A late round was sealed before its submissions](late-round-is-sealed-early.md)
 - [Members who sent late lowered everybody's slot allowance](late-members-lower-the-allowance.md)
+- [A chunk on another shard needed a commit within 400 ms](chunk-on-another-shard-needs-a-commit.md)
 
 ## Moderation's rules and server clocks
 
@@ -587,3 +589,7 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [Five tests no longer failed for the faults that they were written for](weakened-tests.md)
 - [The checker reported partial rounds under overload](partial-receipt-in-checker.md)
 - [A click during the page's load was undone, and a test raced with the simulation](tests-that-raced.md)
+- [The benchmark checked no edit, total, file or catch-up, and excused too much](benchmark-checked-too-little.md)
+- [After an outage, the flood's verdicts measured the generator](flood-measured-its-own-queue.md)
+- [A fuzz target failed by chance on a paired payload without a seed](paired-payload-without-seed.md)
+- [The test of a suspended session failed under load](suspension-test-stale-tracker.md)
