@@ -221,8 +221,9 @@ func (u *uploader) runUpload(ctx context.Context, upload *Upload, hasConnected *
 	dialer, retries, progressAt := u.member.newDialer(), backoff{}, readMonotonic()
 	var cause error
 	wastedCount := 0 // It counts the connections since progressAt that have sent chunks.
+	slowCount := 0   // It counts the consecutive ones that found the uplink too slow. A stall of the entry looks the same, once.
 	for !upload.isFinished() {
-		if err := u.waitForRetry(ctx, &retries, errors.Is(cause, errSlowUplink)); err != nil {
+		if err := u.waitForRetry(ctx, &retries, slowCount > 1); err != nil {
 			return errors.Join(err, cause)
 		}
 		connection, err := u.dialReplica(ctx, dialer)
@@ -239,6 +240,9 @@ func (u *uploader) runUpload(ctx context.Context, upload *Upload, hasConnected *
 		}
 		if cause = err; transfer.hasProgress {
 			retries, progressAt, wastedCount = backoff{}, readMonotonic(), 0
+		}
+		if slowCount++; !errors.Is(err, errSlowUplink) || !u.pacer.isTooSlow() {
+			slowCount = 0
 		}
 		switch {
 		case errors.Is(err, errSlowUplink), u.pacer.isTooSlow():
@@ -283,7 +287,8 @@ func (u *uploader) waitForRetry(ctx context.Context, retries *backoff, isSlow bo
 func (u *uploader) isSessionDelayed() bool {
 	u.connector.mutex.Lock()
 	defer u.connector.mutex.Unlock()
-	return u.connector.uplink.timing.transitDelay.Value > u.connector.clock.estimateRoundTrip()+releaseDelay+fragmentPeriod/2
+	uplink := u.connector.uplink
+	return uplink.connection != nil && uplink.timing.transitDelay.Value > u.connector.clock.estimateRoundTrip()+releaseDelay+fragmentPeriod/2
 }
 
 // dialReplica prefers the replica of the session's connection, which has shown that it works, and how long a round trip takes.

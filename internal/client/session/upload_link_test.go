@@ -173,3 +173,20 @@ func TestUploadSpeedsUpWithItsUplink(t *testing.T) {
 		}
 	}
 }
+
+// An overloaded entry delays the session's slots too, as a slow uplink does.
+func TestUploadOutlastsAStallOfTheEntry(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 5 * time.Second} {
+		for phase := range 10 {
+			simulateUploads(t, fastLink, 1, func(t *testing.T, s *uploadSimulation) {
+				result := s.startUpload(Upload{Operations: buildChunks(photoSlotCount)})
+				time.Sleep(time.Duration(phase) * 97 * time.Millisecond)
+				s.update(func() { s.link.addedDelay, s.sessionDelay = delay, time.Second })
+				time.Sleep(15 * time.Second)
+				s.update(func() { s.link.addedDelay = 0 })
+				testutil.RequireNoError(t, waitForUpload(t, result, 25*time.Second))
+			})
+		}
+	}
+}

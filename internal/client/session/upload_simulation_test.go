@@ -55,6 +55,8 @@ type uploadSimulation struct {
 	idleTime time.Time
 	// While isUnavailable, the entry grants no permit. While isFailing, it grants them, and every round fails.
 	isUnavailable, isFailing bool
+	// sessionDelay is added to the delay that the session measures.
+	sessionDelay time.Duration
 
 	sentSize, dialCount, lateCount int
 	textDelays                     []time.Duration
@@ -73,6 +75,7 @@ func simulateUploads(t *testing.T, link linkModel, seed uint64, run func(*testin
 		config.Handler, config.Shared.Dial = newRecordingHandler(fillNothing), s.dialReplica
 		s.session = testutil.RequireValue(New(config))
 		s.session.clock.addSample(time.Now().Add(-link.roundTrip/2).UnixNano(), readMonotonic()-link.roundTrip, readMonotonic())
+		s.session.uplink.connection = new(connection) // sendTexts stands for it.
 		go s.sendTexts()
 		defer time.Sleep(time.Hour) // The packets in flight arrive.
 		defer cancel()
@@ -104,7 +107,7 @@ func (s *uploadSimulation) sendTexts() {
 			delay := time.Until(s.enqueuePacket(textFrameSize))
 			s.session.mutex.Lock()
 			defer s.session.mutex.Unlock()
-			addDelaySample(&s.session.timing.transitDelay, s.link.roundTrip+min(delay, s.network.RoundInterval))
+			addDelaySample(&s.session.timing.transitDelay, s.link.roundTrip+min(delay+s.sessionDelay, s.network.RoundInterval))
 		})
 	}
 }
@@ -201,6 +204,10 @@ func (s *uploadSimulation) serveUploads(raw net.Conn) {
 		s.update(func() {
 			s.frameLog = append(s.frameLog, [2]int64{time.Now().UnixNano(), int64(len(hushpb.Marshal(frame)))})
 		})
+		if frame.ChunkOffset != 0 && int(frame.ChunkOffset) != len(fragments) {
+			s.t.Errorf("chunk_offset is %d, expected 0 or %d", frame.ChunkOffset, len(fragments))
+			return
+		}
 		switch {
 		case frame.GetPing() != nil:
 			answers <- &hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: time.Now().UnixNano()}}

@@ -215,7 +215,7 @@ func (t *uploadTransfer) submitIfDue() (delay time.Duration, _ error) {
 		t.measureBase(now)
 		return pausePingInterval, nil
 	}
-	if t.pacer.needsProbe() {
+	if t.pacer.needsProbe() && !t.hasSubmitted { // A probe discards the fragments of a submission.
 		return t.probeIfDue(now), nil
 	}
 	if t.sending == nil {
