@@ -26,6 +26,10 @@ const (
 	// A wave is prepared before that frame has arrived if it is due from minWaveWait to maxWaveWait after the request.
 	minWaveWait = 600 * time.Millisecond
 	maxWaveWait = 2100 * time.Millisecond
+	// After promptRetryCount consecutive waves without an answer, the wait doubles up to maxRetryWait. On a slow uplink,
+	// even the smallest wave misses its round, and delays the write slots behind it.
+	promptRetryCount = 3
+	maxRetryWait     = 16 * time.Second
 )
 
 // countCatchUpPages returns the size of the catch-up after absence.
@@ -55,6 +59,8 @@ type catchUp struct {
 	waveLimit int
 	// isStreaming is true from a wave that was answered whole until one that is not.
 	isStreaming bool
+	// unansweredCount counts the consecutive waves without any answer.
+	unansweredCount int
 	// hasSentWave is false until the first wave. waveGap is the least time between two.
 	hasSentWave bool
 	waveGap     time.Duration
@@ -114,10 +120,14 @@ func (c *catchUp) finishWave(now instant, pageCount, answeredCount int) {
 	if !c.isStreaming {
 		c.readyAt = max(c.readyAt, now+waveDelay)
 	}
+	if c.unansweredCount++; answeredCount > 0 {
+		c.unansweredCount = 0
+	}
 	if c.isStreaming = answeredCount == pageCount; c.isStreaming {
 		c.waveLimit = min(2*c.waveLimit, maxWavePages)
 	} else {
-		c.readyAt, c.waveLimit = max(c.readyAt, now+minWaveWait), max(pageCount/2, answeredCount, minWavePages)
+		retryWait := min(minWaveWait<<min(max(c.unansweredCount-promptRetryCount, 0), 8), maxRetryWait)
+		c.readyAt, c.waveLimit = max(c.readyAt, now+retryWait), max(pageCount/2, answeredCount, minWavePages)
 	}
 }
 

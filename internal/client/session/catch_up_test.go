@@ -94,6 +94,20 @@ func TestCappedCatchUpKeepsItsPagesAndSlowsDown(t *testing.T) {
 	}
 }
 
+func TestUnansweredWavesBackOffUntilOneIsAnswered(t *testing.T) {
+	countWaves := func(waves []int) int {
+		return len(slices.DeleteFunc(waves, func(pageCount int) bool { return pageCount == 0 }))
+	}
+	if count := countWaves(runCatchUp(time.Hour, 0, 1, func(int) int { return 0 })); count < 6 || count > 10 {
+		t.Errorf("%d waves were sent in 50 s without an answer, expected 6 to 10", count)
+	}
+	// Every fourth wave has one answer, which ends the backoff.
+	waveCount := 0
+	if count := countWaves(runCatchUp(time.Hour, 0, 1, func(int) int { waveCount++; return waveCount % 4 / 3 })); count < 25 {
+		t.Errorf("%d waves were sent in 50 s, expected at least 25", count)
+	}
+}
+
 func TestFillOvertakesLongIndexes(t *testing.T) {
 	d, order := dispatcher{workers: NewShared().handlerWorkers}, ""
 	record := func(name string) func() error { return func() error { order += name; return nil } }
