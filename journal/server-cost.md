@@ -80,3 +80,36 @@ Their p50 took 21 rounds or more to recover. So the two commits cannot be told a
 | **A WebSocket on the poller's socket** | 35 µs | 10 kB |
 
 A poller interrupts a read in the middle of a frame. coder/websocket closes the connection after any read error, so the tunnel now uses the header parser and handshake of gobwas/ws, and replays a partial header.
+
+## A second attempt
+
+It won back about 3% on `normal`, and only without AVX-512. These are millicores from `perf` before it, with the kernel's time, on a shared Xeon VM with IFMA. Each sample counts for the first row that is on its stack.
+
+| Work | Idle | 4,000 on `normal` | Bound |
+| --- | --- | --- | --- |
+| X25519; products; other cryptography | 27 | 620; 143; 519 | [The roofline](../docs/performance.md#roofline) has 640 for all three, on faster cores |
+| Scheduler and wake-ups | 593 | 740 | 0 |
+| Allocation, collection, stacks and page faults | 185 | 466 | 0 |
+| Members' packets, TLS and frames | 3 | 557 | 670, on machine A |
+| TLS and sockets between servers | 217 | 722 | About 890 |
+| Other copies | 13 | 174 | 0 |
+| gRPC and Raft | 394 | 426 | Not computed |
+| The rest | 140 | 315 | |
+
+So the bytes and packets are at their bounds, and most of the scheduler's and gRPC's time does not grow with the members. With the AVX2 kernels, X25519 was 24% of the samples, and the products 7.5%.
+
+| Change | Its own gain | Kept |
+| --- | --- | --- |
+| [Products of full batches with AVX2](pir-kernel.md#full-batches-with-avx2) (c7564b05) | In three alternate runs on machine B with 8,000 members, 15.2, 15.3 and 14.3 cores became 15.1, 14.0 and 13.9. The host's speed varied by more than that. Hop 2's time over the exit's, which has no products, fell from 1.52 to 1.42 in the median. That is about 0.45 cores at hops 2 to 4 | Yes |
+| A write buffer grows to its full size in one step (48694630) | With 2,500 members, those buffers' allocations fell from 57 to 17 MB a second, of about 420. Too small to time | Yes |
+| The members' poller first asks `epoll` without the scheduler's knowledge | The runtime's monitor thread took 1,271 and 1,214 of the entry's 23,000 samples, in concurrent runs. The poller is idle often enough to wake it anyway | No |
+| Profile-guided optimization | 60,009 and 60,362 samples in concurrent runs, with equal counts for X25519. A build takes 5 more CPU-minutes | No |
+| No health probes for the streams on which no round waits | 590 and 510 probes a second, or about 0.4% of the CPU time. Most probes are of fetches that wait, and set the time to detect a failure | No |
+| `GOMAXPROCS=2` in place of 32 | 1.57 against 1.84 cores with 300 members, in concurrent runs. It matters only where many nodes share a machine | No |
+
+On paper, a probe outside gRPC would save 2%, but would no longer test the connection that calls use. Fewer operations in the AVX2 ladder would save 1%.
+
+Commit 8b01598b then alternated with the third release on machine B, but its host withheld 6 to 44% of the CPU time. Two runs of each refused 20 to 39% of the submissions, so the comparison says little.
+The other two took 15.5 and 12.8 cores. All three of each took 14.1 to 15.5 against 11.0 to 12.8, and `low` took 6.6 to 7.0. No run had a violation. It was not repeated.
+
+**What stands in the way.** On machine B the bound for 8,000 members is 8.3 cores, of which X25519 is over two fifths, and the idle network takes 1.8. The quietest run took 13.9, which is 1.4 times their sum. The third release took 12.4 with half the onions.
