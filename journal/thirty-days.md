@@ -77,7 +77,39 @@ It sent 84,127 messages, at a load average of 26 to 535. [The manual](../docs/ma
 - The build preceded the changes above, so the soak has not run with them. Its links were not emulated.
 - At this load the bounded caches do not fill. A mailbox node's live heap rose from 190 to 194 MiB in the last hour, and the largest increase in its profile was Pebble's own memory. Moderation's rose by 1 MiB.
 - The run also had a report flood, whose four members spent their slot budgets after 20 minutes. So **the checker failed the run**: 21,714 of their reports had no verdict, and 120 were `expired`, each over 28 minutes after its message.
-  It found no other violation, and the 179 reports of ordinary members were verified. The workload no longer has a flood.
+  It found no other violation, and the 179 reports of ordinary members were verified. [That was the generator's fault](bugs/soak-flood-failed.md).
+
+### With the flood restored
+
+A second run lasted 80 minutes, or four lifetimes of a record, on the servers and clients of commit 5799d13d, before the phone's slots were rescheduled. The load average was 20 to 170.
+All 88,027 deliveries arrived, and all 19,594 reports had a verdict, with a p99 of 2.3 s. **The checker still failed it,** for two reasons:
+
+- 12 of 202 photos expired before their download ended, each 24 to 27 minutes after its upload, and the chunks last 24 in this build. All belonged to two phones, whose downloads got only idle slots. In a real network they would have had 32 days.
+- One of 4,942 altered reports was `expired`, not `rejected`. The bug's entry has the presumed cause.
+
+The run was not repeated after the later changes. Each cell is a node's mean, in MiB, over the six periods of 10 minutes from minute 20.
+
+| Nodes | Live heap | Disk |
+| --- | --- | --- |
+| Entry | 105, 105, 105, 106, 106, 106 | 18, 15, 14, 17, 16, 13 |
+| Mailbox | 181, 198, 212, 215, 218, 226 | 80, 85, 86, 90, 92, 91 |
+| Moderation | 81, 82, 83, 83, 84, 85 | 2.5, 3.6, 4.9, 6.0, 7.1, 8.6 |
+
+The hops were level. At the end, 127 of a mailbox node's 211 MB were Pebble's cache and memtables, which have limits, and 64 the heap's floor. So the run does not show where that heap levels off. Moderation holds 4,112 cases that nobody closed.
+
+## Three months on unchanged servers
+
+The soak changes the constants. To test the real ones, 21 unchanged processes ran under `hush-bench run --dir`, while `hush cluster clock` moved every clock ahead by one or two days every 15 to 20 s.
+Each of three runs covered 28 days on the same disks, with 80 new members, phones, photos and a flood. Ten members stayed offline for all 28 days. The third run added edits, votes, 140 restarts of clients, and 88 kills, pauses, emptied disks and rolled-back disks.
+
+| Days | Deliveries | Verdicts | All disks at the end, MB |
+| --- | --- | --- | --- |
+| 0 to 28 | 13,925 | 1,123 | 297 |
+| 28 to 56 | 13,518 | 1,250 | 490 |
+| 56 to 84 | 6,817 | 832 | 300 |
+
+Nothing was lost or wrong. The first two runs showed [an error of the checker](bugs/benchmark-checked-too-little.md), and pass without it. One phone that got 1.7 deliveries a second waited up to 588 s for a post, before its slots were rescheduled.
+This tests the age of data and not its volume: only a few thousand of the 14.5 million rounds were opened. The benchmarks above remain the only evidence for full shards.
 
 ## Moderation
 

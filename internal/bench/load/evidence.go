@@ -93,6 +93,18 @@ func forgeReport(random *rand.Rand, genuine []byte) ([]byte, error) {
 	return report.Encode()
 }
 
+// alterWithinWindow is alterReport, except that it moves the report's round back by at most maxRoundShift. The keys of an
+// older round may be erased, and moderation then cannot tell the report from a genuine one that has expired.
+func alterWithinWindow(random *rand.Rand, genuine []byte, maxRoundShift uint64) []byte {
+	original, originalErr := franking.ParseReport(genuine)
+	for {
+		altered := alterReport(random, genuine)
+		if report, err := franking.ParseReport(altered); err != nil || originalErr != nil || report.Round >= original.Round-min(original.Round, maxRoundShift) {
+			return altered
+		}
+	}
+}
+
 // alterReport truncates or extends a report, or most often flips one bit of it.
 func alterReport(random *rand.Rand, genuine []byte) []byte {
 	switch random.IntN(8) {

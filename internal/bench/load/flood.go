@@ -69,7 +69,7 @@ func (g *Generator) generateFlood(ctx context.Context, start time.Time) error {
 		case "":
 			continue
 		case history.ReportAltered:
-			source.encoded = alterReport(random, source.encoded)
+			source.encoded = alterWithinWindow(random, source.encoded, g.Network.CountRounds(maxEvidenceAge))
 		case history.ReportForged:
 			if source.encoded, err = forgeReport(random, source.encoded); err != nil {
 				return err

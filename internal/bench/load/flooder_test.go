@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
@@ -35,6 +36,28 @@ func TestNewReportOvertakesTheBacklog(t *testing.T) {
 		if round == 0 {
 			queueReport(4)
 		}
+	}
+}
+
+func TestAlteredReportNamesNoExpiredRound(t *testing.T) {
+	const round, maxRoundShift = 1<<20 - 1, 600
+	content := testutil.RequireValue(franking.Content{Kind: franking.KindText, Text: "text"}.Encode())
+	var genuine []byte
+	for chainSize := 0; genuine == nil && chainSize < franking.MaxReportSize; chainSize++ { // Encode accepts only a layout's size.
+		genuine, _ = franking.Report{Round: round, Content: content, Chain: make([]byte, chainSize)}.Encode()
+	}
+	random, shiftedCount := rand.New(rand.NewPCG(1, 1)), 0
+	for range 20_000 {
+		report, err := franking.ParseReport(alterWithinWindow(random, genuine, maxRoundShift))
+		if err != nil || report.Round >= round {
+			continue
+		}
+		if shiftedCount++; report.Round < round-maxRoundShift {
+			t.Fatalf("the altered round is %d, expected at least %d", report.Round, round-maxRoundShift)
+		}
+	}
+	if shiftedCount == 0 {
+		t.Error("no alteration lowered the round")
 	}
 }
 
