@@ -29,4 +29,4 @@ The first two commits' comparison had a busy host, which withheld up to a fifth 
 - **The first pacer of uploads made the worst case worse.** Presumably it took a starved entry's late Pongs for a slow uplink. The stall ended with later changes, among them the one that lets an upload follow a path that becomes faster. They were not timed alone.
   On the shared machine, 12 busy loops starved the nodes too little, and I first thought that the stall did not repeat.
 - **The queued uploads still end later than on 4d3d27e5 when every node is starved,** by 5 s in the median, and sooner in the other cases.
-- **The throttle outlasts its cause.** In 4 of the last 12 runs, `IsOverloaded` stayed true for 26 to 38 s, although texts were on time and under 4% of the writes were refused after the first 5 s. Its cause was not isolated.
+- **The throttle outlasts its cause.** In 4 of the last 12 runs, `IsOverloaded` stayed true for 26 to 38 s, although texts were on time and under 4% of the writes were refused after the first 5 s. That fits the [deliberately slow rise](../docs/entry.md#overload) of a replica's allowance after late reads, which was not confirmed.
