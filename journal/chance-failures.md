@@ -23,7 +23,7 @@ All ran on 32 cores that others shared, at load averages of 30 to over 100.
 | What | How often | Failures |
 | --- | --- | --- |
 | Each fuzz target without a simulation or a network | 100,000 or 150,000 inputs | 0 |
-| `FuzzPayload`, `FuzzGroupEnvelope`, `FuzzResend` | 53,000, 53,000 and 33,000 inputs, from five empty caches, or four for the last | 0, after [the first](bugs/paired-payload-without-seed.md) |
+| `FuzzPayload`, `FuzzGroupEnvelope`, `FuzzResend` | 53,000, 53,000 and 85,000 inputs, from five empty caches, or four for the last | 0, after [the first](bugs/paired-payload-without-seed.md) |
 | The two targets of `inputfuzz` | Over 45,000 inputs each | 0 |
 | Property tests outside package `client` | 5,000 cases instead of 100 | 0 |
 | The client's quick tier | 7 times, and its 858 fastest tests 15 or 20 times more | 0 |
@@ -31,12 +31,14 @@ All ran on 32 cores that others shared, at load averages of 30 to over 100.
 | The 20 newest browser tests, and package `chunkstore` | 8 and 10 times | 0 |
 | `session`, `transport`, `dataflow`, `replica`: 3 to 5 copies on two cores | 6 to 15 times | 1: a test with a replicated network timed out on its share of a core |
 | [The test of a suspension](bugs/suspension-test-stale-tracker.md): 12 copies on one core | 25 times each | Every copy |
-| Package `failover` | 17 times, and four tests at least 10 times more | 2 tests |
+| Package `failover` | 18 times, and six tests at least 6 times more | 2 tests |
 
 Both failures of `failover` were faults of the product, in changes that had passed once:
 
 - `TestTwoSlowReplicasDelayOtherShardsByOneCommit` failed 4 of 19 runs. A seal waited three slow commits for a slow replica's empty lane.
 - `TestSlowLinksLeaveRoundsOpenToSubmissions` needs a share of 0.7. Its mean fell from 0.96 to 0.86 with [the longer hold of late rounds](late-rounds.md), and it failed about 1 run in 15. After the fix, 18 runs had 0.80 to 1.00, with a mean of 0.95.
+
+`TestReadRoundsEndSoonAfterTheLossOfASite` has the next smallest margin. Its last 69 runs passed, but 9 took 1.74 to 1.85 s of the permitted 2 s, and the others at most 1.63 s. The cause of that second mode is not traced.
 
 ## What worked, and what did not
 
