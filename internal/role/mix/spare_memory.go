@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -56,7 +57,8 @@ func (m *spareMemory) isIdle(roundInterval time.Duration) bool {
 
 // resizeReserve moves an idle worker's reserve by one block toward the heap of a worker with writeCount writes.
 func (m *spareMemory) resizeReserve(writeCount uint32) {
-	blockCount := int(min(uint64(writeCount)*reservedBytesPerWrite, maxReserveSize) / reserveBlockSize)
+	// The reserve is live, so the collector could not keep it under GOMEMLIMIT. A negative argument only reads that limit.
+	blockCount := int(min(int64(writeCount)*reservedBytesPerWrite, maxReserveSize, debug.SetMemoryLimit(-1)/2) / reserveBlockSize)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if last := len(m.blocks) - 1; last > blockCount {
