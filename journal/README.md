@@ -168,6 +168,7 @@ Each file in [bugs](bugs/README.md) records one bug: its finder, cause, fix and 
 | [alert](alert.md) | 100,000 phones on 336 cores: a collapse, where the time goes, and failures at the peak |
 | [alert-critical-path](alert-critical-path.md) | Thirteen changes of the alert's timing, alternated within one run, and what each gains |
 | [alert-limits](alert-limits.md) | The alert before and after, with lost sites, starved machines and twice the load |
+| [starved-cores](starved-cores.md) | Cores that are withheld and then return, on one machine |
 | [site-recovery](site-recovery.md) | Why deliveries were low for 15 s after the loss of a site, and the order of rounds after a failover |
 | [late-shard](late-shard.md) | Slow entry replicas, why a round waits for each shard of its plan, and when a plan omits one |
 | [overload-signal](overload-signal.md) | One load signal for the governor and the lanes, its model, and why the overload benchmark never recovered |

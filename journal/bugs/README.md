@@ -256,6 +256,8 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [An upload never finished on a slow link](slow-link-never-uploads.md)
 - [A disappearing photo was erased while it waited for its download](timer-ends-before-download.md)
 - [After an interrupted catch-up, each version of a group took 20 to 100 s](interrupted-catch-up-probes-every-day.md)
+- [A catch-up wave that missed its round was repeated for good](late-wave-repeats-forever.md)
+- [No text leaves a slow uplink after its path has become longer](longer-path-on-slow-uplink.md)
 
 ## The reporting window, and the reporter's state
 
@@ -593,3 +595,4 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [After an outage, the flood's verdicts measured the generator](flood-measured-its-own-queue.md)
 - [A fuzz target failed by chance on a paired payload without a seed](paired-payload-without-seed.md)
 - [The test of a suspended session failed under load](suspension-test-stale-tracker.md)
+- [The retention soak's flood failed in the generator](soak-flood-failed.md)
