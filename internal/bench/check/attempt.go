@@ -61,9 +61,20 @@ func (c *Checker) addFragmentEvent(message *message, event history.Event) {
 }
 
 // isRenewal reports whether round may replace the stored round of fragment. Readers refuse a message whose fragments are
-// over maxFragmentDelay apart, so its author then writes the old ones again.
-func (c *Checker) isRenewal(message *message, fragment *fragment, round uint64) bool {
-	return len(message.fragments) > 1 && len(message.tags) == 0 && round > fragment.storedRound+uint64(maxFragmentDelay/c.roundInterval)
+// over maxFragmentDelay apart, so its author writes the old ones again: after it has stored a fragment that is too late
+// for them, or before it writes a head that would be.
+func (c *Checker) isRenewal(message *message, renewed *fragment, round uint64) bool {
+	delayRounds := uint64(maxFragmentDelay / c.roundInterval)
+	if len(message.tags) > 0 || round <= renewed.storedRound+delayRounds {
+		return false
+	}
+	isStale := func(old *fragment) bool {
+		return slices.ContainsFunc(message.fragments, func(other *fragment) bool {
+			return other != old && slices.Max(append([]uint64{other.storedRound}, other.laterRounds...)) > old.storedRound+delayRounds
+		})
+	}
+	head := message.fragments[0]
+	return isStale(renewed) || renewed != head && (head.storedRound == 0 || isStale(head))
 }
 
 func (c *Checker) setStoredRound(message *message, index int, round uint64) {

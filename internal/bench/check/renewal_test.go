@@ -17,11 +17,25 @@ func TestFragmentIsStoredAgainOnlyAfterADay(t *testing.T) {
 			{Type: history.TypeStored, Member: 1, Message: 1, Round: round, Fragment: fragmentIndex, FragmentCount: 2},
 		}
 	}
-	for lastRound, expected := range map[uint64][]string{firstRound + dayRounds - 2: {"second_copy"}, firstRound + dayRounds + 1: nil} {
-		requireViolations(t, expected, slices.Concat(buildMessage(1, 0, 0)[:2], buildWrite(0, firstRound), buildWrite(1, lastRound), buildWrite(0, lastRound+2), eventList{
-			{Type: history.TypeState, Member: 1, Message: 1, State: "delivered", Round: lastRound + 2, Tag: "tag"},
-			{Type: history.TypeRead, Member: 2, Message: 1, Round: lastRound + 2, Tag: "tag"},
-			{Type: history.TypeEnd},
-		}))
+	const lateRound = firstRound + dayRounds + 1
+	violations := []string{"second_copy"}
+	for name, test := range map[string]struct {
+		writes    []eventList
+		headRound uint64
+		expected  []string
+	}{
+		"head within a day":           {[]eventList{buildWrite(0, firstRound), buildWrite(1, lateRound-3), buildWrite(0, lateRound-1)}, lateRound - 1, violations},
+		"head after a late fragment":  {[]eventList{buildWrite(0, firstRound), buildWrite(1, lateRound), buildWrite(0, lateRound+2)}, lateRound + 2, nil},
+		"head of a timely message":    {[]eventList{buildWrite(0, firstRound), buildWrite(1, firstRound+1), buildWrite(0, lateRound+2)}, lateRound + 2, violations},
+		"tail of a timely message":    {[]eventList{buildWrite(0, firstRound), buildWrite(1, firstRound+1), buildWrite(1, lateRound+2)}, firstRound, violations},
+		"tail before a deferred head": {[]eventList{buildWrite(1, firstRound), buildWrite(1, lateRound), buildWrite(0, lateRound+2)}, lateRound + 2, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireViolations(t, test.expected, slices.Concat(buildMessage(1, 0, 0)[:2], slices.Concat(test.writes...), eventList{
+				{Type: history.TypeState, Member: 1, Message: 1, State: "delivered", Round: test.headRound, Tag: "tag"},
+				{Type: history.TypeRead, Member: 2, Message: 1, Round: test.headRound, Tag: "tag"},
+				{Type: history.TypeEnd},
+			}))
+		})
 	}
 }
