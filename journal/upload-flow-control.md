@@ -40,7 +40,7 @@ Only the chosen option was built.
 The old client collapsed in two runs of three, and was faster in the third, because it overfilled the first rounds. Permits cost the median queued upload about 4 s.
 
 At full size, on machines with slow hosts, 58% of the uploads of 4d3d27e5 never ended. With permits all ended: within 10 s of the loss of a site in the median generator, and **64 s after the restart**, against a target of 45.
-In the 25 s after that restart, the rounds sealed about 70,000 slots, while only 2,800 photos, or 34,000 slots, ended. The guess is that capped and failed submissions waited for the whole queue again, so their requests now go first. That change has not been timed alone.
+In the 25 s after that restart, the rounds sealed about 70,000 slots, while only 2,800 photos, or 34,000 slots, ended. The guess is that capped and failed submissions waited for the whole queue again, so their requests now go first, [up to half of the rate](bugs/repeated-permits-starve-uploads.md). That change has not been timed alone.
 A later run took 75 s after the restart. In it, about 1 in 25 uploads that were queued at the loss of the site needed over a minute. In the model, a stall of the entry looked like a slow uplink, and earned its backoff of 30 s.
 That now needs two such connections in a row, which lowered the model's worst case from 31 to 23 s. That this was the cause at full size is a guess.
 What stands in the way is the capacity: it was 1,100 to 2,400 chunks a round while the writes caught up, and new photos alone need 1,400.

@@ -77,11 +77,11 @@ type Answer[R any] struct {
 	replies   [][]byte
 	// retryRound is LaneReplies.retry_round.
 	retryRound uint64
-	// offeredCount is the number of the submission's onions.
+	// offeredCount is the number of the submission's admitted onions, or 0 if the member's budget does not cover them.
 	offeredCount int
 }
 
-// IsIncomplete reports whether an onion of the submission has no reply.
+// IsIncomplete reports whether the lane admitted the submission, and its round then capped it or failed.
 func (a Answer[R]) IsIncomplete() bool { return len(a.replies) < a.offeredCount }
 
 // BuildMessage returns the answer in its wire form.
@@ -141,7 +141,6 @@ func (l *Lane[R]) Submit(ctx context.Context, member MemberKey, recipient R, req
 // admitSubmission returns OUTCOME_ANSWERED if the submission's round will answer it. It may set answer.retryRound.
 func (l *Lane[R]) admitSubmission(ctx context.Context, member MemberKey, request *hushpb.LaneSubmission, answer *Answer[R]) outcome {
 	network, now := l.Env.Network, l.Env.Clock.Now()
-	answer.offeredCount = min(len(request.Onions), 1) // A refusal has no reply at all.
 	isEarly := request.Round > network.RoundAt(now.Add(maxClockError))+1
 	if request.Round > network.RoundAt(now.Add(maxClockError+l.MaxLead))+1 || request.Round < network.RoundAt(now.Add(-network.RoundInterval/2)) {
 		return hushpb.LaneReplies_OUTCOME_ROUND_CLOSED

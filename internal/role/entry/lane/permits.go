@@ -56,9 +56,11 @@ type permitQueue[R comparable] struct {
 	added notify.Signal
 
 	mutex sync.Mutex
-	// recipients holds the keys of slotCounts, in the order of service.
-	recipients []R
-	slotCounts map[R]int
+	// repetitions and recipients partition the keys of slotCounts. Each is in the order of service.
+	repetitions, recipients []R
+	slotCounts              map[R]int
+	// repetitionExcess is how many more slots went to repetitions than to the recipients that waited meanwhile.
+	repetitionExcess int
 	// tokens is the number of slots that could be granted at refillTime. One grant may overdraw it.
 	tokens     float64
 	refillTime time.Time
@@ -79,7 +81,7 @@ func (q *permitQueue[R]) addRequest(recipient R, slotCount int, isRepetition boo
 		q.slotCounts = map[R]int{}
 	}
 	if _, isQueued := q.slotCounts[recipient]; !isQueued && isRepetition {
-		q.recipients = slices.Insert(q.recipients, 0, recipient)
+		q.repetitions = append(q.repetitions, recipient)
 	} else if !isQueued {
 		q.recipients = append(q.recipients, recipient)
 	}
@@ -114,36 +116,55 @@ func (q *permitQueue[R]) takePermits(now time.Time, quota int, interval time.Dur
 	q.adaptOverbooking(now, quota, interval)
 	quota *= q.overbooking
 	q.tokens = min(q.tokens+float64(quota)*max(now.Sub(q.refillTime), 0).Seconds()/interval.Seconds(), float64(quota)/2)
-	for q.refillTime = now; q.tokens > 0 && len(q.recipients) > 0; q.recipients = q.recipients[1:] {
-		next := permit[R]{q.recipients[0], q.slotCounts[q.recipients[0]]}
+	for q.refillTime = now; q.tokens > 0 && len(q.slotCounts) > 0; {
+		next := q.popRequest()
 		permits, q.tokens = append(permits, next), q.tokens-float64(next.slotCount)
-		delete(q.slotCounts, next.recipient)
-		clear(q.recipients[:1])
 	}
 	return permits
+}
+
+// popRequest prefers repetitions, but gives them at most half of the slots while other requests wait.
+// It requires mutex, and at least one request.
+func (q *permitQueue[R]) popRequest() permit[R] {
+	isRepetition := len(q.repetitions) > 0 && (q.repetitionExcess <= 0 || len(q.recipients) == 0)
+	queue := &q.recipients
+	if isRepetition {
+		queue = &q.repetitions
+	}
+	next := permit[R]{(*queue)[0], q.slotCounts[(*queue)[0]]}
+	delete(q.slotCounts, next.recipient)
+	clear((*queue)[:1])
+	*queue = (*queue)[1:]
+	if !isRepetition {
+		q.repetitionExcess = max(q.repetitionExcess, 0) - next.slotCount
+	} else if len(q.recipients) > 0 {
+		q.repetitionExcess += next.slotCount
+	}
+	return next
 }
 
 func (q *permitQueue[R]) hasRequests() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.recipients) > 0
+	return len(q.slotCounts) > 0
 }
 
 // pruneRequests keeps the requests whose recipient isWaiting.
 func (q *permitQueue[R]) pruneRequests(isWaiting func(R) bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.recipients = slices.DeleteFunc(q.recipients, func(recipient R) bool {
+	deleteIfObsolete := func(recipient R) bool {
 		isObsolete := !isWaiting(recipient)
 		if isObsolete {
 			delete(q.slotCounts, recipient)
 		}
 		return isObsolete
-	})
+	}
+	q.repetitions, q.recipients = slices.DeleteFunc(q.repetitions, deleteIfObsolete), slices.DeleteFunc(q.recipients, deleteIfObsolete)
 }
 
 // RequestPermit does not block. Config.SendPermit answers it, or the request that replaces it, while GrantPermits runs.
-// isRepetition follows an incomplete Answer. Those slots have waited for their turn already, and so go first.
+// isRepetition follows an incomplete Answer. Those slots have waited for their turn already, and so go first, up to half of the rate.
 func (l *Lane[R]) RequestPermit(recipient R, slotCount int, isRepetition bool) {
 	l.permits.addRequest(recipient, slotCount, isRepetition)
 	l.permits.added.Broadcast()

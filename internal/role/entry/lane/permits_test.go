@@ -48,7 +48,13 @@ func TestLateFailureOfAnOlderRoundDoesNotStopPermits(t *testing.T) {
 }
 
 func TestUnusedPermitsDoNotHoldUpAnUpload(t *testing.T) {
-	const idlerCount, slotCount, quota, interval = 1000, 12, 60, 500 * time.Millisecond
+	t.Run("first requests", func(t *testing.T) { requirePermitBehindIdlers(t, 1000, false) })
+	t.Run("few repetitions", func(t *testing.T) { requirePermitBehindIdlers(t, 100, true) })
+	t.Run("many repetitions", func(t *testing.T) { requirePermitBehindIdlers(t, 1000, true) })
+}
+
+func requirePermitBehindIdlers(t *testing.T, idlerCount int, isRepetition bool) {
+	const slotCount, quota, interval = 12, 60, 500 * time.Millisecond
 	var queue permitQueue[int]
 	for recipient := range idlerCount + 1 {
 		queue.addRequest(recipient, slotCount, false)
@@ -59,7 +65,7 @@ func TestUnusedPermitsDoNotHoldUpAnUpload(t *testing.T) {
 			if granted.recipient == idlerCount {
 				return
 			}
-			queue.addRequest(granted.recipient, slotCount, false)
+			queue.addRequest(granted.recipient, slotCount, isRepetition)
 		}
 	}
 	t.Errorf("a request has no permit after 15 s behind %d that are never used", idlerCount)
@@ -73,5 +79,25 @@ func TestRepeatedSlotsDoNotWaitForTheBacklogAgain(t *testing.T) {
 	}
 	if permits := queue.takePermits(time.Unix(1e9, 0), 12, time.Second); len(permits) != 1 || permits[0].recipient != backlogCount {
 		t.Errorf("the permits are %v, expected one for the repetition of recipient %d", permits, backlogCount)
+	}
+}
+
+func TestRepetitionsGetHalfOfThePermittedSlots(t *testing.T) {
+	const requestCount, largeCount = 100, 12
+	for _, slotCounts := range [][2]int{{largeCount, largeCount}, {2, largeCount}, {largeCount, 2}} {
+		var queue permitQueue[int]
+		for recipient := range requestCount { // The odd recipients are repetitions.
+			queue.addRequest(recipient, slotCounts[recipient%2], recipient%2 == 1)
+		}
+		var grantedCounts [2]int
+		for range requestCount / 2 {
+			granted := queue.popRequest()
+			if grantedCounts[granted.recipient%2] += granted.slotCount; max(grantedCounts[0]-grantedCounts[1], grantedCounts[1]-grantedCounts[0]) > largeCount {
+				t.Fatalf("first requests and repetitions of %v slots got %v, expected equal shares", slotCounts, grantedCounts)
+			}
+		}
+		if queue.pruneRequests(func(int) bool { return false }); queue.hasRequests() || len(queue.repetitions) != 0 {
+			t.Errorf("%d repetitions remain without a connection, expected none", len(queue.repetitions))
+		}
 	}
 }

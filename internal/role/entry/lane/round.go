@@ -156,6 +156,8 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan) (refusals, ans
 			outcomes[index] = hushpb.LaneReplies_OUTCOME_STALE_DIRECTORY
 		case permittedCount <= 0:
 			outcomes[index] = hushpb.LaneReplies_OUTCOME_OVER_BUDGET
+		case l.IsFailureFree && l.health.isFailing(): // The submission was admitted before the failures. The empty round is a probe.
+			outcomes[index] = hushpb.LaneReplies_OUTCOME_FAILED
 		default:
 			slotCounts[index], offeredCount = permittedCount, offeredCount+permittedCount
 		}
@@ -176,7 +178,10 @@ func (l *Lane[R]) closeRound(r *round[R], plan *hushpb.RoundPlan) (refusals, ans
 		answer, slotCount := Answer[R]{Recipient: next.recipient, round: r.number}, slotCounts[index]
 		class := next.directory.GetClass(l.Class)
 		onionSize := class.Layout.OnionSize(int(directory.Entry))
-		if answer.offeredCount = len(next.onions) / onionSize; slotCount == 0 {
+		if outcomes[index] != hushpb.LaneReplies_OUTCOME_OVER_BUDGET {
+			answer.offeredCount = len(next.onions) / onionSize
+		}
+		if slotCount == 0 {
 			answer.outcome = cmp.Or(outcomes[index], hushpb.LaneReplies_OUTCOME_OVERLOADED)
 			refusals = append(refusals, answer)
 			continue
