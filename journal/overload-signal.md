@@ -74,6 +74,9 @@ Neither the old nor the new controllers recovered within 24 rounds. The guess ha
 The benchmark's members all shared one bucket. One round of retried writes raised its [padding level](padding-level.md) from 100 to 763. A segment holds 256 rows, and dummies compete with real ones, so two thirds of the records
 needed the mix until the level fell, at least 256 rounds later. With eight buckets the level was 80, and every record came by a live read.
 
+On a quiet 32-core machine with one bucket, the old and the first new controllers ran side by side. With hops 2 to 5 on one core, the goodput was 70 and 101% before, and 68 and 80% after. With the entry on one core it was 77, 65 and 65% before, and 65 and 59% after.
+So the new ones gain nothing there, and may lose a few points. With more buckets, the machine had a fifth of its CPU time withheld, and only one of eight runs ended within 3 minutes: the final controllers, with 82% and a recovery of 8 rounds.
+
 The benchmark now has buckets for its message rate. The limit remains for a network whose buckets get about ten times a burst's load. Preferring real rows, or capping the level, would reveal a bucket's count, and was not done.
 
 ## What stands in the way
