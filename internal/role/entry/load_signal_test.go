@@ -26,7 +26,7 @@ func TestOverloadLowersUploadsToTheirFloor(t *testing.T) {
 	for range memberCount {
 		others = append(others, newMember(t, cluster, 1).connectNode("hop1-1"))
 	}
-	nodetest.WaitUntil(t, "an upload is answered at the floor while the writes are limited", func() bool {
+	nodetest.WaitUntil(t, "an upload is answered at the floor while the writes are limited, and one is saved", func() bool {
 		link.updateClockOffset()
 		// An allowance follows the demand of several consecutive rounds.
 		round := link.getCurrentRound() + 1
@@ -38,7 +38,9 @@ func TestOverloadLowersUploadsToTheirFloor(t *testing.T) {
 				time.Sleep(cluster.Network.RoundInterval / 10)
 			}
 		}
+		write := link.buildSubmission(round, 1)
 		link.sendChunks(round, 1, 0)
-		return link.takeChunkReplies(round).Outcome == hushpb.LaneReplies_OUTCOME_ANSWERED && getUploadCapacity() == uploadFloor
+		isSaved := link.trySave(write)
+		return link.takeChunkReplies(round).Outcome == hushpb.LaneReplies_OUTCOME_ANSWERED && getUploadCapacity() == uploadFloor && isSaved
 	})
 }

@@ -80,8 +80,17 @@ type chainModel struct {
 	stragglerDelay time.Duration
 	// overloadPeriod, if not 0, is the number of rounds from one throttled write round to the next.
 	overloadPeriod int
+	// skipPeriod, if not 0, is the number of rounds from one skipped write round of an unthrottled network to the next.
+	skipPeriod int
 	// stallDelay lengthens the passes of the first stalledRoundCount rounds in every stallPeriod.
 	stallDelay time.Duration
+}
+
+func (m chainModel) buildSignal(index int, fixedDelay time.Duration) LoadSignal {
+	if m.skipPeriod > 0 && index%m.skipPeriod == 0 {
+		return LoadSignal{Headroom: 1, IsSkipping: true, PeakDelay: fixedDelay + modelInterval}
+	}
+	return LoadSignal{IsOverloaded: m.overloadPeriod > 0 && index%m.overloadPeriod == 0, Headroom: maxGrowth, PeakDelay: fixedDelay}
 }
 
 // simulateChain returns the sizes and durations of the rounds. The controller sees a round only once it has finished or is
@@ -110,7 +119,7 @@ func simulateChain(roundCount int, model chainModel) (samples []*hushpb.LaneSamp
 		}
 		capacity := controller.PlanCapacity(RoundLoad{
 			Round: sample.Round, Samples: []*hushpb.LaneSample{seen}, SubmissionCount: uint64(demand / 2),
-			Signal: LoadSignal{IsOverloaded: model.overloadPeriod > 0 && index%model.overloadPeriod == 0, Headroom: maxGrowth, PeakDelay: fixedDelay},
+			Signal: model.buildSignal(index, fixedDelay),
 		}, directory.RoundSizeLimit)
 		if sample.OnionCount = min(uint32(demand), capacity); sample.OnionCount == capacity {
 			sample.ReachedCapacity = capacity
@@ -151,6 +160,18 @@ func TestSlowMachineLeavesEveryMemberItsPage(t *testing.T) {
 		for _, sample := range simulateChain(400, model)[200:] {
 			if sample.OnionCount < expected {
 				t.Fatalf("with overloadPeriod %d, round %d has %d onions, expected at least %d", overloadPeriod, sample.Round, sample.OnionCount, expected)
+			}
+		}
+	}
+}
+
+func TestSkippedWriteRoundsCapNoRead(t *testing.T) {
+	const demand = 48_000
+	for _, skipPeriod := range []int{12, 6} {
+		model := chainModel{demand: demand, throughput: 100_000, stragglerDelay: 800 * time.Millisecond, skipPeriod: skipPeriod}
+		for _, sample := range simulateChain(400, model)[200:] {
+			if sample.OnionCount != demand {
+				t.Fatalf("with skipPeriod %d, round %d has %d onions, expected the demand of %d", skipPeriod, sample.Round, sample.OnionCount, demand)
 			}
 		}
 	}
