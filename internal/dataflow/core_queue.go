@@ -67,15 +67,19 @@ func (e *Engine) ObserveDecidedRound(round uint64) {
 	}
 }
 
-// rankChunk returns the rank in chunkCores of the task that runs under ctx.
+// rankChunk returns the rank in chunkCores of the task that runs under ctx. An undecided round's forward pass precedes the
+// replies of earlier rounds, because its delay also holds up the opening of later ones.
 func (e *Engine) rankChunk(ctx context.Context) uint64 {
 	running, isTask := ctx.Value(executionKey{}).(*execution)
+	isWriteForward := isTask && e.class == onion.ClassWrite && isForwardStage(running.stage)
 	switch {
 	case !isTask:
 		return 0
-	case e.class == onion.ClassWrite && isForwardStage(running.stage) && running.round <= e.decidedRound.Load():
-		return 1<<RoundBits + running.round
-	default:
+	case isWriteForward && running.round <= e.decidedRound.Load():
+		return 2<<RoundBits + running.round
+	case isWriteForward || running.precedesWrites.Load():
 		return running.round
+	default:
+		return 1<<RoundBits + running.round
 	}
 }

@@ -39,7 +39,7 @@ func TestUndecidedRoundsAreComputedBeforeDecidedOnes(t *testing.T) {
 		}
 		release()
 		tasks.Wait()
-		if expected := []chunk{{9, Unshuffle}, {12, Peel}, {13, Peel}, {14, Peel}, {10, Peel}, {11, Peel}}; !slices.Equal(computed, expected) {
+		if expected := []chunk{{12, Peel}, {13, Peel}, {14, Peel}, {9, Unshuffle}, {10, Peel}, {11, Peel}}; !slices.Equal(computed, expected) {
 			t.Errorf("the order is %v, expected %v", computed, expected)
 		}
 	})
