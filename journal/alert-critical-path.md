@@ -55,6 +55,7 @@ No change moved the share of refused submissions, of 0.5 to 0.7%, by over 0.1 po
 - **The seal's cause was not the one inferred.** Lost packets are in the earlier round's count too, so the median deficit was 18 to 25 members of 6,500, and 0 against the round two earlier. The waits came from the deficit's tail: 190 to 210 at the 90th percentile, and about 50 with the right round.
   In run 2, some shard waited over 40 ms in 18% of the rounds before, and 4% after. The mean of the longest wait fell from 44 to 5 ms. The gain was smaller than computed, because the old tolerance had adapted after the ramp.
 - **Reads first helps opens, and not messages.** A frame's page waits for its write's reply, and the replies did not clearly gain. A wave of a catch-up now waits for neither. A long read round still yields, so a storm of catch-ups cannot delay the writes by more than their own Peel.
+- **P = 17 may have lost only by the alternation.** Each change of P gave two idle workers a task, and [a spare's first rounds can be slow](alert-limits.md#wrong-guesses).
 - **The allowance for jitter stays.** It would gain 20 ms, on links that had no jitter. A submission that misses its round costs 1 s.
 
 ## The second wave
@@ -69,7 +70,7 @@ A wave is prepared before the previous one's pages arrive only if it is due with
 | Run 2 | 3.9; 4.1 s | 5.6; 12.4 s |
 
 By reading, the client had filled the whole wave, and learned only with that one page that the other reads had not left. The real wave then had none of them, and spent its credit on cover.
-The client is now offered only the regular slot once the wave cannot be ready. If it has filled more, it is told at once.
+The client is now offered only the regular slot once the wave cannot be ready. If it has filled more, it is told at once. That version was not timed alone: with all other changes, the p95 fell from 4.8 to 3.7 s.
 
 ## Not tried
 

@@ -94,7 +94,7 @@ All machines together waited for their disks for 2 cores' time, and a log write 
 
 ## Five further runs met slower machines
 
-The run above is A in [the manual](../docs/scaling.md#the-alert), which has every run's latencies. Each later run had other machines, and none was as good. So no run shows the gain of a change, or excludes that one did harm. The changes' own figures are from models.
+The run above is A in [the earlier figures](superseded-figures.md#the-alert-before-the-fourth-release), which has every run's latencies. Each later run had other machines, and none was as good. So no run shows the gain of a change, or excludes that one did harm. The changes' own figures are from models.
 
 | Run | What it showed | Change, and its gain |
 | --- | --- | --- |
@@ -116,7 +116,7 @@ The run above is A in [the manual](../docs/scaling.md#the-alert), which has ever
 
 ## Failures
 
-[The manual](../docs/scaling.md#failures) has the latencies. The power loss of one node aborted no round in any of three runs.
+[The earlier figures](superseded-figures.md#failures-at-half-that-load) have the latencies. The power loss of one node aborted no round in any of three runs.
 
 **The loss of a site timed out three rounds,** at the full load and at half of it. In D, the groups had new leaders within 1.8 s, and most within 1 s. A third of each hop's 13 or 14 tasks had been in that site, in each of six write rounds: three undecided, and three that lacked only their replies.
 All went to the hop's remaining spares, of which there were about three, and which the roster had chosen as its slowest workers. One such task waited 7.8 s for a core. Each repeated stage also needs all of the previous one, so hops 2 and 3 took 2 to 4 s each.

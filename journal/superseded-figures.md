@@ -218,3 +218,55 @@ Networks of one-core machines ran `burst.toml` without groups, skew or flood, fo
 | 84 | Control groups and fronts on their own machines | 14,811 | 5.2 |
 
 The entry's packets limit each. A run on 1,000 machines has not been made with live reads.
+
+## The alert before the fourth release
+
+The method was that of [the manual](../docs/scaling.md#method), with P as shown. Run A had two mailbox shards, whose machines and control replicas had 4 cores. The latencies of all generators were merged.
+
+Each run had other machines, and the table has at most its first 120 s. *Withheld* is the share of the servers' CPU time that their hosts gave to others at the peak. Times are in seconds.
+
+| Run; commit | Processors; withheld | P | Refused | Open to current p50; p95; p99 | Send to read p50; p99 | A phone's verdict, p99 | Uploads that ended |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Target | | | | 4 at p95; 10 at p99 | 5 at p99 | 5 | |
+| A; b44663ec | AVX-512; 5% | 16 | 0.8% | 2.2; **5.0**; 8.0 | 3.9; **17** | **9.7** | 99.9% |
+| E; 3d122b3b | AVX-512; 10% | 14 | 23% | 3.6; **17; 34** | 6.6; **36** | **24** | 14% |
+| F; 3d122b3b | AVX-512; 11% | 15 | 29% | 3.7; **21; 47** | 7.3; **46** | **30** | 7% |
+| Half the load, on E's machines | AVX-512; 12% | 14 | | 2.3; **4.8**; 6.6 | 3.9; **17** | **10** | |
+| B; an experiment | AVX-512; 11% | 16 | | 5.2; **38; 73** | 6.6; **56** | **26** | |
+| C; an experiment | AVX-512; 14% | 13 | | It was stopped, with the writes throttled to a fifth | | | |
+| D; an experiment | No AVX-512; 2% | 13 | | 3.7; **25; 53** | 7.0; **87** | **18** | |
+
+No checked history had a wrong answer. In A and E, all 1.3 million deliveries and 320,000 verdicts arrived. F still lacked 365 deliveries and 571 verdicts after its drain.
+Commit 3d122b3b has not run on machines as good as A's. [The journal](alert.md) has each phase's time, the experiments, and an earlier run that collapsed.
+
+- **The limit is a round's duration, and not the servers' total CPU time,** of which a third was in use. At most three rounds may be undecided, so rounds are skipped once a decision takes over about 1.3 s. At A's peak it took 0.8 s, against a roofline of 0.17.
+- **Each stage waits for its slowest machine.** Spares replace slow workers, and a slow entry replica gives up its members. But an entry shard with two slow replicas delays every member.
+- **The busiest phones set the p99 from send to read,** because their messages wait for their own slots. In A, messages whose two phones had no other had a p99 of 5.5 s.
+
+### Failures at half that load
+
+Two runs had three sites without added delay, and a failure about every 17 s. A machine that lost power also lost its unsynced writes, and restarted after 8 s.
+Each cell is from send to read, in seconds, in the 30 s around the failure. The target for a p99 is 6 s, which both runs missed before any failure.
+
+| Failure | Half the load: p50; p95; p99 | Run D, already throttled: p50; p95 |
+| --- | --- | --- |
+| None | 3.8; 5.8; 16 | 7.3; 16 |
+| A mix worker loses power | 4.0; 6.4; 16 | 6.6; 13 |
+| An entry shard's leader | 3.9; 6.3; 15 | 6.2; 11 |
+| A mailbox shard's leader | 3.8; 5.7; 14 | 6.4; 18 |
+| The entry's control leader | 4.4; 7.2; 14 | 8.0; 20 |
+| The mailbox tier's control leader | 5.0; 14; 36 | 8.0; 18 |
+| A hop's control leader | 9.5; 25; 53 | 8.8; 20 |
+| Moderation's leader | 7.8; 23; 58 | 8.2; 23 |
+| The site with all leaders is cut off | 12; 35; 76 | 15; 37 |
+| It returns after 28 s | 7.4; 23; 92 | 7.5; 26 |
+| All 24 entry replicas lose power for 10 s | 13; 29; 62 | 26; 66 |
+
+At half the load, **all 590,003 messages and 392,359 verdicts were right,** and 45% of the uploads had not ended after the drain. From its fifth failure until the site's loss, the hosts withheld 18% and one entry shard was late, so those rows overstate the failures' cost.
+Run D had no wrong answer, but was still overloaded when its drain ended, with 0.3% of the deliveries unread. So it does not show that nothing was lost.
+
+- **The loss of a site stopped delivery for 10 to 12 s,** against a target of 3 s. These runs moved the lost tasks to the few remaining spares, and three rounds timed out.
+  The tasks are now spread over all workers. That has run only in [a model](alert.md#spreading-a-lost-sites-tasks), whose gap is 1.9 to 3.3 s in place of 4.4 to 7.4.
+- **After the outage of the entry,** delivery resumed within 4 to 5 s of the restart. At half the load, the median was back to normal after 20 s. The p99 was still 22 s after 35 s, which misses the target of 30 s for a recovery.
+
+Networks with distant sites, with more than the alert's load, or with more than 144 servers have not been run with the present design. The journal has [earlier runs](superseded-figures.md#the-burst-on-850-cores) of each kind.

@@ -552,6 +552,11 @@ An entry names the tests of its time. Those of a replaced mechanism were deleted
 - [A late round was sealed before its submissions](late-round-is-sealed-early.md)
 - [Members who sent late lowered everybody's slot allowance](late-members-lower-the-allowance.md)
 - [A chunk on another shard needed a commit within 400 ms](chunk-on-another-shard-needs-a-commit.md)
+- [A few members could stop a replica's uploads](repeated-permits-starve-uploads.md)
+- [A few members can fill the buffer of early submissions](early-submissions-fill-the-buffer.md)
+- [Upload fragments have no total bound](unbounded-upload-fragments.md)
+- [Earlier rounds' replies delayed a slow worker's forward pass](replies-precede-the-forward-pass.md)
+- [Slow workers lowered the partition count to half](stragglers-cost-a-site.md)
 
 ## Moderation's rules and server clocks
 
