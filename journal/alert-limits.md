@@ -35,7 +35,7 @@ Each is one run, in this order within its set of machines. The figures are media
 | A; 2ed5ce4d, at twice the load | 9.4; 100 | 23 | 27% | | | The same stalls at the same size, and then late seals |
 | A; the fourth release | 4.1; 8.1 | 4.8 | 0.5% | 38 | Over 45 | No such stalls |
 | A; 59aac403 | 3.5; 8.5 | 3.7 | 0.7% | | | None either |
-@WITHHELD_JOURNAL@
+| A; the same, with a tenth withheld | 5.5; 13 | 6.5 | 6.8% | | | 5 rounds were skipped. Every upload ended within about 10 s of the last stall |
 
 ## Where the time goes
 
@@ -88,7 +88,7 @@ The replies take 1.25 s, against a limit of 0.47. The median message takes 2.0 t
 | A phone's frames | With replies after 1.0 s, the median was 3.15 to 3.25 s. Only the replies' time depends on the servers | More frames, which exceed 450 MB a month |
 | A worker's two cores move its bytes | A hop takes 110 to 160 ms forward, and 75 to 190 for the replies, of which the tunnel has [most](hop-tails.md) | A real network interface, or more workers |
 | The busiest phones' slots | The p99 is 8.5 s, and 4.8 between idle phones. [The best schedule](phone-slot-values.md) leaves a longest wait of 5 to 16 s | More slots |
-| Three undecided rounds | Decisions of 1.44 s refused 20% of the writes | A longer round interval, or a weaker first promise |
+| Three undecided rounds | With a tenth withheld, decisions of 0.96 s in the median refused 7% of the writes, and of 1.44 s, 20% | A longer round interval, or a weaker first promise |
 | No capacity for a site's loss | With 12 workers a hop, the replies took 2.0 to 3.1 s | A third more machines |
 | The upload class after a restart | It carried 1,100 to 2,400 chunks a round, of which new photos need 1,400 | Capacity that the writes' catch-up now takes |
 | The entry, at twice the load | The last seal came after 606 ms in the median round, with 25,000 writes. Reads kept 60,000 slots a round, and late shards may have been omitted in turn | Not tried: reads that yield further, no omission during an overload, or more shards |
